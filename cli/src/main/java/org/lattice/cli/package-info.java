@@ -1,0 +1,2 @@
+/** The lattice command. */
+package org.lattice.cli;

@@ -1,0 +1,2 @@
+/** Conversations, deltas and their transformation. */
+package org.lattice.document;

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.lattice</groupId>
+    <artifactId>lattice</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lattice-load</artifactId>
+  <description>The load tool and the replay of outside data.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.lattice</groupId>
+    <artifactId>lattice</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lattice-node</artifactId>
+  <description>One server process: the domain logic on real sockets and disks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-domain</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-relay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

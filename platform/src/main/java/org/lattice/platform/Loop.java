@@ -1,0 +1,28 @@
+package org.lattice.platform;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread that a process's protocol logic runs on, and its only source of time and chance.
+ * Logic written against it runs unchanged on sockets and in a seeded simulation.
+ */
+public interface Loop {
+  /** Monotonic time, from an arbitrary origin. */
+  long nanos();
+
+  /** The wall clock, which may jump. */
+  long wallMillis();
+
+  /** Runs a task after the input that is already being handled. */
+  void execute(Runnable task);
+
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Unpredictable in production. */
+  RandomGenerator random();
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}

@@ -1,0 +1,16 @@
+package org.lattice.platform;
+
+/**
+ * One channel to the other nodes of the same domain, which are numbered from 0. Messages usually
+ * arrive once and in order, but any may be lost.
+ */
+public interface Siblings {
+  void send(int node, byte[] message);
+
+  void listen(Receiver receiver);
+
+  /** Called on the loop. */
+  interface Receiver {
+    void receive(int node, byte[] message);
+  }
+}

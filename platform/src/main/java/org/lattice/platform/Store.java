@@ -1,0 +1,55 @@
+package org.lattice.platform;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's sorted keys and values. Keys compare as unsigned bytes, and those that start with a zero
+ * byte belong to the replicated log. A crash keeps some prefix of the batches written, each whole.
+ */
+public interface Store {
+  byte @Nullable [] get(byte[] key);
+
+  /** Visits the rows from {@code from} up to but excluding {@code to}, in order. */
+  void scan(byte[] from, byte[] to, Visitor visitor);
+
+  void write(Batch batch);
+
+  /** Receives the rows of a scan. */
+  interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(byte[] key, byte[] value);
+  }
+
+  /** Changes that take effect together, in order. */
+  final class Batch {
+    private final List<byte[]> keys = new ArrayList<>();
+    private final List<byte @Nullable []> values = new ArrayList<>();
+
+    public Batch put(byte[] key, byte[] value) {
+      keys.add(key);
+      values.add(value);
+      return this;
+    }
+
+    public Batch delete(byte[] key) {
+      keys.add(key);
+      values.add(null);
+      return this;
+    }
+
+    public int size() {
+      return keys.size();
+    }
+
+    public byte[] key(int i) {
+      return keys.get(i);
+    }
+
+    /** Null for a deletion. */
+    public byte @Nullable [] value(int i) {
+      return values.get(i);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The client and federation wire formats. */
+package org.lattice.protocol;

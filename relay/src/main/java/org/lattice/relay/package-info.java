@@ -1,0 +1,2 @@
+/** The store-and-forward relay between domains. */
+package org.lattice.relay;

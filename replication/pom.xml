@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.lattice</groupId>
+    <artifactId>lattice</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lattice-replication</artifactId>
+  <description>The log that the three nodes of a domain share.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,65 @@
+package org.lattice.replication;
+
+/**
+ * The log that a domain's nodes share. An entry is applied only once a majority has it on disk.
+ *
+ * <p>The state machine keeps its state in the node's store, and may write it late: it reports
+ * through {@link #settled} how far the store is complete. After a restart, or after the store was
+ * replaced by a sibling's, entries are applied again from a settled index. The store may already
+ * hold effects of later entries, so applying must be idempotent.
+ */
+public interface ReplicatedLog {
+  int NO_LEADER = -1;
+
+  /** The largest entry. */
+  int MAX_ENTRY_BYTES = 8 << 20;
+
+  void start(StateMachine machine);
+
+  /**
+   * Appends an entry. While one leadership lasts, accepted entries are applied in the order given,
+   * none left out; when it ends, some suffix may be lost.
+   *
+   * @return false if this node does not lead, or too much is uncommitted
+   */
+  boolean propose(byte[] entry);
+
+  /**
+   * Runs a task once this node has applied everything that the domain committed before the call.
+   * Waits through elections. Calls made close together share one round trip.
+   */
+  void barrier(Runnable task);
+
+  /** Every effect of the entries up to {@code index} has been written to the store. */
+  void settled(long index);
+
+  /** Passes leadership to a sibling, if this node leads. */
+  void stepDown();
+
+  Status status();
+
+  /**
+   * A node's view of its domain.
+   *
+   * @param leading this node leads and has applied every entry of earlier terms
+   * @param serving this node is proven, has caught up, and has recently heard from a leader with a
+   *     majority; it stays true through an ordinary election
+   * @param state a few words for operators, such as "rebuilding: 1.2 of 3.0 GB"
+   */
+  record Status(long term, int leader, boolean leading, boolean serving, String state) {}
+
+  /** Called on the loop, never from inside a call to the log. */
+  interface StateMachine {
+    /** The store may be used, and is complete up to {@code index}. */
+    void open(long index);
+
+    /** Indexes increase, with gaps. */
+    void apply(long index, byte[] entry);
+
+    /** The term, leader, leading or serving changed. */
+    void changed(Status status);
+
+    /** The store is about to be replaced. Forget everything; waiting barriers are dropped. */
+    void close();
+  }
+}

@@ -1,0 +1,2 @@
+/** A whole federation on one thread, from a seed. */
+package org.lattice.simulation;

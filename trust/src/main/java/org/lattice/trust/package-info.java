@@ -1,0 +1,2 @@
+/** Keys, certificates, batch signatures and sealed frames. */
+package org.lattice.trust;
