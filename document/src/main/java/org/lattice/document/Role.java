@@ -1,0 +1,11 @@
+package org.lattice.document;
+
+/** What a participant may do, from least to most. */
+public enum Role {
+  /** Reads, and may leave. */
+  READER,
+  /** Also edits any message, sets attributes, and manages participants below owner. */
+  EDITOR,
+  /** Also manages owners. */
+  OWNER
+}

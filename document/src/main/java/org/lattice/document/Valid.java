@@ -1,0 +1,42 @@
+package org.lattice.document;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Utf8;
+
+/** Argument checks shared by the value types. Their messages never quote users' text. */
+final class Valid {
+  private Valid() {}
+
+  static void integer(String what, long value, long least) {
+    checkArgument(
+        value >= least && value <= Limits.MAX_INTEGER, "%s must be %s to 2^53 - 1", what, least);
+  }
+
+  static void address(String address) {
+    checkArgument(Names.isAddress(address), "an address must be a lower-case name@domain");
+  }
+
+  /** Returns the length in UTF-8, which has no form for half a surrogate pair. */
+  static int text(String text) {
+    try {
+      return Utf8.encodedLength(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("text holds half a surrogate pair", e);
+    }
+  }
+
+  /** Returns the length of the key and the value in UTF-8. */
+  static int attribute(String key, String value) {
+    checkArgument(
+        Names.isWord(key, 0, Limits.ATTRIBUTE_KEY_BYTES),
+        "an attribute key must be 1 to %s of A-Z a-z 0-9 . _ -",
+        Limits.ATTRIBUTE_KEY_BYTES);
+    int valueBytes = text(value);
+    checkArgument(
+        valueBytes <= Limits.ATTRIBUTE_VALUE_BYTES,
+        "an attribute value may have at most %s bytes",
+        Limits.ATTRIBUTE_VALUE_BYTES);
+    return key.length() + valueBytes;
+  }
+}
