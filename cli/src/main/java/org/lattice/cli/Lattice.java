@@ -1,0 +1,48 @@
+package org.lattice.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import org.lattice.network.config.ConfigException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code lattice} command. */
+@Command(
+    name = "lattice",
+    description = "Federated, live conversations.",
+    version = "Lattice 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {})
+public final class Lattice {
+  private Lattice() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  public static CommandLine commandLine() {
+    return new CommandLine(new Lattice()).setExecutionExceptionHandler(Lattice::explain);
+  }
+
+  /** An operator's mistake or a machine's trouble gets one line. Only a bug gets a stack trace. */
+  private static int explain(Exception thrown, CommandLine command, ParseResult parsed)
+      throws Exception {
+    Throwable cause = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
+    String message =
+        switch (cause) {
+          case NoSuchFileException e -> e.getFile() + ": no such file";
+          case AccessDeniedException e -> e.getFile() + ": permission denied";
+          case IOException e -> e.getMessage();
+          case ConfigException e -> e.getMessage();
+          case null, default -> throw thrown;
+        };
+    command.getErr().println("lattice: " + message);
+    return 1;
+  }
+}

@@ -1,0 +1,29 @@
+package org.lattice.node.admin;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the admin API's requests and answers carry. */
+public final class Admin {
+  /** The most accounts, conversations or ranges in one request or page. */
+  public static final int MAX_BATCH = 2000;
+
+  private Admin() {}
+
+  /** An account to create or change. A token has the form {@code name.secret}. */
+  public record NewAccount(String name, @Nullable String password, @Nullable String token) {}
+
+  /** How much of a conversation a node holds: version 0 and an empty hash if nothing. */
+  public record Head(String conversation, long version, ByteString hash) {}
+
+  /** A conversation after the node has checked all of its history. */
+  public record Checked(
+      String conversation, long version, ByteString hash, ByteString contentHash) {}
+
+  /** Asks for at most {@code limit} entries that follow a version. */
+  public record Range(String conversation, long afterVersion, int limit) {}
+
+  /** Consecutive encoded entries, the first of which made version {@code afterVersion + 1}. */
+  public record History(String conversation, long afterVersion, List<ByteString> entries) {}
+}

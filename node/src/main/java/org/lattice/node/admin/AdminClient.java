@@ -1,0 +1,198 @@
+package org.lattice.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.Admin.Checked;
+import org.lattice.node.admin.Admin.Head;
+import org.lattice.node.admin.Admin.History;
+import org.lattice.node.admin.Admin.NewAccount;
+import org.lattice.node.admin.Admin.Range;
+import org.lattice.node.http.Json;
+import tools.jackson.core.JacksonException;
+
+/**
+ * One node's admin API. Calls block, may come from any thread, and take lists of any length. Each
+ * is answered from that node's own state.
+ */
+public final class AdminClient {
+  private static final Duration QUICK = Duration.ofSeconds(5);
+  private static final Duration PATIENT = Duration.ofMinutes(10);
+  private static final HttpClient PLAIN =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(QUICK).build();
+
+  private final HttpClient http;
+  private final URI url;
+  private final String secret;
+
+  private AdminClient(HttpClient http, URI url, String secret) {
+    this.http = http;
+    this.url = url;
+    this.secret = secret;
+  }
+
+  /** Reaches any node of the domain that a configuration describes. */
+  public static AdminClient of(NodeConfig config, int node) throws IOException {
+    String secret = Files.readString(config.adminSecret()).strip();
+    return new AdminClient(PLAIN, config.nodes().get(node).url(), secret);
+  }
+
+  /** Whether the node answers, and serves clients. */
+  public boolean ready() {
+    try {
+      send(request("/ready").timeout(QUICK)).close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public NodeStatus status() throws IOException {
+    return read(request("/admin/status").timeout(QUICK), NodeStatus.class);
+  }
+
+  public void putAccounts(List<NewAccount> accounts) throws IOException {
+    for (List<NewAccount> batch : Lists.partition(accounts, Admin.MAX_BATCH)) {
+      send(post("/admin/accounts", batch)).close();
+    }
+  }
+
+  /** A page of every conversation's head, in order. Start after the empty string. */
+  public List<Head> heads(String after, int limit) throws IOException {
+    String path = "/admin/heads?after=" + encode(after) + "&limit=" + limit;
+    return List.of(read(request(path), Head[].class));
+  }
+
+  /** Cheap: no document is loaded or checked. */
+  public List<Head> heads(List<String> conversations) throws IOException {
+    return each("/admin/heads", conversations, Head[].class);
+  }
+
+  /** Makes the node check whatever it has not checked yet. */
+  public List<Checked> inspect(List<String> conversations) throws IOException {
+    return each("/admin/inspect", conversations, Checked[].class);
+  }
+
+  /**
+   * One answer for each range. An answer may hold fewer entries than were asked for, and is empty
+   * only if there are none.
+   */
+  public List<History> history(List<Range> ranges) throws IOException {
+    return each("/admin/history", ranges, History[].class);
+  }
+
+  /** The canonical encoding of the checked document. */
+  public ByteString content(String conversation) throws IOException {
+    try (InputStream in = send(request("/admin/content?conversation=" + encode(conversation)))) {
+      return ByteString.readFrom(in);
+    }
+  }
+
+  /** Writes the signed history, as {@code lattice verify} reads it. */
+  public void export(String conversation, OutputStream out) throws IOException {
+    try (InputStream in = send(request("/admin/export?conversation=" + encode(conversation)))) {
+      in.transferTo(out);
+    }
+  }
+
+  /** Drops all traffic between the node and its siblings, if its configuration allows faults. */
+  public void cut() throws IOException {
+    command("/admin/cut");
+  }
+
+  public void heal() throws IOException {
+    command("/admin/heal");
+  }
+
+  /** The node answers for as many of the items as suits it, so this asks until all are done. */
+  private <T> List<T> each(String path, List<?> items, Class<T[]> type) throws IOException {
+    List<T> answers = new ArrayList<>();
+    while (answers.size() < items.size()) {
+      int end = Math.min(items.size(), answers.size() + Admin.MAX_BATCH);
+      answers.addAll(List.of(read(post(path, items.subList(answers.size(), end)), type)));
+    }
+    return answers;
+  }
+
+  private void command(String path) throws IOException {
+    send(request(path).POST(BodyPublishers.noBody())).close();
+  }
+
+  private HttpRequest.Builder post(String path, Object body) {
+    return request(path)
+        .header("Content-Type", "application/json")
+        .POST(BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(url.resolve(path))
+        .timeout(PATIENT)
+        .header("Authorization", "Bearer " + secret);
+  }
+
+  private <T> T read(HttpRequest.Builder request, Class<T> type) throws IOException {
+    return parse(send(request), type);
+  }
+
+  private InputStream send(HttpRequest.Builder request) throws IOException {
+    HttpResponse<InputStream> response;
+    try {
+      response = http.send(request.build(), BodyHandlers.ofInputStream());
+    } catch (IOException e) {
+      throw new IOException(url + " does not answer (" + e + ")", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+    if (response.statusCode() >= 300) {
+      String message = parse(response.body(), Problem.class).message();
+      throw new RefusedException(response.statusCode(), url + ": " + message);
+    }
+    return response.body();
+  }
+
+  private <T> T parse(InputStream body, Class<T> type) throws IOException {
+    try (body) {
+      return Json.MAPPER.readValue(body, type);
+    } catch (JacksonException e) {
+      throw new IOException(url + " gave an unreadable answer: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private static String encode(String value) {
+    return URLEncoder.encode(value, UTF_8);
+  }
+
+  private record Problem(String message) {}
+
+  /** The node answered with an error. Status 503 means that trying again may work. */
+  public static final class RefusedException extends IOException {
+    private final int status;
+
+    RefusedException(int status, String message) {
+      super(message);
+      this.status = status;
+    }
+
+    public int status() {
+      return status;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package org.lattice.node.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.protobuf.ByteString;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+
+/** JSON as the HTTP APIs speak it: snake_case names, bytes in base64, and no nulls. */
+public final class Json {
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .changeDefaultPropertyInclusion(
+              all -> all.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(ByteString.class, new BytesWriter())
+                  .addDeserializer(ByteString.class, new BytesReader()))
+          .build();
+
+  private Json() {}
+
+  private static final class BytesWriter extends ValueSerializer<ByteString> {
+    @Override
+    public void serialize(ByteString bytes, JsonGenerator out, SerializationContext context) {
+      out.writeBinary(bytes.toByteArray());
+    }
+  }
+
+  private static final class BytesReader extends ValueDeserializer<ByteString> {
+    @Override
+    public ByteString deserialize(JsonParser in, DeserializationContext context) {
+      return ByteString.copyFrom(in.getBinaryValue());
+    }
+  }
+}

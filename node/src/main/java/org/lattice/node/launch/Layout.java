@@ -1,0 +1,88 @@
+package org.lattice.node.launch;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Where each process of a federation listens.
+ *
+ * @param faultInjection whether the admin API may cut a node off from its siblings
+ */
+public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjection) {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final int LOWEST_PORT = 10_000;
+
+  /** From here up, a client socket may take a stopped node's port. */
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+
+  /** One organisation's server. */
+  public record Domain(String name, List<Node> nodes) {}
+
+  /** A node's machine and ports. */
+  public record Node(String host, int clientPort, int siblingPort) {}
+
+  /** A relay shard's machine and port. */
+  public record Shard(String host, int port) {}
+
+  /**
+   * Everything on this machine, on consecutive ports: clients' first, then siblings', then the
+   * relay's.
+   *
+   * @param basePort 0 to choose free ports
+   */
+  public static Layout loopback(List<String> names, int nodes, int shards, int basePort)
+      throws IOException {
+    int total = names.size() * nodes;
+    int count = 2 * total + shards;
+    int base = basePort == 0 ? freeRange(count) : basePort;
+    if (!isFree(base, count)) {
+      throw new IOException("Ports " + base + " to " + (base + count - 1) + " are not all free");
+    }
+    List<Domain> domains = new ArrayList<>();
+    for (String name : names) {
+      int first = base + domains.size() * nodes;
+      domains.add(
+          new Domain(
+              name,
+              IntStream.range(first, first + nodes)
+                  .mapToObj(port -> new Node(LOOPBACK, port, port + total))
+                  .toList()));
+    }
+    List<Shard> relay =
+        IntStream.range(0, shards)
+            .mapToObj(i -> new Shard(LOOPBACK, base + 2 * total + i))
+            .toList();
+    return new Layout(List.copyOf(domains), relay, false);
+  }
+
+  public Layout withFaultInjection() {
+    return new Layout(domains, relay, true);
+  }
+
+  /** The first of {@code count} consecutive free ports. */
+  public static int freeRange(int count) throws IOException {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      int base = ThreadLocalRandom.current().nextInt(LOWEST_PORT, FIRST_EPHEMERAL_PORT - count);
+      if (isFree(base, count)) {
+        return base;
+      }
+    }
+    throw new IOException("Found no " + count + " consecutive free ports");
+  }
+
+  private static boolean isFree(int base, int count) {
+    for (int port = base; port < base + count; port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK)).close();
+      } catch (IOException | IllegalArgumentException e) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

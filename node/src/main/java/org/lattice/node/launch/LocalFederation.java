@@ -1,0 +1,114 @@
+package org.lattice.node.launch;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A whole federation on this machine, each node and relay shard in its own process. */
+public final class LocalFederation implements AutoCloseable {
+  private final List<LocalDomain> domains = new ArrayList<>();
+  private final List<ManagedProcess> relay = new ArrayList<>();
+
+  /**
+   * What to start.
+   *
+   * @param dir holds configuration, keys, logs and data; what an earlier run left is used again
+   * @param basePort 0 to choose free ports
+   */
+  public record Options(
+      Path dir,
+      List<String> domains,
+      int nodes,
+      int relayShards,
+      int basePort,
+      boolean faultInjection) {
+    public static Options of(Path dir, List<String> domains) {
+      return new Options(dir, domains, 3, 1, 0, false);
+    }
+
+    public Options withNodes(int count) {
+      return new Options(dir, domains, count, relayShards, basePort, faultInjection);
+    }
+
+    public Options withRelayShards(int count) {
+      return new Options(dir, domains, nodes, count, basePort, faultInjection);
+    }
+
+    public Options withBasePort(int port) {
+      return new Options(dir, domains, nodes, relayShards, port, faultInjection);
+    }
+
+    public Options withFaultInjection() {
+      return new Options(dir, domains, nodes, relayShards, basePort, true);
+    }
+  }
+
+  private LocalFederation(Layout layout, Deployment deployment) throws IOException {
+    for (int shard = 0; shard < layout.relay().size(); shard++) {
+      relay.add(ManagedProcess.relay(deployment.shardConfig(shard), List.of()));
+    }
+    for (Layout.Domain domain : layout.domains()) {
+      List<LocalNode> nodes = new ArrayList<>();
+      for (int node = 0; node < domain.nodes().size(); node++) {
+        nodes.add(LocalNode.of(deployment.nodeConfig(domain.name(), node), List.of()));
+      }
+      domains.add(new LocalDomain(domain.name(), List.copyOf(nodes)));
+    }
+  }
+
+  /** Returns once every node serves clients. */
+  public static LocalFederation start(Options options) throws IOException, InterruptedException {
+    Layout layout =
+        Layout.loopback(
+            options.domains(), options.nodes(), options.relayShards(), options.basePort());
+    return start(options.faultInjection() ? layout.withFaultInjection() : layout, options.dir());
+  }
+
+  public static LocalFederation start(Layout layout, Path dir)
+      throws IOException, InterruptedException {
+    LocalFederation federation = new LocalFederation(layout, Deployment.write(layout, dir));
+    try {
+      for (ManagedProcess process : federation.processes()) {
+        process.start();
+      }
+      for (LocalNode node : federation.nodes()) {
+        node.awaitReady();
+      }
+      for (ManagedProcess shard : federation.relay) {
+        shard.checkRunning();
+      }
+      return federation;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      federation.close();
+      throw e;
+    }
+  }
+
+  public List<LocalDomain> domains() {
+    return List.copyOf(domains);
+  }
+
+  public LocalDomain domain(String name) {
+    return domains.stream().filter(domain -> domain.name().equals(name)).findAny().orElseThrow();
+  }
+
+  public List<LocalNode> nodes() {
+    return domains.stream().flatMap(domain -> domain.nodes().stream()).toList();
+  }
+
+  public List<ManagedProcess> relay() {
+    return List.copyOf(relay);
+  }
+
+  public List<ManagedProcess> processes() {
+    return Stream.concat(relay.stream(), nodes().stream().map(LocalNode::process)).toList();
+  }
+
+  /** Kills every process. Whatever was acknowledged is on disk already. */
+  @Override
+  public void close() {
+    processes().forEach(ManagedProcess::kill);
+  }
+}

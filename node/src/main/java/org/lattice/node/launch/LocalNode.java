@@ -1,0 +1,53 @@
+package org.lattice.node.launch;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.lattice.network.config.ConfigException;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.AdminClient;
+
+/** A node that runs on this machine. */
+public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient admin) {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+  /** Not yet started. */
+  public static LocalNode of(Path configFile, List<String> jvmOptions) throws IOException {
+    try {
+      NodeConfig config = NodeConfig.read(configFile);
+      return new LocalNode(
+          config,
+          ManagedProcess.node(configFile, jvmOptions),
+          AdminClient.of(config, config.index()));
+    } catch (ConfigException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  public int index() {
+    return config.index();
+  }
+
+  public URI url() {
+    return config.self().url();
+  }
+
+  public Path dataDir() {
+    return config.data();
+  }
+
+  /** Waits until the node serves clients, for which its siblings must be running too. */
+  public void awaitReady() throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(READY_TIMEOUT);
+    while (!admin.ready()) {
+      process.checkRunning();
+      if (Instant.now().isAfter(deadline)) {
+        throw new IOException(url() + " did not become ready; see " + process.log());
+      }
+      Thread.sleep(50);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package org.lattice.node.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node or relay shard as a child JVM, which can be started again and never outlives this one. */
+public final class ManagedProcess implements AutoCloseable {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final String mainClass;
+  private final Path config;
+  private final Path log;
+  private final List<String> jvmOptions;
+
+  private @Nullable Process process;
+  private boolean paused;
+  private long earlierCpuNanos;
+  private long cpuNanos;
+  private long peakRssBytes;
+
+  private ManagedProcess(String mainClass, Path config, List<String> jvmOptions) {
+    this.mainClass = mainClass;
+    this.config = config.toAbsolutePath();
+    this.log = Path.of(this.config.toString().replaceFirst("(\\.toml)?$", ".log"));
+    this.jvmOptions = List.copyOf(jvmOptions);
+  }
+
+  /** Not yet started. The options come after the standard ones and so override them. */
+  public static ManagedProcess node(Path config, List<String> jvmOptions) {
+    return new ManagedProcess("org.lattice.node.NodeMain", config, jvmOptions);
+  }
+
+  public static ManagedProcess relay(Path config, List<String> jvmOptions) {
+    return new ManagedProcess("org.lattice.relay.RelayMain", config, jvmOptions);
+  }
+
+  public Path config() {
+    return config;
+  }
+
+  /** The output of all its lives, beside the configuration file. */
+  public Path log() {
+    return log;
+  }
+
+  public synchronized void start() throws IOException {
+    if (isRunning()) {
+      throw new IllegalStateException(config + " is already running");
+    }
+    ProcessBuilder builder =
+        new ProcessBuilder(command())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()));
+    // Otherwise each thread that calls RocksDB keeps its own pool of freed memory.
+    builder.environment().put("MALLOC_ARENA_MAX", "2");
+    process = builder.start();
+    paused = false;
+    earlierCpuNanos += cpuNanos;
+    cpuNanos = 0;
+    Reaper.watch(process);
+  }
+
+  public synchronized boolean isRunning() {
+    return process != null && process.isAlive();
+  }
+
+  public synchronized boolean isPaused() {
+    return paused && isRunning();
+  }
+
+  public synchronized long pid() {
+    return started().pid();
+  }
+
+  /** SIGKILL. Returns once the process is gone. */
+  public synchronized void kill() {
+    if (isRunning()) {
+      sample();
+      started().destroyForcibly().onExit().join();
+    }
+  }
+
+  /** SIGTERM, and SIGKILL if that is not enough. Returns once the process is gone. */
+  public synchronized void stop() throws InterruptedException {
+    if (isRunning() && !paused) {
+      sample();
+      started().destroy();
+      started().waitFor(STOP_TIMEOUT);
+    }
+    kill();
+  }
+
+  public synchronized void pause() throws IOException {
+    signal("STOP");
+    paused = true;
+  }
+
+  public synchronized void resume() throws IOException {
+    signal("CONT");
+    paused = false;
+  }
+
+  /** User plus system time, over all its lives. */
+  public synchronized long cpuNanos() {
+    sample();
+    return earlierCpuNanos + cpuNanos;
+  }
+
+  /** The most that any of its lives held. */
+  public synchronized long peakRssBytes() {
+    sample();
+    return peakRssBytes;
+  }
+
+  /** Fails with the end of the log if the process has ended. */
+  public void checkRunning() throws IOException {
+    if (!isRunning()) {
+      List<String> lines = Files.readAllLines(log);
+      List<String> last = lines.subList(Math.max(0, lines.size() - 20), lines.size());
+      throw new IOException(
+          "A process has stopped. " + log + " ends with:\n" + String.join("\n", last));
+    }
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+
+  private List<String> command() throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Resources.readLines(Resources.getResource(ManagedProcess.class, "server.options"), UTF_8)
+        .stream()
+        .filter(line -> line.startsWith("-"))
+        .forEach(command::add);
+    command.addAll(jvmOptions);
+    Splitter.on(' ')
+        .omitEmptyStrings()
+        .split(System.getenv().getOrDefault("LATTICE_JAVA_OPTS", ""))
+        .forEach(command::add);
+    String web = System.getProperty("lattice.web");
+    if (web != null) {
+      command.add("-Dlattice.web=" + web);
+    }
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), mainClass, config.toString()));
+    return command;
+  }
+
+  private void sample() {
+    if (!isRunning()) {
+      return;
+    }
+    started().info().totalCpuDuration().ifPresent(total -> cpuNanos = total.toNanos());
+    try {
+      for (String line : Files.readAllLines(Path.of("/proc/" + pid() + "/status"))) {
+        if (line.startsWith("VmHWM:")) {
+          long kib = Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line));
+          peakRssBytes = Math.max(peakRssBytes, kib * 1024);
+        }
+      }
+    } catch (IOException e) {
+      // It has just ended; the last sample stands.
+    }
+  }
+
+  private void signal(String name) throws IOException {
+    if (!isRunning()) {
+      throw new IOException(config + " is not running");
+    }
+    Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid()).start();
+    if (kill.onExit().join().exitValue() != 0) {
+      throw new IOException("Could not send SIG" + name + " to " + pid());
+    }
+  }
+
+  private Process started() {
+    if (process == null) {
+      throw new IllegalStateException(config + " was never started");
+    }
+    return process;
+  }
+}

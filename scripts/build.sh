@@ -1,0 +1,68 @@
+# shellcheck shell=bash disable=SC2154 # ./lattice sets root and built.
+# Builds the Java code and the web app, each only when its sources have changed.
+
+# fingerprint PATH...: a hash of the names and contents of the files there.
+fingerprint() {
+  find "$@" \( -name node_modules -o -name dist -o -name test-results \) -prune -o -type f -print0 |
+    sort -z | xargs -0 sha256sum | sha256sum | cut -c1-16
+}
+
+# locked FUNCTION: two commands started together must not build over each other.
+locked() {
+  mkdir -p "$built"
+  (
+    flock 9
+    cd "$root" || exit
+    "$1" 9>&-
+  ) 9>"$built/$1.lock"
+}
+
+maven() {
+  need mvn maven
+  MAVEN_OPTS="--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
+    mvn -B -ntp -f "$root/pom.xml" "$@"
+}
+
+# Each build gets its own folder, laid out as the package is, so that building again does not
+# change the jars under a running node.
+build_java() {
+  local install jars
+  install=$built/install/$(fingerprint pom.xml ./*/pom.xml ./*/src/main scripts/run)
+  if [[ ! -e $install/bin/lattice ]]; then
+    say 'building the server'
+    maven -q -T1C package -Dmaven.test.skip -pl cli -am >&2
+    mkdir -p "$install"/{bin,lib}
+    IFS=: read -ra jars <<<"$(<cli/target/classpath)"
+    cp -f --remove-destination cli/target/lattice-cli-*.jar \
+      node/src/main/resources/org/lattice/node/launch/server.options "$install/lib"
+    for jar in "${jars[@]}"; do
+      case ${jar##*/} in
+        lattice-*) cp -f "$jar" "$install/lib" ;;
+        *) ln -sf "$jar" "$install/lib" ;;
+      esac
+    done
+    ln -sfn ../../../web/dist "$install/web"
+    cp scripts/run "$install/bin/lattice"
+    find "$built/install" -mindepth 1 -maxdepth 1 -mtime +7 -not -path "$install" -exec rm -r {} +
+  fi
+  ln -sfn "install/${install##*/}" "$built/current"
+}
+
+# unless_unchanged RESULT FINGERPRINT COMMAND...: runs the command, unless RESULT came from the
+# same sources.
+unless_unchanged() {
+  local stamp=$built/${1//\//-}.fingerprint
+  if [[ ! -e $1 || $(cat "$stamp" 2>/dev/null) != "$2" ]]; then
+    need_node
+    say "building $1"
+    "${@:3}" >&2
+    echo "$2" >"$stamp"
+  fi
+}
+
+build_web() {
+  unless_unchanged web/node_modules "$(fingerprint web/package*.json)" \
+    npm --prefix web ci --no-audit --no-fund --loglevel=error
+  unless_unchanged web/dist "$(fingerprint web ./*/src/main/protobuf)" \
+    npm --prefix web run --silent build
+}
