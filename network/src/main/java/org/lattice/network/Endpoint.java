@@ -1,0 +1,62 @@
+package org.lattice.network;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+
+/**
+ * This process's end of framed connections.
+ *
+ * @param greeting one line that tells peers who we are; its meaning is the protocol's
+ */
+public record Endpoint(NettyLoop loop, Security security, Protocol protocol, String greeting) {
+  private static final int UNSENT_BYTES_IN_KERNEL = 256 << 10;
+  private static final int READ_BYTES = 256 << 10;
+
+  /**
+   * Accepts connections until the loop closes, and returns the address taken. Called from outside
+   * the loop, because it waits.
+   */
+  public InetSocketAddress listen(
+      InetSocketAddress address, Supplier<Connection.Listener> listeners) throws IOException {
+    InetSocketAddress local = Addresses.resolve(address);
+    security.check(local);
+    ChannelFuture bound =
+        Transport.server(loop.eventLoop())
+            .childHandler(pipeline(false, listeners))
+            .bind(local)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + Addresses.format(address) + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  /** Keeps one connection open to an address. The listener hears of each in turn. */
+  public Dialer dial(InetSocketAddress address, Connection.Listener listener) {
+    Dialer dialer = new Dialer(this, address, listener);
+    loop.execute(dialer::attempt);
+    return dialer;
+  }
+
+  ChannelHandler pipeline(boolean dialing, Supplier<Connection.Listener> listeners) {
+    return new ChannelInitializer<SocketChannel>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        Transport.limitUnsentBytes(channel, UNSENT_BYTES_IN_KERNEL);
+        channel
+            .config()
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 8192, READ_BYTES));
+        security.protect(channel, dialing);
+        channel.pipeline().addLast(new FrameReader(Endpoint.this, channel, listeners.get()));
+      }
+    };
+  }
+}

@@ -1,0 +1,118 @@
+package org.lattice.network;
+
+import io.netty.buffer.ByteBuf;
+import java.net.ProtocolException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries several channels' messages over one connection. Messages are cut into chunks and the
+ * channels take turns, so a long message delays another channel's by little more than the window.
+ *
+ * <p>A frame is the channel (one byte), the whole message's length (four) and its next chunk.
+ */
+final class Multiplexer {
+  private static final int HEADER_BYTES = 5;
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int WINDOW_BYTES = 256 << 10;
+  private static final long MAX_WAITING_BYTES_PER_CHANNEL = 2L * TcpSiblings.MAX_MESSAGE_BYTES;
+
+  /** What a waiting message costs besides its content, so that tiny ones are bounded too. */
+  private static final int OVERHEAD_BYTES = 32;
+
+  static final int MAX_FRAME_BYTES = HEADER_BYTES + CHUNK_BYTES;
+
+  interface Receiver {
+    void receive(int channel, byte[] message);
+  }
+
+  private static final class Lane {
+    final Queue<byte[]> waiting = new ArrayDeque<>();
+    long waitingBytes;
+    int sentBytes;
+    byte @Nullable [] arriving;
+    int arrivedBytes;
+  }
+
+  private final Connection connection;
+  private final Receiver receiver;
+  private final Lane[] lanes = new Lane[TcpSiblings.CHANNELS];
+  private int waitingMessages;
+  private int turn;
+
+  Multiplexer(Connection connection, Receiver receiver) {
+    this.connection = connection;
+    this.receiver = receiver;
+    for (int channel = 0; channel < lanes.length; channel++) {
+      lanes[channel] = new Lane();
+    }
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  void send(int channel, byte[] message) {
+    Lane lane = lanes[channel];
+    if (lane.waitingBytes < MAX_WAITING_BYTES_PER_CHANNEL) {
+      lane.waiting.add(message);
+      lane.waitingBytes += OVERHEAD_BYTES + message.length;
+      waitingMessages++;
+      pump();
+    }
+  }
+
+  void receive(ByteBuf frame) throws ProtocolException {
+    if (!frame.isReadable(HEADER_BYTES)) {
+      throw new ProtocolException("a chunk has no header");
+    }
+    int channel = frame.readUnsignedByte();
+    long length = frame.readUnsignedInt();
+    if (channel >= lanes.length || length > TcpSiblings.MAX_MESSAGE_BYTES) {
+      throw new ProtocolException("it sent " + length + " bytes on channel " + channel);
+    }
+    Lane lane = lanes[channel];
+    byte[] message = lane.arriving == null ? new byte[(int) length] : lane.arriving;
+    int chunkBytes = frame.readableBytes();
+    if (length != message.length || chunkBytes > length - lane.arrivedBytes) {
+      throw new ProtocolException("a chunk does not fit its message");
+    }
+    frame.readBytes(message, lane.arrivedBytes, chunkBytes);
+    lane.arriving = message;
+    lane.arrivedBytes += chunkBytes;
+    if (lane.arrivedBytes == length) {
+      lane.arriving = null;
+      lane.arrivedBytes = 0;
+      receiver.receive(channel, message);
+    }
+  }
+
+  private void pump() {
+    while (waitingMessages > 0) {
+      if (connection.queuedBytes() >= WINDOW_BYTES) {
+        connection.whenDrained(this::pump);
+        return;
+      }
+      turn = (turn + 1) % lanes.length;
+      Lane lane = lanes[turn];
+      byte[] message = lane.waiting.peek();
+      if (message == null) {
+        continue;
+      }
+      int chunkBytes = Math.min(CHUNK_BYTES, message.length - lane.sentBytes);
+      ByteBuf out = connection.startFrame(HEADER_BYTES + chunkBytes);
+      if (out == null) {
+        return; // Closed: the window is far below the connection's limit.
+      }
+      out.writeByte(turn).writeInt(message.length).writeBytes(message, lane.sentBytes, chunkBytes);
+      lane.sentBytes += chunkBytes;
+      if (lane.sentBytes == message.length) {
+        lane.waiting.remove();
+        lane.waitingBytes -= OVERHEAD_BYTES + message.length;
+        lane.sentBytes = 0;
+        waitingMessages--;
+      }
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package org.lattice.network;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.util.concurrent.Future;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.lattice.platform.Loop;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Loop} on one Netty event loop. Each <i>turn</i> reads the ready sockets, runs timers and
+ * tasks, and ends by writing to each socket once.
+ *
+ * <p>Logic that throws has left its state unknown, so nothing more of it runs and the exception
+ * goes to the fatal handler. {@link #execute}, {@link #call} and {@link #close} work from any
+ * thread.
+ */
+public final class NettyLoop implements Loop, AutoCloseable {
+  /** Netty alone would let a task that keeps queuing itself shut out the sockets for a second. */
+  private static final long TASK_NANOS_PER_TURN = MILLISECONDS.toNanos(1);
+
+  private final EventLoopGroup group;
+  private final SingleThreadEventLoop eventLoop;
+  private final Consumer<Throwable> fatal;
+  private final RandomGenerator random = new SecureRandom();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean tasksAnnounced = new AtomicBoolean();
+  private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+  private volatile boolean stopped;
+
+  public NettyLoop(String threadName, Consumer<Throwable> fatal) {
+    this.group = Transport.newGroup(threadName, 1);
+    this.eventLoop = (SingleThreadEventLoop) group.next();
+    this.fatal = fatal;
+  }
+
+  /** The fatal handler of a server process: logs the cause and exits at once with status 70. */
+  public static void halt(Throwable cause) {
+    try {
+      LoggerFactory.getLogger(NettyLoop.class).error("Stopping after an internal error", cause);
+    } finally {
+      Runtime.getRuntime().halt(70);
+    }
+  }
+
+  /** For other channels on this thread. Their handlers call logic through {@link #guard}. */
+  public EventLoop eventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    tasks.add(task);
+    if (tasksAnnounced.compareAndSet(false, true)) {
+      announceTasks();
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    if (stopped) {
+      return () -> {};
+    }
+    Future<?> timer = eventLoop.schedule(() -> guard(task), delayNanos, NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  /** Runs logic now, sending whatever it throws to the fatal handler. */
+  public void guard(Runnable logic) {
+    if (stopped) {
+      return;
+    }
+    try {
+      logic.run();
+    } catch (Throwable cause) {
+      stopped = true;
+      fatal.accept(cause);
+    }
+  }
+
+  /** Runs a flush once this turn's input, timers and tasks have been handled. */
+  public void atEndOfTurn(Runnable flush) {
+    if (stopped) {
+      return;
+    }
+    if (endOfTurn.isEmpty()) {
+      eventLoop.executeAfterEventLoopIteration(this::endTurn);
+    }
+    endOfTurn.add(flush);
+  }
+
+  /** Runs work on the loop and waits for it. What it throws goes to the caller and is not fatal. */
+  public <T> T call(Supplier<T> work) {
+    return eventLoop.submit(work::get).syncUninterruptibly().getNow();
+  }
+
+  /** Stops running logic, closes every socket on the loop and, from outside it, waits for that. */
+  @Override
+  public void close() {
+    stopped = true;
+    Future<?> ended = group.shutdownGracefully(0, 5, SECONDS);
+    if (!eventLoop.inEventLoop()) {
+      ended.awaitUninterruptibly();
+    }
+  }
+
+  private void announceTasks() {
+    try {
+      eventLoop.execute(this::runTasks);
+    } catch (RejectedExecutionException closedMeanwhile) {
+      tasks.clear();
+    }
+  }
+
+  private void runTasks() {
+    long start = nanos();
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      guard(task);
+      if (nanos() - start > TASK_NANOS_PER_TURN) {
+        break;
+      }
+    }
+    tasksAnnounced.set(false);
+    if (!tasks.isEmpty() && tasksAnnounced.compareAndSet(false, true)) {
+      // Announced from the end of this turn, they run after the next turn's input.
+      atEndOfTurn(this::announceTasks);
+    }
+  }
+
+  private void endTurn() {
+    for (Runnable flush = endOfTurn.poll(); flush != null; flush = endOfTurn.poll()) {
+      guard(flush);
+    }
+  }
+}

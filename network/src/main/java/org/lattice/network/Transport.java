@@ -1,0 +1,51 @@
+package org.lattice.network;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** The one place that chooses Netty's transport: epoll on Linux, NIO elsewhere. */
+public final class Transport {
+  private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+
+  private Transport() {}
+
+  public static EventLoopGroup newGroup(String name, int threads) {
+    IoHandlerFactory handlers = LINUX ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), handlers);
+  }
+
+  public static Bootstrap client(EventLoopGroup group) {
+    return new Bootstrap()
+        .group(group)
+        .channel(LINUX ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true);
+  }
+
+  public static ServerBootstrap server(EventLoopGroup group) {
+    return new ServerBootstrap()
+        .group(group)
+        .channel(LINUX ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /** Keeps a backlog in the process, where urgent messages can pass it, and out of the kernel. */
+  static void limitUnsentBytes(SocketChannel channel, long bytes) {
+    if (LINUX) {
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, bytes);
+    }
+  }
+}
