@@ -1,113 +1,191 @@
 package org.lattice.document;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The server's document. Signatures only so far. */
-@SuppressWarnings("DoNotCallSuggester")
-public final class Conversation {
-  private Conversation() {}
+/**
+ * The server's document: a conversation at the head of its history. It holds what is needed to
+ * check and rebase a delta from any earlier version, so it never reads history.
+ */
+public final class Conversation extends Document {
+  private static final String FIRST_HASH_PREFIX = "lattice-conversation-1:";
 
+  private static final int EMPTY_BYTES = 900;
+  private static final int PARTICIPANT_BYTES = 160;
+  private static final int MESSAGE_BYTES = 400;
+  private static final int PACKED_ITEM_BYTES = 3;
+  private static final int STAMPED_ITEM_BYTES = 14;
+  private static final int ITEMS_STAMPED_PER_VERSION = 32;
+
+  /** Where a history ends. */
+  record Head(int version, ByteString hash, long timeMillis) {}
+
+  private final String id;
+  private Head head;
+  private @Nullable ByteString content;
+
+  final Participants participants = new Participants();
+  final Writers writers = new Writers();
+  Attributes attributes = Attributes.NONE;
+  Totals totals = Totals.ZERO;
+
+  Conversation(String id, Head head) {
+    this.id = id;
+    this.head = head;
+  }
+
+  /** The history hash at version 0. It binds the id, and so the host. */
   public static ByteString firstHash(String id) {
-    throw new UnsupportedOperationException();
+    return Sha256.of(ByteString.copyFromUtf8(FIRST_HASH_PREFIX + id));
   }
 
+  /** Version 0, which only a delta that creates the conversation can follow. */
   public static Conversation empty(String id) {
-    throw new UnsupportedOperationException();
+    checkArgument(Names.isConversation(id), "a conversation id must be host-domain/name");
+    return new Conversation(id, new Head(0, firstHash(id), 0));
   }
 
+  /**
+   * Reads what {@link #save} wrote.
+   *
+   * @throws IllegalArgumentException if it is damaged or in an unknown format
+   */
   public static Conversation load(ByteString saved) {
-    throw new UnsupportedOperationException();
+    return SavedForm.read(saved);
   }
 
+  /** Everything, stamps included. Unlike {@link #content}, it may differ between servers. */
   public ByteString save() {
-    throw new UnsupportedOperationException();
+    return SavedForm.write(this);
   }
 
   public String id() {
-    throw new UnsupportedOperationException();
+    return id;
   }
 
   public long version() {
-    throw new UnsupportedOperationException();
+    return head.version;
   }
 
-  public long timeMillis() {
-    throw new UnsupportedOperationException();
-  }
-
-  public long weight() {
-    throw new UnsupportedOperationException();
-  }
-
+  /** The history hash at {@link #version}. */
   public ByteString hash() {
-    throw new UnsupportedOperationException();
+    return head.hash;
   }
 
+  /** The time of the last entry. */
+  public long timeMillis() {
+    return head.timeMillis;
+  }
+
+  /** About how many bytes of heap this takes. It does not walk the messages. */
+  public long weight() {
+    long stampedItems = Math.min(totals.items(), ITEMS_STAMPED_PER_VERSION * version());
+    return EMPTY_BYTES
+        + attributes.weight()
+        + (long) PARTICIPANT_BYTES * participants.count()
+        + (long) MESSAGE_BYTES * totals.messages()
+        + PACKED_ITEM_BYTES * totals.items()
+        + STAMPED_ITEM_BYTES * stampedItems
+        + totals.attributeWeight()
+        + writers.weight();
+  }
+
+  /**
+   * As the host: checks a delta, rebases it and applies it as the next version. The caller checks
+   * the base hash, which takes history. After a refusal nothing has changed.
+   */
   public Entry order(Delta delta, long timeMillis) throws Refusal {
-    throw new UnsupportedOperationException();
+    long entryMillis = Math.max(timeMillis, head.timeMillis);
+    Draft draft = new Draft(this, delta, entryMillis);
+    Entry entry = Entry.of(delta, draft.rebased(), entryMillis);
+    commit(draft, entry);
+    return entry;
   }
 
+  /** As a follower: repeats {@link #order}, and refuses an entry that differs from the result. */
   public void replay(Entry entry) throws Refusal {
-    throw new UnsupportedOperationException();
+    Draft draft = new Draft(this, entry.delta(), entry.timeMillis());
+    if (entry.timeMillis() < head.timeMillis) {
+      throw new Refusal(Refusal.BAD_ENTRY, "The entry's time is before the previous entry's.");
+    }
+    if (!draft.rebased().equals(entry.ops())) {
+      throw new Refusal(Refusal.BAD_ENTRY, "The entry is not what its delta rebases to.");
+    }
+    commit(draft, entry);
   }
 
+  private void commit(Draft draft, Entry entry) {
+    draft.commit();
+    head = new Head(head.version + 1, entry.hashAfter(head.hash), entry.timeMillis());
+    content = null;
+  }
+
+  /** The number of the writer's last applied delta, or 0. */
   public long lastNumber(WriterId writer) {
-    throw new UnsupportedOperationException();
+    return writers.get(writer).number;
   }
 
+  @Override
   public @Nullable Role role(String address) {
-    throw new UnsupportedOperationException();
+    return participants.role(address);
   }
 
+  @Override
   public Map<String, Role> participants() {
-    throw new UnsupportedOperationException();
+    return participants.roles();
   }
 
+  /** The participants' domains, sorted. Immutable, and the same instance until they change. */
   public Set<String> domains() {
-    throw new UnsupportedOperationException();
+    return participants.domains();
   }
 
-  public Map<String, String> attributes() {
-    throw new UnsupportedOperationException();
+  @Override
+  Attributes ownAttributes() {
+    return attributes;
   }
 
-  public List<MessageInfo> messages() {
-    throw new UnsupportedOperationException();
-  }
-
-  public @Nullable MessageInfo message(long id) {
-    throw new UnsupportedOperationException();
-  }
-
-  public int length(long message) {
-    throw new UnsupportedOperationException();
-  }
-
-  public String text(long message) {
-    throw new UnsupportedOperationException();
-  }
-
-  public List<Span> spans(long message) {
-    throw new UnsupportedOperationException();
-  }
-
+  /** Kept until the next change. */
+  @Override
   public ByteString content() {
-    throw new UnsupportedOperationException();
+    if (content == null) {
+      content = super.content();
+    }
+    return content;
   }
 
-  public ByteString contentHash() {
-    throw new UnsupportedOperationException();
-  }
-
+  /**
+   * Maps a cursor to the head, or returns -1 if it does not fit. The position counts as in the
+   * writer's next delta, so all its earlier deltas must be applied.
+   */
   public int locate(WriterId writer, long baseVersion, long message, int position) {
-    throw new UnsupportedOperationException();
+    Message found = find(message);
+    if (found == null || position < 0 || baseVersion < 0 || baseVersion > version()) {
+      return View.NOT_FOUND;
+    }
+    View view = writers.peekView(writers.get(writer), (int) baseVersion);
+    return found.items.locate(view, 0, position);
   }
 
+  /** Turns visible positions at any version into an edit for a new writer with that base. */
   public Op.Edit editAt(long version, long message, List<VisibleEdit> edits) throws Refusal {
-    throw new UnsupportedOperationException();
+    if (version < 0 || version > version()) {
+      throw new Refusal(Refusal.BAD_BASE, "There is no version " + version + ".");
+    }
+    Message found = find(message);
+    if (found == null) {
+      throw Draft.noMessage(message);
+    }
+    try {
+      return VisibleEdits.toEdit(
+          message, edits, VisibleEdits.afterVisibleAt(found.items, (int) version));
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new Refusal(Refusal.DOES_NOT_FIT, "The edit cannot apply: " + e.getMessage() + ".");
+    }
   }
 }

@@ -1,138 +1,325 @@
 package org.lattice.document;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.proto.DocumentProto;
 
 /**
- * The client's document. Put the operations that edits return into deltas, in order, before the
- * next applyRemote. Signatures only so far.
+ * The client's document: the host's at some version, plus one writer's unsaved operations.
+ *
+ * <p>Each editing method applies an operation and returns it. Put the operations into deltas in
+ * that order, each based on the version that was current when it was made. Then pass every version
+ * in order to {@link #applyRemote}, or to {@link #confirmOwn} if it is this writer's. Roles and
+ * limits are left to the host. An edit that throws has changed nothing.
+ *
+ * <p>Own items and formats are stamped with a count of own operations, and all others with 0. What
+ * the host has is then a {@link View} based on the count of saved operations, so saving a delta
+ * clears its marks without touching them.
  */
-@SuppressWarnings("DoNotCallSuggester")
-public final class LocalConversation {
-  private LocalConversation() {}
+public final class LocalConversation extends Document {
+  /** With this many unsaved operations, remembered counts repay their upkeep. */
+  private static final int BACKLOG_OPS = 32;
 
-  public static LocalConversation empty(String author) {
-    throw new UnsupportedOperationException();
+  private final String author;
+  private final Map<String, Role> savedRoles = new TreeMap<>();
+  private final Deque<Op> unsaved = new ArrayDeque<>(0);
+  private final List<Anchor> anchors = new ArrayList<>();
+  private Attributes savedAttributes = Attributes.NONE;
+  private int savedMessages;
+
+  /** The stamp of other people's changes. Its view is what the host has. */
+  private Stamp remote = remoteStamp(0);
+
+  private LocalConversation(String author) {
+    Valid.address(author);
+    this.author = author;
   }
 
+  /** Version 0. To create the conversation, first make the author its owner. */
+  public static LocalConversation empty(String author) {
+    return new LocalConversation(author);
+  }
+
+  /** Starts from a snapshot's {@link #content}. */
   public static LocalConversation load(String author, ByteString content)
       throws MalformedException {
-    throw new UnsupportedOperationException();
+    LocalConversation local = new LocalConversation(author);
+    try {
+      DocumentProto.Content in = DocumentProto.Content.parseFrom(content);
+      for (DocumentProto.Participant participant : in.getParticipantsList()) {
+        local.savedRoles.put(participant.getAddress(), Ops.role(participant.getRoleValue()));
+      }
+      local.savedAttributes = Ops.attributes(in.getAttributesList());
+      in.getMessagesList().forEach(local::loadMessage);
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      throw new MalformedException("content", e);
+    }
+    return local;
+  }
+
+  private void loadMessage(DocumentProto.Message in) {
+    checkArgument(find(in.getId()) == null, "message %s appears twice", in.getId());
+    Message message =
+        new Message(
+            new MessageInfo(
+                in.getId(), in.getParent(), in.getAuthor(), in.getTimeMs(), in.getDeleted()));
+    for (DocumentProto.Run run : in.getRunsList()) {
+      checkArgument(
+          message.items.size() + Integer.toUnsignedLong(run.getDeleted()) <= Limits.MESSAGE_ITEMS,
+          "a message has too many items");
+      message.items.append(Insertion.ofDeleted(run.getDeleted(), remote));
+      message.items.append(
+          new Insertion(run.getText(), Ops.attributes(run.getAttributesList()), remote));
+    }
+    place(savedMessages++, message);
   }
 
   public Op.Edit insert(long message, int position, String text) {
-    throw new UnsupportedOperationException();
+    return insert(message, position, text, Attributes.NONE);
   }
 
+  /** Inserts directly after the visible item on the left. */
   public Op.Edit insert(long message, int position, String text, Attributes attributes) {
-    throw new UnsupportedOperationException();
+    return edit(message, List.of(new VisibleEdit.Splice(position, 0, text, attributes)));
   }
 
   public Op.Edit delete(long message, int position, int count) {
-    throw new UnsupportedOperationException();
+    return edit(message, List.of(VisibleEdit.delete(position, count)));
   }
 
   public Op.Edit format(long message, int position, int count, Attributes attributes) {
-    throw new UnsupportedOperationException();
+    return edit(message, List.of(new VisibleEdit.Format(position, count, attributes)));
   }
 
+  /**
+   * Makes several changes to one message.
+   *
+   * @throws IndexOutOfBoundsException if one is outside the text
+   * @throws IllegalArgumentException if they are out of order, invalid or all empty
+   */
   public Op.Edit edit(long message, List<VisibleEdit> edits) {
-    throw new UnsupportedOperationException();
+    return own(VisibleEdits.toEdit(message, edits, get(message).items::afterLive));
   }
 
+  /** Adds an empty message with a random id. The parent is 0 at the top level. */
   public Op addMessage(long id, long parent) {
-    throw new UnsupportedOperationException();
+    return own(new Op.AddMessage(id, parent));
   }
 
+  /** Flags a message and deletes the text that is visible now. Put both in one delta. */
   public List<Op> deleteMessage(long id) {
-    throw new UnsupportedOperationException();
+    Op flag = own(new Op.DeleteMessage(id));
+    return length(id) == 0 ? List.of(flag) : List.of(flag, delete(id, 0, length(id)));
   }
 
   public Op setParticipant(String address, Role role) {
-    throw new UnsupportedOperationException();
+    return own(new Op.SetParticipant(address, role));
   }
 
   public Op removeParticipant(String address) {
-    throw new UnsupportedOperationException();
+    return own(new Op.RemoveParticipant(address));
   }
 
+  /** An empty value removes the attribute. */
   public Op setAttribute(String key, String value) {
-    throw new UnsupportedOperationException();
+    return own(new Op.SetAttribute(key, value));
   }
 
-  /** Applies and marks an operation made elsewhere, such as a stored unsaved one. */
+  private <T extends Op> T own(T op) {
+    applyOwn(op);
+    return op;
+  }
+
+  /** Applies an operation of this writer that was made elsewhere, such as a stored unsaved one. */
   public void applyOwn(Op op) {
-    throw new UnsupportedOperationException();
+    switch (op) {
+      case Op.Edit edit -> {
+        int version = Math.addExact(remote.view().base(), unsaved.size() + 1);
+        View everything = new View(version, View.NO_WRITER);
+        applyEdit(edit, everything, new Stamp(version, 0, remote.view()));
+      }
+      case Op.AddMessage add -> {
+        checkArgument(find(add.id()) == null, "message %s exists already", add.id());
+        checkArgument(add.parent() == 0 || find(add.parent()) != null, "there is no such parent");
+        place(
+            messageCount(), new Message(new MessageInfo(add.id(), add.parent(), author, 0, false)));
+      }
+      case Op.DeleteMessage delete -> get(delete.id()).markDeleted();
+      case Op.SetParticipant _, Op.RemoveParticipant _, Op.SetAttribute _ -> {
+        // Readers lay these over the saved state.
+      }
+    }
+    unsaved.add(op);
   }
 
-  /** Applies the next version, written by another writer. */
+  /**
+   * Applies the next version, which another writer made.
+   *
+   * @param ops as the host rebased them
+   * @throws IllegalArgumentException if they do not fit; load a snapshot then
+   */
   public void applyRemote(String author, long timeMillis, List<Op> ops) {
-    throw new UnsupportedOperationException();
+    if (unsaved.size() >= BACKLOG_OPS) {
+      remote.view().startRemembering();
+    }
+    for (Op op : ops) {
+      if (op instanceof Op.Edit edit) {
+        applyEdit(edit, remote.view(), remote);
+      } else {
+        save(op, author, timeMillis);
+      }
+    }
   }
 
-  /** Applies the next version, which is this writer's oldest unsaved delta. */
+  /**
+   * Applies the next version, which is this writer's oldest unsaved delta. Call it when that
+   * version's turn comes, not on an acknowledgement, which may overtake earlier versions.
+   */
   public void confirmOwn(long timeMillis, int opCount) {
-    throw new UnsupportedOperationException();
+    checkArgument(
+        opCount > 0 && opCount <= unsaved.size(),
+        "cannot confirm %s of %s unsaved operations",
+        opCount,
+        unsaved.size());
+    for (int i = 0; i < opCount; i++) {
+      save(unsaved.remove(), author, timeMillis);
+    }
+    remote = remoteStamp(remote.view().base() + opCount);
+  }
+
+  private static Stamp remoteStamp(int savedOps) {
+    return new Stamp(0, 0, new View(savedOps, View.NO_WRITER));
+  }
+
+  private void applyEdit(Op.Edit edit, View counted, Stamp stamp) {
+    Message message = get(edit.message());
+    Op.Edit local = message.items.rebase(edit, counted, ItemTree.Side.RIGHT);
+    if (local == null) {
+      throw new IllegalArgumentException("an edit runs past the end of message " + edit.message());
+    }
+    message.items.apply(local, stamp);
+    for (Anchor anchor : anchors) {
+      anchor.follow(message, local);
+    }
+  }
+
+  /** Takes in what the host's order means for everything but items. */
+  private void save(Op op, String opAuthor, long timeMillis) {
+    switch (op) {
+      case Op.Edit _ -> {}
+      case Op.AddMessage add -> {
+        Message message = find(add.id());
+        boolean deleted = message != null && message.info.deleted();
+        MessageInfo info = new MessageInfo(add.id(), add.parent(), opAuthor, timeMillis, deleted);
+        if (message == null) {
+          message = new Message(info);
+        } else {
+          checkArgument(savedMessages < messageCount(), "message %s exists already", add.id());
+          message.info = info;
+        }
+        place(savedMessages++, message);
+      }
+      case Op.DeleteMessage delete -> get(delete.id()).markDeleted();
+      case Op.SetParticipant _, Op.RemoveParticipant _ -> changeRoles(savedRoles, op);
+      case Op.SetAttribute _ -> savedAttributes = changeAttributes(savedAttributes, op);
+    }
+  }
+
+  private static void changeRoles(Map<String, Role> roles, Op op) {
+    if (op instanceof Op.SetParticipant set) {
+      roles.put(set.address(), set.role());
+    } else if (op instanceof Op.RemoveParticipant remove) {
+      roles.remove(remove.address());
+    }
+  }
+
+  private static Attributes changeAttributes(Attributes attributes, Op op) {
+    return op instanceof Op.SetAttribute set
+        ? attributes.with(Attributes.of(set.key(), set.value()))
+        : attributes;
   }
 
   public int unsavedOps() {
-    throw new UnsupportedOperationException();
+    return unsaved.size();
   }
 
-  /** What unsaved operations inserted. After a refusal, keep it and load a new snapshot. */
+  /**
+   * The text that unsaved operations inserted and that is still there, with a line break between
+   * separate pieces. After a refusal, keep it for the user and load a new snapshot: deleted text is
+   * gone from this document, so it cannot roll back.
+   */
   public String unsavedText() {
-    throw new UnsupportedOperationException();
-  }
-
-  public @Nullable Role role(String address) {
-    throw new UnsupportedOperationException();
-  }
-
-  public Map<String, Role> participants() {
-    throw new UnsupportedOperationException();
-  }
-
-  public Map<String, String> attributes() {
-    throw new UnsupportedOperationException();
-  }
-
-  public List<MessageInfo> messages() {
-    throw new UnsupportedOperationException();
-  }
-
-  public @Nullable MessageInfo message(long id) {
-    throw new UnsupportedOperationException();
-  }
-
-  public int length(long message) {
-    throw new UnsupportedOperationException();
-  }
-
-  public String text(long message) {
-    throw new UnsupportedOperationException();
-  }
-
-  public List<Span> spans(long message) {
-    throw new UnsupportedOperationException();
-  }
-
-  public ByteString content() {
-    throw new UnsupportedOperationException();
-  }
-
-  public ByteString contentHash() {
-    throw new UnsupportedOperationException();
+    StringBuilder text = new StringBuilder();
+    for (int m = 0; m < messageCount(); m++) {
+      boolean adjoins = false;
+      for (Leaf leaf : get(messageId(m)).items.leaves()) {
+        for (int i = 0; i < leaf.size; i++) {
+          if (leaf.item(i) >= 0) {
+            boolean isUnsaved = leaf.version(i) > remote.view().base();
+            if (isUnsaved) {
+              text.append(adjoins || text.isEmpty() ? "" : "\n").appendCodePoint(leaf.item(i));
+            }
+            adjoins = isUnsaved;
+          }
+        }
+      }
+    }
+    return text.toString();
   }
 
   /** A cursor at a visible position. */
   public Anchor anchor(long message, int position) {
-    throw new UnsupportedOperationException();
+    Anchor anchor = new Anchor(get(message), 0, anchors);
+    anchor.moveTo(position);
+    anchors.add(anchor);
+    return anchor;
   }
 
-  /** A cursor from the server, counted at the last applied version. */
+  /** A cursor from the server, whose position counts all items of the last applied version. */
   public Anchor remoteAnchor(long message, int itemPosition) {
-    throw new UnsupportedOperationException();
+    Message found = get(message);
+    int local = found.items.locate(remote.view(), 0, Math.max(itemPosition, 0));
+    Anchor anchor =
+        new Anchor(found, local == View.NOT_FOUND ? found.items.size() : local, anchors);
+    anchors.add(anchor);
+    return anchor;
+  }
+
+  @Override
+  public Map<String, Role> participants() {
+    Map<String, Role> roles = unsaved.isEmpty() ? savedRoles : new TreeMap<>(savedRoles);
+    unsaved.forEach(op -> changeRoles(roles, op));
+    return Collections.unmodifiableMap(roles);
+  }
+
+  @Override
+  public @Nullable Role role(String address) {
+    for (Op op : unsaved.reversed()) {
+      if (op instanceof Op.SetParticipant set && set.address().equals(address)) {
+        return set.role();
+      } else if (op instanceof Op.RemoveParticipant remove && remove.address().equals(address)) {
+        return null;
+      }
+    }
+    return savedRoles.get(address);
+  }
+
+  @Override
+  Attributes ownAttributes() {
+    Attributes attributes = savedAttributes;
+    for (Op op : unsaved) {
+      attributes = changeAttributes(attributes, op);
+    }
+    return attributes;
   }
 }

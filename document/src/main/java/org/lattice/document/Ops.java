@@ -60,15 +60,15 @@ public final class Ops {
   }
 
   static DocumentProto.Participant encode(String address, Role role) {
-    return DocumentProto.Participant.newBuilder()
-        .setAddress(address)
-        .setRole(
-            switch (role) {
-              case READER -> DocumentProto.Role.READER;
-              case EDITOR -> DocumentProto.Role.EDITOR;
-              case OWNER -> DocumentProto.Role.OWNER;
-            })
-        .build();
+    return DocumentProto.Participant.newBuilder().setAddress(address).setRole(encode(role)).build();
+  }
+
+  static DocumentProto.Role encode(Role role) {
+    return switch (role) {
+      case READER -> DocumentProto.Role.READER;
+      case EDITOR -> DocumentProto.Role.EDITOR;
+      case OWNER -> DocumentProto.Role.OWNER;
+    };
   }
 
   public static Op decode(DocumentProto.Op op) throws MalformedException {

@@ -1,0 +1,159 @@
+package org.lattice.document;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Up to 32 subtrees. Their totals are repeated here, so a walk touches only those it enters. */
+final class Branch extends Node {
+  static final int MAX_CHILDREN = 32;
+
+  private static final int TOTALS_PER_CHILD = 3;
+
+  private Node[] children;
+  private int[] totals;
+  private Object identity = new Object();
+
+  Branch(List<? extends Node> children, int generation) {
+    this.generation = generation;
+    this.children = children.toArray(Node[]::new);
+    this.totals = new int[TOTALS_PER_CHILD * children.size()];
+    for (int i = 0; i < children.size(); i++) {
+      refresh(i);
+    }
+    sumTotals();
+  }
+
+  private Branch(Branch original) {
+    children = original.children.clone();
+    totals = original.totals.clone();
+    identity = original.identity;
+    sumTotals();
+  }
+
+  /** Names this stretch of items in a {@link View}. It survives a copy, but not a split. */
+  Object identity() {
+    return identity;
+  }
+
+  int childCount() {
+    return children.length;
+  }
+
+  Node child(int index) {
+    return children[index];
+  }
+
+  int size(int index) {
+    return totals[TOTALS_PER_CHILD * index];
+  }
+
+  int live(int index) {
+    return totals[TOTALS_PER_CHILD * index + 1];
+  }
+
+  int newest(int index) {
+    return totals[TOTALS_PER_CHILD * index + 2];
+  }
+
+  @Override
+  boolean isFull() {
+    return children.length == MAX_CHILDREN;
+  }
+
+  @Override
+  int insert(int position, Insertion insertion) {
+    int index = 0;
+    int offset = position;
+    while (offset > size(index)) {
+      offset -= size(index++);
+    }
+    if (writable(index).isFull()) {
+      splitChild(index, offset, insertion);
+      if (offset > size(index) || children[index].isFull()) {
+        offset -= size(index++);
+      }
+    }
+    Node child = children[index];
+    int count = child.insert(offset, insertion);
+    size += count;
+    live += child.live - live(index);
+    newest = Math.max(newest, child.newest);
+    refresh(index);
+    if (!insertion.stamp.isUnsaved()) {
+      insertion.stamp.view().addSeen(this, count);
+    }
+    return count;
+  }
+
+  @Override
+  long update(int from, int to, Update update) {
+    long weight = 0;
+    for (int index = 0, start = 0; start < to; start += size(index++)) {
+      if (from < start + size(index)) {
+        Node child = writable(index);
+        weight += child.update(Math.max(from - start, 0), Math.min(to - start, child.size), update);
+        live += child.live - live(index);
+        refresh(index);
+      }
+    }
+    return weight;
+  }
+
+  @Override
+  Branch split(int position, Insertion insertion) {
+    int half = children.length / 2;
+    Branch right = new Branch(Arrays.asList(children).subList(half, children.length), generation);
+    resize(half);
+    identity = new Object();
+    sumTotals();
+    return right;
+  }
+
+  @Override
+  Branch copy() {
+    return new Branch(this);
+  }
+
+  private void splitChild(int index, int offset, Insertion insertion) {
+    Node right = children[index].split(offset, insertion);
+    int moved = children.length - index;
+    resize(children.length + 1);
+    System.arraycopy(children, index, children, index + 1, moved);
+    int at = TOTALS_PER_CHILD * index;
+    System.arraycopy(totals, at, totals, at + TOTALS_PER_CHILD, TOTALS_PER_CHILD * moved);
+    children[index + 1] = right;
+    refresh(index);
+    refresh(index + 1);
+  }
+
+  private void resize(int childCount) {
+    children = Arrays.copyOf(children, childCount);
+    totals = Arrays.copyOf(totals, TOTALS_PER_CHILD * childCount);
+  }
+
+  private Node writable(int index) {
+    // Storing only a copy spares the usual case the collector's write barrier.
+    if (children[index].generation != generation) {
+      children[index] = children[index].writableBy(generation);
+    }
+    return children[index];
+  }
+
+  private void refresh(int index) {
+    Node child = children[index];
+    totals[TOTALS_PER_CHILD * index] = child.size;
+    totals[TOTALS_PER_CHILD * index + 1] = child.live;
+    totals[TOTALS_PER_CHILD * index + 2] = child.newest;
+  }
+
+  private void sumTotals() {
+    size = 0;
+    live = 0;
+    newest = 0;
+    for (int i = 0; i < children.length; i++) {
+      size += size(i);
+      live += live(i);
+      newest = Math.max(newest, newest(i));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package org.lattice.document;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.proto.DocumentProto;
+
+/**
+ * What can be read of a conversation, on a server or a client. Positions and lengths count visible
+ * code points. Methods that take a message's id throw {@link IllegalArgumentException} if there is
+ * none, unless they say otherwise. Not thread-safe, even for reading.
+ */
+public abstract sealed class Document permits Conversation, LocalConversation {
+  private final List<Message> inOrder = new ArrayList<>(2);
+  private final Map<Long, Message> byId = HashMap.newHashMap(2);
+
+  Document() {}
+
+  /** Sorted by address. Unmodifiable; copy it to keep it across a change. */
+  public abstract Map<String, Role> participants();
+
+  /** Null for someone who is not a participant. */
+  public abstract @Nullable Role role(String address);
+
+  /** The conversation's own attributes, such as its title. Immutable. */
+  public final Map<String, String> attributes() {
+    return ownAttributes().asMap();
+  }
+
+  abstract Attributes ownAttributes();
+
+  public final int messageCount() {
+    return inOrder.size();
+  }
+
+  /** The id of the {@code index}th of {@link #messages}. */
+  public final long messageId(int index) {
+    return inOrder.get(index).info.id();
+  }
+
+  /** In host order, so a parent comes before its replies. A client's unsaved ones come last. */
+  public final List<MessageInfo> messages() {
+    return inOrder.stream().map(message -> message.info).toList();
+  }
+
+  /** Null if there is none. */
+  public final @Nullable MessageInfo message(long id) {
+    Message message = find(id);
+    return message == null ? null : message.info;
+  }
+
+  public final int length(long message) {
+    return get(message).items.live();
+  }
+
+  public final String text(long message) {
+    StringBuilder text = new StringBuilder();
+    Run.of(get(message).items).forEach(run -> text.append(run.text()));
+    return text.toString();
+  }
+
+  /** The visible text in as few spans as possible. */
+  public final List<Span> spans(long message) {
+    List<Run> runs = Run.of(get(message).items);
+    runs.removeIf(run -> run.text().isEmpty());
+    List<Span> spans = new ArrayList<>();
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < runs.size(); i++) {
+      Attributes attributes = runs.get(i).attributes();
+      text.append(runs.get(i).text());
+      if (i + 1 == runs.size() || !runs.get(i + 1).attributes().equals(attributes)) {
+        spans.add(new Span(text.toString(), attributes));
+        text.setLength(0);
+      }
+    }
+    return spans;
+  }
+
+  /** The attributes of the visible item that follows {@code position}. */
+  public final Attributes attributesAt(long message, int position) {
+    ItemTree items = get(message).items;
+    Objects.checkIndex(position, items.live());
+    return items.attributes(items.afterLive(position + 1) - 1);
+  }
+
+  /** The canonical {@code Content}. A client's equals the server's while nothing is unsaved. */
+  public ByteString content() {
+    DocumentProto.Content.Builder content = DocumentProto.Content.newBuilder();
+    participants().forEach((address, role) -> content.addParticipants(Ops.encode(address, role)));
+    content.addAllAttributes(Ops.encode(ownAttributes()));
+    for (Message message : inOrder) {
+      content.addMessages(encode(message));
+    }
+    return content.build().toByteString();
+  }
+
+  /** SHA-256 of {@link #content}. */
+  public final ByteString contentHash() {
+    return Sha256.of(content());
+  }
+
+  private static DocumentProto.Message encode(Message message) {
+    DocumentProto.Message.Builder out =
+        DocumentProto.Message.newBuilder()
+            .setId(message.info.id())
+            .setParent(message.info.parent())
+            .setAuthor(message.info.author())
+            .setTimeMs(message.info.timeMillis())
+            .setDeleted(message.info.deleted());
+    for (Run run : Run.of(message.items)) {
+      out.addRuns(
+          DocumentProto.Run.newBuilder()
+              .setDeleted(run.deleted())
+              .setText(run.text())
+              .addAllAttributes(Ops.encode(run.attributes())));
+    }
+    return out.build();
+  }
+
+  final @Nullable Message find(long id) {
+    return byId.get(id);
+  }
+
+  final Message get(long id) {
+    Message message = find(id);
+    if (message == null) {
+      throw new IllegalArgumentException("there is no message " + id);
+    }
+    return message;
+  }
+
+  /** Puts a message at an index of the order, moving it if it is here already. */
+  final void place(int index, Message message) {
+    if (byId.put(message.info.id(), message) != null) {
+      inOrder.remove(inOrder.lastIndexOf(message));
+    }
+    inOrder.add(index, message);
+  }
+}

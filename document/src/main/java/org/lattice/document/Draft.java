@@ -1,0 +1,230 @@
+package org.lattice.document;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A delta, checked and rebased but not yet applied. Dropping a draft leaves the conversation as it
+ * was; {@link #commit} cannot fail.
+ *
+ * <p>An operation counts what the ones before it inserted, so edits go into forks of their
+ * messages. The last operation has nothing after it and waits for the commit, so a keystroke copies
+ * nothing.
+ */
+final class Draft {
+  private final Conversation conversation;
+  private final Delta delta;
+  private final long timeMillis;
+  private final Writers.Writer writer;
+  private final Stamp stamp;
+  private final List<Op> rebased;
+
+  private final RoleChanges roles;
+  private final Map<Long, Message> added = new HashMap<>();
+  private final Map<Long, ItemTree> forks = new HashMap<>();
+  private Attributes attributes;
+  private Totals totals;
+  private long touchedItems;
+
+  /** Null once the author has left. */
+  private @Nullable Role authorRole;
+
+  Draft(Conversation conversation, Delta delta, long timeMillis) throws Refusal {
+    this.conversation = conversation;
+    this.delta = delta;
+    this.timeMillis = timeMillis;
+    this.authorRole = admit(conversation, delta);
+    this.writer = conversation.writers.get(delta.writer());
+    checkSequence();
+    int head = (int) conversation.version();
+    View view = conversation.writers.takeView(writer, (int) delta.baseVersion(), head);
+    if (delta.ops().size() > 1) {
+      view.startRemembering();
+    }
+    this.stamp = new Stamp(head + 1, writer.index, view);
+    this.roles = new RoleChanges(conversation.participants);
+    this.attributes = conversation.attributes;
+    this.totals = conversation.totals;
+    this.rebased = new ArrayList<>(delta.ops().size());
+    for (Op op : delta.ops()) {
+      rebased.add(stage(op));
+    }
+  }
+
+  List<Op> rebased() {
+    return rebased;
+  }
+
+  /** Comes first, and tells a stranger nothing: not even whether the conversation exists. */
+  private static Role admit(Conversation conversation, Delta delta) throws Refusal {
+    String author = delta.writer().author();
+    Role role = conversation.role(author);
+    if (role != null) {
+      return role;
+    }
+    if (conversation.version() == 0
+        && Names.domainOf(author).equals(Names.hostOf(conversation.id()))
+        && delta.ops().getFirst().equals(new Op.SetParticipant(author, Role.OWNER))) {
+      return Role.OWNER;
+    }
+    throw notParticipant();
+  }
+
+  private void checkSequence() throws Refusal {
+    if (delta.number() != writer.number + 1 || !delta.previous().equals(writer.link)) {
+      throw new Refusal(
+          Refusal.BAD_SEQUENCE,
+          "Delta " + delta.number() + " does not follow its writer's delta " + writer.number + ".");
+    }
+    if (delta.baseVersion() > conversation.version()) {
+      throw new Refusal(Refusal.BAD_BASE, "The delta is based on a version that does not exist.");
+    }
+    if (delta.baseVersion() < writer.base) {
+      throw new Refusal(Refusal.BAD_BASE, "The delta's base is older than its writer's last one.");
+    }
+    checkLimit(conversation.version() + 1, Limits.VERSIONS, "versions of a conversation");
+    checkLimit(writer.index + 1L, Limits.WRITERS, "writers in a conversation");
+  }
+
+  private Op stage(Op op) throws Refusal {
+    if (authorRole == null) {
+      throw notParticipant();
+    }
+    if (authorRole == Role.READER
+        && !op.equals(new Op.RemoveParticipant(delta.writer().author()))) {
+      throw new Refusal(Refusal.FORBIDDEN, "You may only read this conversation.");
+    }
+    switch (op) {
+      case Op.Edit edit -> {
+        return stageEdit(edit);
+      }
+      case Op.AddMessage add -> stageMessage(add);
+      case Op.DeleteMessage delete -> message(delete.id());
+      case Op.SetParticipant set -> stageRole(authorRole, set.address(), set.role());
+      case Op.RemoveParticipant remove -> stageRole(authorRole, remove.address(), null);
+      case Op.SetAttribute set -> {
+        attributes = attributes.with(Attributes.of(set.key(), set.value()));
+        checkLimit(attributes.size(), Limits.ATTRIBUTES, "attributes of a conversation");
+      }
+    }
+    return op;
+  }
+
+  private void stageRole(Role actor, String address, @Nullable Role role) throws Refusal {
+    roles.set(actor, address, role);
+    authorRole = roles.role(delta.writer().author());
+  }
+
+  private void stageMessage(Op.AddMessage add) throws Refusal {
+    if (find(add.id()) != null) {
+      throw new Refusal(Refusal.DUPLICATE_MESSAGE, "Message " + add.id() + " exists already.");
+    }
+    Message message =
+        new Message(
+            new MessageInfo(add.id(), add.parent(), delta.writer().author(), timeMillis, false));
+    message.depth = add.parent() == 0 ? 1 : message(add.parent()).depth + 1;
+    checkLimit(message.depth, Limits.REPLY_DEPTH, "levels of replies");
+    checkLimit(totals.messages() + 1L, Limits.MESSAGES, "messages in a conversation");
+    checkGrowth(Limits.MESSAGE_WEIGHT);
+    totals = totals.plusMessage();
+    added.put(add.id(), message);
+  }
+
+  private Op.Edit stageEdit(Op.Edit edit) throws Refusal {
+    ItemTree fork = forks.get(edit.message());
+    ItemTree items = fork == null ? message(edit.message()).items : fork;
+    Op.Edit result = items.rebase(edit, stamp.view(), ItemTree.Side.LEFT);
+    if (result == null) {
+      throw new Refusal(
+          Refusal.DOES_NOT_FIT, "An edit runs past the end of message " + edit.message() + ".");
+    }
+    checkSize(edit, items);
+    boolean isLast = rebased.size() + 1 == delta.ops().size();
+    if (!isLast) {
+      apply(result, forks.computeIfAbsent(edit.message(), _ -> items.fork()));
+    }
+    return result;
+  }
+
+  private void checkSize(Op.Edit edit, ItemTree items) throws Refusal {
+    long inserted = 0;
+    long mostGrowth = 0;
+    for (Step step : edit.steps()) {
+      long count = step.count();
+      switch (step) {
+        case Step.Insert insert -> {
+          inserted += count;
+          mostGrowth += count * (Limits.ITEM_WEIGHT + insert.attributes().weight());
+        }
+        case Step.Delete _ -> touchedItems += count;
+        case Step.Format format -> {
+          touchedItems += count;
+          mostGrowth += count * format.attributes().weight();
+        }
+      }
+    }
+    checkLimit(items.size() + inserted, Limits.MESSAGE_ITEMS, "characters in a message");
+    checkLimit(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
+    checkGrowth(mostGrowth);
+  }
+
+  private void checkGrowth(long bytes) throws Refusal {
+    checkLimit(totals.bytes() + bytes, Limits.CONVERSATION_BYTES, "bytes in a conversation");
+  }
+
+  static void checkLimit(long value, long limit, String what) throws Refusal {
+    if (value > limit) {
+      throw new Refusal(Refusal.TOO_LARGE, "There may be at most " + limit + " " + what + ".");
+    }
+  }
+
+  void commit() {
+    for (Op op : rebased) {
+      if (op instanceof Op.AddMessage add) {
+        conversation.place(conversation.messageCount(), requireNonNull(added.get(add.id())));
+      } else if (op instanceof Op.DeleteMessage delete) {
+        conversation.get(delete.id()).markDeleted();
+      }
+    }
+    forks.forEach((id, fork) -> conversation.get(id).items = fork);
+    if (rebased.getLast() instanceof Op.Edit edit) {
+      apply(edit, conversation.get(edit.message()).items);
+    }
+    roles.commit();
+    conversation.attributes = attributes;
+    conversation.totals = totals;
+    conversation.writers.advance(writer, delta, stamp.view());
+  }
+
+  private void apply(Op.Edit edit, ItemTree items) {
+    Totals others = totals.minus(items);
+    items.apply(edit, stamp);
+    totals = others.plus(items);
+  }
+
+  private @Nullable Message find(long id) {
+    Message message = conversation.find(id);
+    return message == null ? added.get(id) : message;
+  }
+
+  private Message message(long id) throws Refusal {
+    Message message = find(id);
+    if (message == null) {
+      throw noMessage(id);
+    }
+    return message;
+  }
+
+  static Refusal noMessage(long id) {
+    return new Refusal(Refusal.NO_MESSAGE, "There is no message " + id + ".");
+  }
+
+  private static Refusal notParticipant() {
+    return new Refusal(Refusal.NOT_PARTICIPANT, "You are not a participant of this conversation.");
+  }
+}

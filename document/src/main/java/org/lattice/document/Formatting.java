@@ -1,0 +1,48 @@
+package org.lattice.document;
+
+import org.jspecify.annotations.Nullable;
+
+/** One format passing over items. Items that were alike share one result. */
+final class Formatting {
+  private final Attributes format;
+  private final Stamp stamp;
+
+  private @Nullable Attributes attributesBefore;
+  private @Nullable FormatMark marksBefore;
+  private Attributes attributes = Attributes.NONE;
+  private @Nullable FormatMark marks;
+
+  Formatting(Attributes format, Stamp stamp) {
+    this.format = format;
+    this.stamp = stamp;
+  }
+
+  boolean leavesMarks() {
+    return stamp.isUnsaved();
+  }
+
+  /** Works out the {@link #attributes} and {@link #marks} that an item has afterwards. */
+  @SuppressWarnings("ReferenceEquality") // Comparing marks by value would walk their chains.
+  void visit(Attributes itemAttributes, @Nullable FormatMark itemMarks) {
+    if (itemAttributes.equals(attributesBefore) && itemMarks == marksBefore) {
+      return;
+    }
+    attributesBefore = itemAttributes;
+    marksBefore = itemMarks;
+    if (leavesMarks()) {
+      attributes = itemAttributes.with(format);
+      marks = FormatMark.add(itemMarks, format, stamp);
+    } else {
+      attributes = itemAttributes.with(FormatMark.mask(itemMarks, format, stamp.view().base()));
+      marks = itemMarks;
+    }
+  }
+
+  Attributes attributes() {
+    return attributes;
+  }
+
+  @Nullable FormatMark marks() {
+    return marks;
+  }
+}

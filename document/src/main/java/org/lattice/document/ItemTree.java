@@ -1,0 +1,230 @@
+package org.lattice.document;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stamped index: one message's items in a B-tree, each with the {@link Stamp} that inserted it.
+ * Items are never removed, so nodes only split.
+ */
+final class ItemTree {
+  /** Which side of a gap's unseen items an insert takes. The delta ordered later goes left. */
+  enum Side {
+    LEFT,
+    RIGHT
+  }
+
+  private Node root;
+  private int generation;
+  private long attributeWeight;
+
+  ItemTree() {
+    root = new Leaf();
+  }
+
+  ItemTree(List<Leaf> leaves, long attributeWeight) {
+    List<? extends Node> level = leaves;
+    while (level.size() > 1) {
+      level =
+          Lists.partition(level, Branch.MAX_CHILDREN * 3 / 4).stream()
+              .map(children -> new Branch(children, 0))
+              .toList();
+    }
+    this.root = level.getFirst();
+    this.attributeWeight = attributeWeight;
+  }
+
+  private ItemTree(ItemTree original) {
+    root = original.root;
+    generation = original.generation + 1;
+    attributeWeight = original.attributeWeight;
+  }
+
+  /** A copy that shares nodes until it changes them. Change this tree only after dropping it. */
+  ItemTree fork() {
+    return new ItemTree(this);
+  }
+
+  /** Items, deleted ones included. */
+  int size() {
+    return root.size;
+  }
+
+  int live() {
+    return root.live;
+  }
+
+  long attributeWeight() {
+    return attributeWeight;
+  }
+
+  /**
+   * Turns an edit that counts a view's items into one that counts all of them, in at most one pass.
+   * Returns null if it runs past the view's end.
+   */
+  Op.@Nullable Edit rebase(Op.Edit edit, View view, Side side) {
+    long span = 0;
+    for (Step step : edit.steps()) {
+      span += (long) step.keep() + (step instanceof Step.Insert ? 0 : step.count());
+    }
+    if (span > root.size) {
+      return null;
+    }
+    if (root.newest <= view.base()) {
+      return edit;
+    }
+    List<Step> steps = new ArrayList<>(edit.steps().size());
+    int at = 0;
+    for (Step step : edit.steps()) {
+      at =
+          step instanceof Step.Insert
+              ? rebaseInsert(step, at, view, side, steps)
+              : rebaseRange(step, at, view, steps);
+      if (at == View.NOT_FOUND) {
+        return null;
+      }
+    }
+    return steps.equals(edit.steps()) ? edit : new Op.Edit(edit.message(), steps);
+  }
+
+  private int rebaseInsert(Step step, int from, View view, Side side, List<Step> out) {
+    int at = locate(view, from, step.keep());
+    if (at == View.NOT_FOUND) {
+      return at;
+    }
+    if (side == Side.RIGHT) {
+      int afterNext = locate(view, at, 1);
+      at = afterNext == View.NOT_FOUND ? root.size : afterNext - 1;
+    }
+    out.add(step.moved(at - from, step.count()));
+    return at;
+  }
+
+  /** Adds one step for each stretch of the range that unseen items do not interrupt. */
+  private int rebaseRange(Step step, int from, View view, List<Step> out) {
+    int at = from;
+    for (int keep = step.keep(), left = step.count(); left > 0; keep = 0) {
+      int afterFirst = locate(view, at, keep + 1);
+      if (afterFirst == View.NOT_FOUND) {
+        return afterFirst;
+      }
+      int start = afterFirst - 1;
+      int end = view.firstUnseen(root, afterFirst, Math.min(start + left, root.size));
+      out.add(step.moved(start - at, end - start));
+      left -= end - start;
+      at = end;
+    }
+    return at;
+  }
+
+  /** The position after the view's {@code count}th item from {@code from} on, or -1. */
+  int locate(View view, int from, int count) {
+    return view.after(root, from, count);
+  }
+
+  /** Applies an edit that counts all items and fits. */
+  void apply(Op.Edit edit, Stamp stamp) {
+    root = root.writableBy(generation);
+    int at = 0;
+    for (Step step : edit.steps()) {
+      at += step.keep();
+      int end = at + step.count();
+      switch (step) {
+        case Step.Insert insert ->
+            insert(at, new Insertion(insert.text(), insert.attributes(), stamp));
+        case Step.Delete _ ->
+            attributeWeight +=
+                root.update(at, end, (leaf, from, to) -> leaf.delete(from, to, stamp.version()));
+        case Step.Format format -> {
+          Formatting formatting = new Formatting(format.attributes(), stamp);
+          attributeWeight +=
+              root.update(at, end, (leaf, from, to) -> leaf.format(from, to, formatting));
+        }
+      }
+      at = end;
+    }
+  }
+
+  /** Adds items at the end of a tree that is being built. */
+  void append(Insertion insertion) {
+    insert(root.size, insertion);
+  }
+
+  private void insert(int position, Insertion insertion) {
+    attributeWeight += (long) insertion.remaining() * insertion.attributes.weight();
+    int at = position;
+    while (insertion.remaining() > 0) {
+      if (root.isFull()) {
+        root = new Branch(List.of(root), generation);
+      }
+      at += root.insert(at, insertion);
+    }
+  }
+
+  /** The position directly after the {@code count}th live item; 0 for 0, and -1 past the end. */
+  int afterLive(int count) {
+    if (count < 0 || count > root.live) {
+      return View.NOT_FOUND;
+    }
+    int start = 0;
+    int left = count;
+    Node node = root;
+    while (node instanceof Branch branch) {
+      int i = 0;
+      for (; left > branch.live(i); i++) {
+        left -= branch.live(i);
+        start += branch.size(i);
+      }
+      node = branch.child(i);
+    }
+    return start + ((Leaf) node).afterLive(left);
+  }
+
+  int liveBefore(int position) {
+    int live = 0;
+    int offset = position;
+    Node node = root;
+    while (node instanceof Branch branch) {
+      int i = 0;
+      for (; offset > branch.size(i); i++) {
+        offset -= branch.size(i);
+        live += branch.live(i);
+      }
+      node = branch.child(i);
+    }
+    return live + ((Leaf) node).liveBefore(offset);
+  }
+
+  Attributes attributes(int position) {
+    int offset = position;
+    Node node = root;
+    while (node instanceof Branch branch) {
+      int i = 0;
+      for (; offset >= branch.size(i); i++) {
+        offset -= branch.size(i);
+      }
+      node = branch.child(i);
+    }
+    return ((Leaf) node).attributes(offset);
+  }
+
+  /** From left to right; at least one. */
+  List<Leaf> leaves() {
+    List<Leaf> leaves = new ArrayList<>();
+    collect(root, leaves);
+    return leaves;
+  }
+
+  private static void collect(Node node, List<Leaf> leaves) {
+    switch (node) {
+      case Leaf leaf -> leaves.add(leaf);
+      case Branch branch -> {
+        for (int i = 0; i < branch.childCount(); i++) {
+          collect(branch.child(i), leaves);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,355 @@
+package org.lattice.document;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to 128 neighbouring items, held in columns. A column exists only once the items differ in it,
+ * so plain Latin-1 text from one delta, or from a snapshot, costs a byte an item.
+ */
+final class Leaf extends Node {
+  private static final int MAX_ITEMS = 128;
+  private static final int GROWTH = 16;
+
+  /** An insertion this large splits a leaf where it lands, so that a paste fills whole leaves. */
+  private static final int BULK_ITEMS = 32;
+
+  private static final byte[] NO_BYTES = {};
+  private static final int[] NO_INTS = {};
+
+  private int capacity;
+
+  /** The code points, until {@link #wide} replaces it. */
+  private byte[] latin = NO_BYTES;
+
+  /** A code point, or for a deleted item {@link #deletedAt} the version that first deleted it. */
+  private int @Nullable [] wide;
+
+  /** Who inserted each item, and when. Empty while all have {@link #newest} and one writer. */
+  private int[] versions = NO_INTS;
+
+  private int[] writers = NO_INTS;
+  private int onlyWriter;
+
+  /** Null, as an element too, stands for no attributes. */
+  private @Nullable Attributes @Nullable [] attributes;
+
+  private @Nullable FormatMark @Nullable [] marks;
+
+  static int deletedAt(int version) {
+    return ~version;
+  }
+
+  /** A code point, or a negative number for a deleted item. */
+  int item(int index) {
+    return wide == null ? latin[index] & 0xff : wide[index];
+  }
+
+  boolean wasLiveAt(int index, int version) {
+    int item = item(index);
+    return version(index) <= version && (item >= 0 || ~item > version);
+  }
+
+  int version(int index) {
+    return isUniform() ? newest : versions[index];
+  }
+
+  int writer(int index) {
+    return isUniform() ? onlyWriter : writers[index];
+  }
+
+  Attributes attributes(int index) {
+    Attributes found = attributes == null ? null : attributes[index];
+    return found == null ? Attributes.NONE : found;
+  }
+
+  private boolean isUniform() {
+    return versions.length == 0;
+  }
+
+  /** How many items from {@code from} on the view sees. */
+  int countSeen(int from, View view) {
+    if (isUniform()) {
+      return view.sees(newest, onlyWriter) ? size - from : 0;
+    }
+    // The inner loop of a rebase: View.sees without branches, so that it compiles to vector code.
+    int base = view.base();
+    int writer = view.writer();
+    int unseen = 0;
+    for (int i = from; i < size; i++) {
+      int other = writers[i] ^ writer;
+      unseen += ((base - versions[i]) & (other | -other)) >>> 31;
+    }
+    return size - from - unseen;
+  }
+
+  /** The position directly after the {@code count}th live item, which must be here. */
+  int afterLive(int count) {
+    if (live == size) {
+      return count;
+    }
+    int position = 0;
+    for (int left = count; left > 0; position++) {
+      left -= ~item(position) >>> 31;
+    }
+    return position;
+  }
+
+  int liveBefore(int position) {
+    if (wide == null) {
+      return position;
+    }
+    int deleted = 0;
+    for (int i = 0; i < position; i++) {
+      deleted += wide[i] >>> 31;
+    }
+    return position - deleted;
+  }
+
+  @Override
+  boolean isFull() {
+    return size == MAX_ITEMS;
+  }
+
+  @Override
+  int insert(int position, Insertion insertion) {
+    int count = Math.min(insertion.remaining(), MAX_ITEMS - size);
+    if (size + count > capacity) {
+      takeColumns(this, 0, size + count);
+    }
+    Stamp stamp = insertion.stamp;
+    if (size == 0) {
+      onlyWriter = stamp.writer();
+    } else if (isUniform() && (stamp.version() != newest || stamp.writer() != onlyWriter)) {
+      addStampColumns();
+    }
+    shift(position, count);
+    size += count;
+    newest = Math.max(newest, stamp.version());
+    for (int i = position; i < position + count; i++) {
+      int item = insertion.next();
+      live += item >= 0 ? 1 : 0;
+      setItem(i, item);
+      setAttributes(i, insertion.attributes);
+      if (!isUniform()) {
+        versions[i] = stamp.version();
+        writers[i] = stamp.writer();
+      }
+      if (marks != null) {
+        marks[i] = null;
+      }
+    }
+    return count;
+  }
+
+  @Override
+  long update(int from, int to, Update update) {
+    return update.apply(this, from, to);
+  }
+
+  /** Returns the change in attribute weight. */
+  long delete(int from, int to, int version) {
+    long weight = 0;
+    for (int i = from; i < to; i++) {
+      if (item(i) >= 0) {
+        live--;
+        weight -= attributes(i).weight();
+        setItem(i, deletedAt(version));
+        setAttributes(i, Attributes.NONE);
+      }
+    }
+    return weight;
+  }
+
+  /** Returns the change in attribute weight. */
+  long format(int from, int to, Formatting formatting) {
+    if (marks == null && formatting.leavesMarks()) {
+      marks = new FormatMark[capacity];
+    }
+    long weight = 0;
+    for (int i = from; i < to; i++) {
+      if (item(i) >= 0) {
+        formatting.visit(attributes(i), marks == null ? null : marks[i]);
+        weight += formatting.attributes().weight() - attributes(i).weight();
+        setAttributes(i, formatting.attributes());
+        if (marks != null) {
+          marks[i] = formatting.marks();
+        }
+      }
+    }
+    return weight;
+  }
+
+  @Override
+  Leaf split(int position, Insertion insertion) {
+    int at = insertion.remaining() >= BULK_ITEMS ? position : size / 2;
+    Leaf right = new Leaf();
+    right.generation = generation;
+    right.become(this, at, size);
+    become(this, 0, at);
+    return right;
+  }
+
+  @Override
+  Leaf copy() {
+    Leaf copy = new Leaf();
+    copy.become(this, 0, size);
+    return copy;
+  }
+
+  private void become(Leaf source, int from, int to) {
+    takeColumns(source, from, to - from);
+    size = to - from;
+    onlyWriter = source.onlyWriter;
+    newest = size == 0 ? 0 : source.newest;
+    summarize();
+  }
+
+  /** Recounts, and drops the stamp columns if they say nothing. */
+  private void summarize() {
+    live = liveBefore(size);
+    if (isUniform()) {
+      return;
+    }
+    boolean alike = true;
+    newest = 0;
+    for (int i = 0; i < size; i++) {
+      newest = Math.max(newest, versions[i]);
+      alike &= versions[i] == versions[0] && writers[i] == writers[0];
+    }
+    if (alike) {
+      onlyWriter = writers[0];
+      versions = NO_INTS;
+      writers = NO_INTS;
+    }
+  }
+
+  /** Copies each column of {@code source}, from {@code from} on, with room for {@code count}. */
+  private void takeColumns(Leaf source, int from, int count) {
+    capacity = Math.ceilDiv(count, GROWTH) * GROWTH;
+    int to = from + capacity;
+    boolean stamped = !source.isUniform();
+    latin = source.wide == null ? Arrays.copyOfRange(source.latin, from, to) : NO_BYTES;
+    wide = source.wide == null || count == 0 ? null : Arrays.copyOfRange(source.wide, from, to);
+    versions = stamped ? Arrays.copyOfRange(source.versions, from, to) : NO_INTS;
+    writers = stamped ? Arrays.copyOfRange(source.writers, from, to) : NO_INTS;
+    attributes = source.attributes == null ? null : Arrays.copyOfRange(source.attributes, from, to);
+    marks = source.marks == null ? null : Arrays.copyOfRange(source.marks, from, to);
+  }
+
+  private void addStampColumns() {
+    versions = new int[capacity];
+    writers = new int[capacity];
+    Arrays.fill(versions, newest);
+    Arrays.fill(writers, onlyWriter);
+  }
+
+  private void shift(int position, int count) {
+    shift(wide == null ? latin : wide, position, count);
+    if (!isUniform()) {
+      shift(versions, position, count);
+      shift(writers, position, count);
+    }
+    shift(attributes, position, count);
+    shift(marks, position, count);
+  }
+
+  private void shift(@Nullable Object column, int position, int count) {
+    if (column != null) {
+      System.arraycopy(column, position, column, position + count, size - position);
+    }
+  }
+
+  private void setItem(int index, int item) {
+    if (wide == null) {
+      if (item >>> 8 == 0) {
+        latin[index] = (byte) item;
+        return;
+      }
+      wide = new int[capacity];
+      for (int i = 0; i < capacity; i++) {
+        wide[i] = latin[i] & 0xff;
+      }
+      latin = NO_BYTES;
+    }
+    wide[index] = item;
+  }
+
+  private void setAttributes(int index, Attributes value) {
+    if (attributes == null) {
+      if (value.isEmpty()) {
+        return;
+      }
+      attributes = new Attributes[capacity];
+    }
+    attributes[index] = value;
+  }
+
+  /** Writes the columns as they are. Marks exist only on clients, which never save. */
+  void writeTo(CodedOutputStream out, AttributeTable table) throws IOException {
+    out.writeUInt32NoTag(size);
+    out.writeBoolNoTag(wide == null);
+    if (wide == null) {
+      out.writeRawBytes(latin, 0, size);
+    } else {
+      writeDifferences(out, wide);
+    }
+    out.writeBoolNoTag(isUniform());
+    if (isUniform()) {
+      out.writeUInt32NoTag(newest);
+      out.writeUInt32NoTag(onlyWriter);
+    } else {
+      writeDifferences(out, versions);
+      writeDifferences(out, writers);
+    }
+    out.writeBoolNoTag(attributes != null);
+    for (int i = 0; attributes != null && i < size; i++) {
+      table.write(out, attributes(i));
+    }
+  }
+
+  static Leaf readFrom(CodedInputStream in, AttributeTable table) throws IOException {
+    Leaf leaf = new Leaf();
+    leaf.size = in.readUInt32();
+    if (leaf.size < 0 || leaf.size > MAX_ITEMS) {
+      throw new IOException("a leaf of " + leaf.size + " items");
+    }
+    leaf.capacity = leaf.size;
+    if (in.readBool()) {
+      leaf.latin = in.readRawBytes(leaf.size);
+    } else {
+      leaf.wide = leaf.readDifferences(in);
+    }
+    if (in.readBool()) {
+      leaf.newest = in.readUInt32();
+      leaf.onlyWriter = in.readUInt32();
+    } else {
+      leaf.versions = leaf.readDifferences(in);
+      leaf.writers = leaf.readDifferences(in);
+    }
+    if (in.readBool()) {
+      for (int i = 0; i < leaf.size; i++) {
+        leaf.setAttributes(i, table.read(in));
+      }
+    }
+    leaf.summarize();
+    return leaf;
+  }
+
+  private void writeDifferences(CodedOutputStream out, int[] column) throws IOException {
+    for (int i = 0; i < size; i++) {
+      out.writeSInt32NoTag(column[i] - (i == 0 ? 0 : column[i - 1]));
+    }
+  }
+
+  private int[] readDifferences(CodedInputStream in) throws IOException {
+    int[] column = new int[size];
+    for (int i = 0; i < size; i++) {
+      column[i] = in.readSInt32() + (i == 0 ? 0 : column[i - 1]);
+    }
+    return column;
+  }
+}

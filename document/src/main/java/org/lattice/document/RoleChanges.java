@@ -1,0 +1,52 @@
+package org.lattice.document;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The participants partway through a delta, and the rules for changing them. */
+final class RoleChanges {
+  private final Participants participants;
+
+  /** Empty for someone removed. */
+  private final Map<String, Optional<Role>> changed = new HashMap<>();
+
+  private int count;
+  private int owners;
+
+  RoleChanges(Participants participants) {
+    this.participants = participants;
+    this.count = participants.count();
+    this.owners = participants.owners();
+  }
+
+  @Nullable Role role(String address) {
+    Optional<Role> role = changed.get(address);
+    return role == null ? participants.role(address) : role.orElse(null);
+  }
+
+  /** Checks and notes a change by someone with the role {@code actor}. A null role removes. */
+  void set(Role actor, String address, @Nullable Role role) throws Refusal {
+    Role before = role(address);
+    if (before == role) {
+      return;
+    }
+    if (actor != Role.OWNER && (before == Role.OWNER || role == Role.OWNER)) {
+      throw new Refusal(Refusal.FORBIDDEN, "Only an owner may add, change or remove an owner.");
+    }
+    count += (role == null ? 0 : 1) - (before == null ? 0 : 1);
+    owners += (role == Role.OWNER ? 1 : 0) - (before == Role.OWNER ? 1 : 0);
+    if (owners == 0 && count > 0) {
+      throw new Refusal(Refusal.LAST_OWNER, "Make someone else an owner first.");
+    }
+    Draft.checkLimit(count, Limits.PARTICIPANTS, "participants in a conversation");
+    changed.put(address, Optional.ofNullable(role));
+  }
+
+  /** Additions go first, so that a domain which keeps a participant is never dropped. */
+  void commit() {
+    changed.forEach((address, role) -> role.ifPresent(kept -> participants.set(address, kept)));
+    changed.forEach((address, role) -> participants.set(address, role.orElse(null)));
+  }
+}

@@ -1,0 +1,152 @@
+package org.lattice.document;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+
+/**
+ * A {@link Conversation} on disk: the format number, the head, attributes, participants, writers
+ * and messages as untagged protobuf values, then a CRC-32C of all that.
+ */
+final class SavedForm {
+  private static final int FORMAT = 1;
+
+  private SavedForm() {}
+
+  static ByteString write(Conversation conversation) {
+    ByteString.Output bytes = ByteString.newOutput();
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    AttributeTable table = new AttributeTable();
+    try {
+      out.writeUInt32NoTag(FORMAT);
+      out.writeStringNoTag(conversation.id());
+      out.writeUInt64NoTag(conversation.version());
+      out.writeBytesNoTag(conversation.hash());
+      out.writeUInt64NoTag(conversation.timeMillis());
+      table.write(out, conversation.attributes);
+      writeParticipants(out, conversation.participants());
+      writeWriters(out, conversation.writers.all());
+      out.writeUInt32NoTag(conversation.messageCount());
+      for (int i = 0; i < conversation.messageCount(); i++) {
+        writeMessage(out, conversation.get(conversation.messageId(i)), table);
+      }
+      out.flush();
+      out.writeFixed32NoTag(checksum(bytes.toByteString()));
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException("writing to memory failed", e);
+    }
+    return bytes.toByteString();
+  }
+
+  static Conversation read(ByteString saved) {
+    CodedInputStream in = saved.newCodedInput();
+    AttributeTable table = new AttributeTable();
+    try {
+      int format = in.readUInt32();
+      checkArgument(format == FORMAT, "a saved conversation has the unknown format %s", format);
+      int end = Math.max(saved.size() - Integer.BYTES, 0);
+      checkArgument(
+          checksum(saved.substring(0, end)) == saved.substring(end).newCodedInput().readFixed32(),
+          "a saved conversation is damaged");
+      Conversation conversation =
+          new Conversation(
+              in.readString(),
+              new Conversation.Head(in.readUInt32(), in.readBytes(), in.readUInt64()));
+      conversation.attributes = table.read(in);
+      readParticipants(in, conversation.participants);
+      readWriters(in, conversation.writers);
+      for (int i = 0, count = in.readUInt32(); i < count; i++) {
+        Message message = readMessage(in, table);
+        conversation.place(i, message);
+        conversation.totals = conversation.totals.plusMessage().plus(message.items);
+      }
+      return conversation;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("a saved conversation is damaged", e);
+    }
+  }
+
+  private static int checksum(ByteString bytes) {
+    CRC32C crc = new CRC32C();
+    bytes.asReadOnlyByteBufferList().forEach(crc::update);
+    return (int) crc.getValue();
+  }
+
+  private static void writeParticipants(CodedOutputStream out, Map<String, Role> roles)
+      throws IOException {
+    out.writeUInt32NoTag(roles.size());
+    for (Map.Entry<String, Role> entry : roles.entrySet()) {
+      out.writeStringNoTag(entry.getKey());
+      out.writeUInt32NoTag(Ops.encode(entry.getValue()).getNumber());
+    }
+  }
+
+  private static void readParticipants(CodedInputStream in, Participants participants)
+      throws IOException {
+    for (int left = in.readUInt32(); left > 0; left--) {
+      participants.set(in.readString(), Ops.role(in.readUInt32()));
+    }
+  }
+
+  private static void writeWriters(CodedOutputStream out, Map<WriterId, Writers.Writer> writers)
+      throws IOException {
+    out.writeUInt32NoTag(writers.size());
+    for (Map.Entry<WriterId, Writers.Writer> entry : writers.entrySet()) {
+      out.writeStringNoTag(entry.getKey().author());
+      out.writeUInt64NoTag(entry.getKey().id());
+      out.writeUInt64NoTag(entry.getValue().number);
+      out.writeUInt32NoTag(entry.getValue().base);
+      out.writeBytesNoTag(entry.getValue().link);
+    }
+  }
+
+  private static void readWriters(CodedInputStream in, Writers writers) throws IOException {
+    for (int left = in.readUInt32(); left > 0; left--) {
+      WriterId id = new WriterId(in.readString(), in.readUInt64());
+      Writers.Writer writer = writers.get(id);
+      writer.number = in.readUInt64();
+      writer.base = in.readUInt32();
+      writer.link = in.readBytes();
+      writers.add(id, writer);
+    }
+  }
+
+  private static void writeMessage(CodedOutputStream out, Message message, AttributeTable table)
+      throws IOException {
+    out.writeUInt64NoTag(message.info.id());
+    out.writeUInt64NoTag(message.info.parent());
+    out.writeStringNoTag(message.info.author());
+    out.writeUInt64NoTag(message.info.timeMillis());
+    out.writeBoolNoTag(message.info.deleted());
+    out.writeUInt32NoTag(message.depth);
+    List<Leaf> leaves = message.items.leaves();
+    out.writeUInt32NoTag(leaves.size());
+    for (Leaf leaf : leaves) {
+      leaf.writeTo(out, table);
+    }
+    out.writeUInt64NoTag(message.items.attributeWeight());
+  }
+
+  private static Message readMessage(CodedInputStream in, AttributeTable table) throws IOException {
+    Message message =
+        new Message(
+            new MessageInfo(
+                in.readUInt64(), in.readUInt64(), in.readString(), in.readUInt64(), in.readBool()));
+    message.depth = in.readUInt32();
+    List<Leaf> leaves = new ArrayList<>();
+    for (int left = in.readUInt32(); left > 0; left--) {
+      leaves.add(Leaf.readFrom(in, table));
+    }
+    message.items = new ItemTree(leaves, in.readUInt64());
+    return message;
+  }
+}

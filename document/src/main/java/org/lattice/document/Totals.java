@@ -1,0 +1,23 @@
+package org.lattice.document;
+
+/** Sums over a conversation's messages. They follow from its content alone, not from its layout. */
+record Totals(int messages, long items, long attributeWeight) {
+  static final Totals ZERO = new Totals(0, 0, 0);
+
+  Totals plusMessage() {
+    return new Totals(messages + 1, items, attributeWeight);
+  }
+
+  Totals plus(ItemTree tree) {
+    return new Totals(messages, items + tree.size(), attributeWeight + tree.attributeWeight());
+  }
+
+  Totals minus(ItemTree tree) {
+    return new Totals(messages, items - tree.size(), attributeWeight - tree.attributeWeight());
+  }
+
+  /** As {@link Limits#CONVERSATION_BYTES} counts. */
+  long bytes() {
+    return (long) messages * Limits.MESSAGE_WEIGHT + items * Limits.ITEM_WEIGHT + attributeWeight;
+  }
+}
