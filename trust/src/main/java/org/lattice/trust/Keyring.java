@@ -1,0 +1,26 @@
+package org.lattice.trust;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/** A domain's own keys and whom it trusts. Either may change between two calls. */
+public interface Keyring extends Trust {
+  /** The key in use. */
+  OwnKey currentKey();
+
+  /** Every key held, retired and waiting ones too: peers may seal to any of them. */
+  List<OwnKey> keys();
+
+  /** Whether the operator refuses traffic with the domain. What it signed still verifies. */
+  boolean blocked(String domain);
+
+  default Signer own() {
+    return currentKey().signer();
+  }
+
+  /** One signature, and a proof for each 32-byte leaf. */
+  default List<Proof> sign(List<ByteString> leaves) {
+    return currentKey().sign(leaves);
+  }
+}

@@ -1,0 +1,68 @@
+package org.lattice.trust;
+
+import com.google.protobuf.ByteString;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECPrivateKey;
+import java.util.List;
+import org.lattice.trust.crypto.Ed25519;
+import org.lattice.trust.crypto.Hashes;
+import org.lattice.trust.crypto.X25519;
+import org.lattice.trust.pki.Credential;
+import org.lattice.trust.proto.TrustProto.Proof;
+import org.lattice.trust.proto.TrustProto.SignerInfo;
+
+/**
+ * The private half of a {@link Signer}. The sealing key is derived from the signing key, so an
+ * operator keeps one secret, and every node computes the same signer info from it.
+ */
+public final class OwnKey {
+  private final Ed25519.Signing signing;
+  private final X25519 sealing;
+  private final Signer signer;
+
+  public OwnKey(Credential credential) throws GeneralSecurityException {
+    signing = new Ed25519.Signing(credential.key());
+    sealing = new X25519(Hashes.derive(seed(credential.key()), new byte[1], "lattice sealing 1"));
+    SignerInfo.Builder info =
+        SignerInfo.newBuilder()
+            .setVersion(Signer.VERSION)
+            .setSealingKey(ByteString.copyFrom(sealing.publicKey()));
+    for (X509Certificate certificate : credential.chain()) {
+      info.addCertificates(ByteString.copyFrom(certificate.getEncoded()));
+    }
+    info.setBinding(ByteString.copyFrom(signing.sign(Signer.bindingMessage(info.build()))));
+    try {
+      signer = Signer.parse(info.build().toByteString());
+    } catch (UntrustedException e) {
+      throw new InvalidKeyException(e.getMessage(), e);
+    }
+  }
+
+  private static byte[] seed(PrivateKey key) throws InvalidKeyException {
+    if (key instanceof EdECPrivateKey edwards) {
+      return edwards.getBytes().orElseThrow();
+    }
+    throw new InvalidKeyException("a signing key must be Ed25519");
+  }
+
+  public Signer signer() {
+    return signer;
+  }
+
+  /** One signature, and a proof for each 32-byte leaf. */
+  public List<Proof> sign(List<ByteString> leaves) {
+    if (leaves.isEmpty()) {
+      return List.of();
+    }
+    var tree = new MerkleTree(leaves);
+    byte[] signature = signing.sign(MerkleTree.signedMessage(signer.id(), tree.root()));
+    return tree.proofs(signer.id(), ByteString.copyFrom(signature));
+  }
+
+  byte[] sharedSecret(Signer peer) throws GeneralSecurityException {
+    return sealing.agree(peer.sealingKey().toByteArray());
+  }
+}

@@ -1,0 +1,77 @@
+package org.lattice.trust;
+
+import com.google.protobuf.ByteString;
+import java.security.cert.CertificateException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.lattice.trust.pki.Roots;
+import org.lattice.trust.pki.Validity;
+
+/** Judges signers by a fixed set of roots, and remembers its verdicts. Thread-safe. */
+public final class RootTrust implements Trust {
+  private static final int MAX_ADMITTED = 16_384;
+  private static final int MAX_REFUSED = 256;
+
+  private record Admitted(Signer signer, Validity validity) {}
+
+  private final Roots roots;
+  private final Map<ByteString, Admitted> admitted = new ConcurrentHashMap<>();
+
+  /** Apart from the admitted, so that a flood of junk cannot push those out. */
+  private final Map<ByteString, String> refused = new ConcurrentHashMap<>();
+
+  public RootTrust(Roots roots) {
+    this.roots = roots;
+  }
+
+  @Override
+  public Signer admit(ByteString info) throws UntrustedException {
+    return judge(info).signer();
+  }
+
+  @Override
+  public boolean vouches(Signer signer, long atMillis) {
+    try {
+      return judge(signer.info()).validity().covers(atMillis);
+    } catch (UntrustedException e) {
+      return false;
+    }
+  }
+
+  /** Judges now the signers that an earlier instance knew, so that live traffic need not wait. */
+  public void warmFrom(RootTrust earlier) {
+    earlier.admitted.values().forEach(known -> vouches(known.signer(), 0));
+  }
+
+  private Admitted judge(ByteString info) throws UntrustedException {
+    Admitted known = admitted.get(info);
+    if (known != null) {
+      return known;
+    }
+    if (info.size() > Signer.MAX_INFO_BYTES) {
+      throw new UntrustedException("bad signer info: it is too large");
+    }
+    String reason = refused.get(info);
+    if (reason != null) {
+      throw new UntrustedException(reason);
+    }
+    ByteString copy = ByteString.copyFrom(info.asReadOnlyByteBuffer()); // It may view a frame.
+    try {
+      Signer signer = Signer.parse(copy);
+      known = new Admitted(signer, roots.check(signer.domain(), signer.chain()));
+    } catch (UntrustedException | CertificateException e) {
+      reason = String.valueOf(e.getMessage());
+      remember(refused, copy, reason, MAX_REFUSED);
+      throw new UntrustedException(reason);
+    }
+    remember(admitted, copy, known, MAX_ADMITTED);
+    return known;
+  }
+
+  private static <V> void remember(Map<ByteString, V> map, ByteString info, V verdict, int limit) {
+    if (map.size() >= limit) {
+      map.clear();
+    }
+    map.put(info, verdict);
+  }
+}

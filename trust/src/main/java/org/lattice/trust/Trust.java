@@ -1,0 +1,15 @@
+package org.lattice.trust;
+
+import com.google.protobuf.ByteString;
+
+/** Whose signatures count, and when. It needs no private key, so an offline audit can use it. */
+public interface Trust {
+  /**
+   * Parses signer info that chains to a root trusted for its domain, whatever the time. Cheap when
+   * repeated.
+   */
+  Signer admit(ByteString info) throws UntrustedException;
+
+  /** Whether the signer is trusted, and was valid and not yet revoked at that time. Cheap. */
+  boolean vouches(Signer signer, long atMillis);
+}

@@ -1,0 +1,69 @@
+package org.lattice.trust;
+
+import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.lattice.trust.crypto.Hashes;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/**
+ * Checks proofs, and remembers recently verified roots so that a batch costs one signature check.
+ * Whether the signer is trusted is {@link Trust}'s question. For one thread.
+ */
+public final class Verifier {
+  private static final int REMEMBERED_ROOTS = 4096;
+
+  private final MessageDigest digest = Hashes.sha256();
+
+  /** Indexed by the root's first bytes; a collision only costs another check. */
+  private final @Nullable Verified[] verified = new Verified[REMEMBERED_ROOTS];
+
+  private long signatureChecks;
+
+  public boolean verify(Signer signer, ByteString leaf, Proof proof) {
+    if (!proof.getSigner().equals(signer.id())) {
+      return false;
+    }
+    byte[] root = MerkleTree.climb(digest, leaf, proof);
+    if (root == null) {
+      return false;
+    }
+    int slot = (root[0] << Byte.SIZE | (root[1] & 0xff)) & (REMEMBERED_ROOTS - 1);
+    Verified known = verified[slot];
+    if (known != null && known.matches(signer, root, proof.getSignature())) {
+      return true;
+    }
+    signatureChecks++;
+    if (!signer.signed(MerkleTree.signedMessage(signer.id(), root), proof.getSignature())) {
+      return false;
+    }
+    verified[slot] = new Verified(signer, root, proof.getSignature());
+    return true;
+  }
+
+  /** How many proofs needed an Ed25519 check. */
+  public long signatureChecks() {
+    return signatureChecks;
+  }
+
+  /** Includes the signature: a proof that passes here is stored, and others will check it. */
+  private static final class Verified {
+    private final Signer signer;
+    private final byte[] root;
+    private final ByteString signature;
+
+    Verified(Signer signer, byte[] root, ByteString signature) {
+      this.signer = signer;
+      this.root = root;
+      // A copy, in case the signature is a view of a large frame.
+      this.signature = ByteString.copyFrom(signature.asReadOnlyByteBuffer());
+    }
+
+    boolean matches(Signer otherSigner, byte[] otherRoot, ByteString otherSignature) {
+      return Arrays.equals(root, otherRoot)
+          && signer.equals(otherSigner)
+          && signature.equals(otherSignature);
+    }
+  }
+}

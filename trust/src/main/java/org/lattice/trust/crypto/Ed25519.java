@@ -1,0 +1,88 @@
+package org.lattice.trust.crypto;
+
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.NoSuchAlgorithmException;
+import java.security.PrivateKey;
+import java.security.Provider;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.SignatureException;
+import java.security.spec.EdECPrivateKeySpec;
+import java.security.spec.NamedParameterSpec;
+import org.bouncycastle.jce.provider.BouncyCastleProvider;
+
+/**
+ * Ed25519 signatures. Each key keeps its own initialised {@link Signature}, so that the provider
+ * converts the key once.
+ */
+public final class Ed25519 {
+  public static final int SIGNATURE_BYTES = 64;
+  public static final int SEED_BYTES = 32;
+
+  /** Corretto's native library is built for Linux on x86-64; elsewhere it does not load. */
+  private static final Provider PROVIDER =
+      AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null
+          ? AmazonCorrettoCryptoProvider.INSTANCE
+          : new BouncyCastleProvider();
+
+  private Ed25519() {}
+
+  public static PrivateKey privateKey(byte[] seed) {
+    try {
+      return KeyFactory.getInstance("Ed25519")
+          .generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, seed));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("not an Ed25519 seed", e);
+    }
+  }
+
+  private static Signature newSignature() {
+    try {
+      return Signature.getInstance("Ed25519", PROVIDER);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** A private key, ready to sign. Thread-safe. */
+  public static final class Signing {
+    private final Signature signature = newSignature();
+
+    public Signing(PrivateKey key) throws InvalidKeyException {
+      signature.initSign(key);
+    }
+
+    public synchronized byte[] sign(byte[] message) {
+      try {
+        signature.update(message);
+        return signature.sign();
+      } catch (SignatureException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  /** A public key, ready to verify. Thread-safe. */
+  public static final class Verifying {
+    private final Signature signature = newSignature();
+
+    public Verifying(PublicKey key) throws InvalidKeyException {
+      signature.initVerify(key);
+    }
+
+    public synchronized boolean verify(byte[] message, byte[] claimed) {
+      if (claimed.length != SIGNATURE_BYTES) {
+        return false;
+      }
+      try {
+        signature.update(message);
+        return signature.verify(claimed);
+      } catch (SignatureException e) {
+        return false;
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package org.lattice.trust.pki;
+
+import java.io.ByteArrayInputStream;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.lattice.trust.crypto.Hashes;
+
+/** Reading and describing certificates. */
+public final class Certificates {
+  private Certificates() {}
+
+  /** Exactly one certificate in DER. */
+  public static X509Certificate parse(byte[] der) throws CertificateException {
+    var certificate =
+        (X509Certificate)
+            CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(der));
+    if (!Arrays.equals(certificate.getEncoded(), der)) {
+      throw new CertificateException("not exactly one DER certificate");
+    }
+    return certificate;
+  }
+
+  public static byte[] der(X509Certificate certificate) {
+    try {
+      return certificate.getEncoded();
+    } catch (CertificateEncodingException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** The serial number as commands and messages show it. */
+  public static String serial(X509Certificate certificate) {
+    return certificate.getSerialNumber().toString(16);
+  }
+
+  /** SHA-256 of the certificate, for two operators to compare. */
+  public static String fingerprint(X509Certificate certificate) {
+    return HexFormat.of().formatHex(Hashes.sha256().digest(der(certificate)));
+  }
+
+  /** Why a certificate of a trusted chain does not vouch at that time, for the operator. */
+  public static String lapse(X509Certificate certificate, long atMillis) {
+    Instant at = Instant.ofEpochMilli(atMillis);
+    Instant notBefore = certificate.getNotBefore().toInstant();
+    Instant notAfter = certificate.getNotAfter().toInstant();
+    if (at.isBefore(notBefore)) {
+      return "is not valid until " + notBefore + "; check the clocks";
+    }
+    return at.isAfter(notAfter) ? "expired at " + notAfter : "is revoked";
+  }
+}

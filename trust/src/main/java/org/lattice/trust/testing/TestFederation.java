@@ -1,0 +1,169 @@
+package org.lattice.trust.testing;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.OwnKey;
+import org.lattice.trust.RootTrust;
+import org.lattice.trust.Signer;
+import org.lattice.trust.UntrustedException;
+import org.lattice.trust.crypto.Hashes;
+import org.lattice.trust.pki.Authority;
+import org.lattice.trust.pki.Authority.Holder;
+import org.lattice.trust.pki.Authority.Terms;
+import org.lattice.trust.pki.KeyPairs;
+import org.lattice.trust.pki.Roots;
+import org.lattice.trust.pki.Subject;
+
+/**
+ * Domains that all trust each other, with real certificates, in memory. The same seed and calls
+ * give the same bytes: roots here are Ed25519, whose signatures need no randomness. Keys are valid
+ * from 1970 on unless a test says otherwise. For one thread.
+ */
+public final class TestFederation {
+  private static final Instant FAR_FUTURE = Instant.parse("9999-01-01T00:00:00Z");
+
+  private final long seed;
+  private final Map<String, Member> members = new TreeMap<>();
+  private final Map<Roots.Issued, Long> revokedMillis = new HashMap<>();
+  private RootTrust trust = new RootTrust(new Roots(ImmutableSetMultimap.of(), Map.of()));
+
+  public TestFederation(long seed) {
+    this.seed = seed;
+  }
+
+  /** The domain's keyring, which follows later changes. A new domain joins the federation. */
+  public Keyring keyring(String domain) {
+    return member(domain);
+  }
+
+  /** Gives the domain a new key. Its earlier keys stay valid. */
+  public Signer rotate(String domain) {
+    return member(domain).addKey(FAR_FUTURE);
+  }
+
+  /** Moves the domain to a new key that expires at that time, rounded down to a second. */
+  public Signer expire(String domain, long atMillis) {
+    return member(domain).addKey(Instant.ofEpochMilli(atMillis));
+  }
+
+  /** Every domain learns of it at once. The owner uses the key until {@link #rotate}. */
+  public void revoke(Signer signer, long fromMillis) {
+    X509Certificate root = member(signer.domain()).rootCertificate();
+    revokedMillis.put(new Roots.Issued(root, signer.certificate().getSerialNumber()), fromMillis);
+    refreshTrust();
+  }
+
+  public void block(String by, String domain) {
+    member(by).blocked.add(domain);
+  }
+
+  public void unblock(String by, String domain) {
+    member(by).blocked.remove(domain);
+  }
+
+  /** A keyring that claims one domain, certified by the root that is trusted for another. */
+  public Keyring impostor(String claimed, String certifiedBy) {
+    return new Member(claimed, member(certifiedBy).authority, "impostor of " + claimed);
+  }
+
+  /** A keyring that claims the domain under a root that nobody trusts. */
+  public Keyring untrusted(String claimed) {
+    String label = "untrusted " + claimed;
+    return new Member(claimed, authority(claimed, label), label);
+  }
+
+  private Member member(String domain) {
+    Member member = members.get(domain);
+    if (member == null) {
+      member = new Member(domain, authority(domain, domain), domain);
+      members.put(domain, member);
+      refreshTrust();
+    }
+    return member;
+  }
+
+  private void refreshTrust() {
+    var roots = ImmutableSetMultimap.<String, X509Certificate>builder();
+    members.forEach((domain, member) -> roots.put(domain, member.rootCertificate()));
+    trust = new RootTrust(new Roots(roots.build(), Map.copyOf(revokedMillis)));
+  }
+
+  private Authority authority(String domain, String label) {
+    var terms = new Terms(BigInteger.ONE, Instant.EPOCH, FAR_FUTURE);
+    return Authority.create(domain, keyPair("root " + label), terms);
+  }
+
+  private KeyPair keyPair(String label) {
+    return KeyPairs.ed25519(Hashes.derive(Longs.toByteArray(seed), new byte[1], label));
+  }
+
+  private final class Member implements Keyring {
+    private final String domain;
+    private final Authority authority;
+    private final String label;
+    private final List<OwnKey> keys = new ArrayList<>();
+    private final Set<String> blocked = new HashSet<>();
+
+    Member(String domain, Authority authority, String label) {
+      this.domain = domain;
+      this.authority = authority;
+      this.label = label;
+      addKey(FAR_FUTURE);
+    }
+
+    X509Certificate rootCertificate() {
+      return authority.root().certificate();
+    }
+
+    Signer addKey(Instant notAfter) {
+      int serial = keys.size() + 2; // The root is number 1.
+      var holder = new Holder(new Subject(Subject.Role.SIGNER, domain), "signer", List.of());
+      var terms = new Terms(BigInteger.valueOf(serial), Instant.EPOCH, notAfter);
+      try {
+        keys.add(new OwnKey(authority.issue(holder, keyPair(serial + " " + label), terms)));
+      } catch (GeneralSecurityException e) {
+        throw new IllegalArgumentException("cannot make a key for " + domain, e);
+      }
+      return own();
+    }
+
+    @Override
+    public OwnKey currentKey() {
+      return keys.getLast();
+    }
+
+    @Override
+    public List<OwnKey> keys() {
+      return List.copyOf(keys);
+    }
+
+    @Override
+    public boolean blocked(String other) {
+      return blocked.contains(other);
+    }
+
+    @Override
+    public Signer admit(ByteString info) throws UntrustedException {
+      return trust.admit(info);
+    }
+
+    @Override
+    public boolean vouches(Signer signer, long atMillis) {
+      return trust.vouches(signer, atMillis);
+    }
+  }
+}
