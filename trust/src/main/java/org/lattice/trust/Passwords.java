@@ -72,7 +72,8 @@ public final class Passwords {
             .build());
     byte[] hash = new byte[HASH_BYTES];
     // Keyboards differ in whether they compose accents.
-    generator.generateBytes(Normalizer.normalize(password, Normalizer.Form.NFC).getBytes(UTF_8), hash);
+    generator.generateBytes(
+        Normalizer.normalize(password, Normalizer.Form.NFC).getBytes(UTF_8), hash);
     return hash;
   }
 }

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.trust.crypto.FrameCipher;
 import org.lattice.trust.crypto.Hashes;
 
-/** What {@link Seals} keeps about one other domain: its keys, and the sessions in each direction. */
+/**
+ * What {@link Seals} keeps about one other domain: its keys, and the sessions in each direction.
+ */
 final class Peer {
   static final int MAX_SIGNERS = 4;
   static final int MAX_SESSIONS = 8;
@@ -58,7 +60,10 @@ final class Peer {
     signers.sort(Signer.OLDEST_FIRST.reversed());
     if (signers.size() > MAX_SIGNERS) {
       signers.remove(
-          signers.reversed().stream().filter(counts.negate()).findFirst().orElse(signers.getLast()));
+          signers.reversed().stream()
+              .filter(counts.negate())
+              .findFirst()
+              .orElse(signers.getLast()));
     }
   }
 

@@ -32,7 +32,7 @@ public final class RootTrust implements Trust {
   @Override
   public boolean vouches(Signer signer, long atMillis) {
     try {
-      return judge(signer.info()).validity().covers(atMillis);
+      return judge(signer.info()).validity().lastsUntil(atMillis);
     } catch (UntrustedException e) {
       return false;
     }

@@ -72,7 +72,9 @@ public final class Seals {
         .add(signer, known -> keyring.vouches(known, now));
   }
 
-  /** Null if the peer is blocked, or until we have met or learned a key of its that is valid now. */
+  /**
+   * Null if the peer is blocked, or until we have met or learned a key of its that is valid now.
+   */
   public byte @Nullable [] seal(String domain, ByteString payload) {
     Peer peer = peers.get(domain);
     Signer theirs = peer == null || keyring.blocked(domain) ? null : newestValid(peer);

@@ -58,7 +58,7 @@ public final class Signer {
   }
 
   /** Checks the form, and that the signing key signed the rest. Says nothing of trust. */
-  static Signer parse(ByteString info) throws UntrustedException {
+  public static Signer parse(ByteString info) throws UntrustedException {
     require(info.size() <= MAX_INFO_BYTES, "it is too large");
     try {
       SignerInfo fields = SignerInfo.parseFrom(info);

@@ -10,6 +10,9 @@ public interface Trust {
    */
   Signer admit(ByteString info) throws UntrustedException;
 
-  /** Whether the signer is trusted, and was valid and not yet revoked at that time. Cheap. */
+  /**
+   * Whether the signer is trusted, and had neither expired nor been revoked at that time. A key may
+   * vouch for a time before it was made: a host signs old history with its present key. Cheap.
+   */
   boolean vouches(Signer signer, long atMillis);
 }

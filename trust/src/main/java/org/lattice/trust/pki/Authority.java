@@ -117,7 +117,9 @@ public record Authority(Credential root) {
       X500Name issuer, Holder holder, PublicKey key, Terms terms)
       throws GeneralSecurityException, IOException {
     List<GeneralName> names = new ArrayList<>();
-    names.add(new GeneralName(GeneralName.uniformResourceIdentifier, holder.subject().uri()));
+    names.add(
+        new GeneralName(GeneralName.uniformResourceIdentifier, holder.subject().role().uri()));
+    names.add(new GeneralName(GeneralName.dNSName, holder.subject().domain()));
     for (String host : holder.hosts()) {
       int kind = InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName;
       names.add(new GeneralName(kind, host));

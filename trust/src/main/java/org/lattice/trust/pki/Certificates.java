@@ -46,12 +46,7 @@ public final class Certificates {
 
   /** Why a certificate of a trusted chain does not vouch at that time, for the operator. */
   public static String lapse(X509Certificate certificate, long atMillis) {
-    Instant at = Instant.ofEpochMilli(atMillis);
-    Instant notBefore = certificate.getNotBefore().toInstant();
     Instant notAfter = certificate.getNotAfter().toInstant();
-    if (at.isBefore(notBefore)) {
-      return "is not valid until " + notBefore + "; check the clocks";
-    }
-    return at.isAfter(notAfter) ? "expired at " + notAfter : "is revoked";
+    return atMillis > notAfter.toEpochMilli() ? "expired at " + notAfter : "is revoked";
   }
 }

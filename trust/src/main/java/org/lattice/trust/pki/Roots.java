@@ -29,14 +29,12 @@ public record Roots(
   /** Checks that the chain leads to a root trusted for the domain, and says when it vouches. */
   public Validity check(String domain, List<X509Certificate> chain) throws CertificateException {
     X509Certificate root = rootOf(domain, chain);
-    long notBefore = Long.MIN_VALUE;
     long notAfter = Long.MAX_VALUE;
     for (X509Certificate certificate : chain) {
-      notBefore = Math.max(notBefore, certificate.getNotBefore().toInstant().toEpochMilli());
       notAfter = Math.min(notAfter, certificate.getNotAfter().toInstant().toEpochMilli());
     }
     var issued = new Issued(root, chain.getLast().getSerialNumber());
-    return new Validity(notBefore, notAfter, revokedMillis.getOrDefault(issued, Validity.NEVER));
+    return new Validity(notAfter, revokedMillis.getOrDefault(issued, Validity.NEVER));
   }
 
   private X509Certificate rootOf(String domain, List<X509Certificate> chain)
