@@ -1,0 +1,253 @@
+package org.lattice.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.lattice.document.Limits;
+import org.lattice.document.Names;
+import org.lattice.document.Role;
+import org.lattice.document.WriterId;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Hello;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/**
+ * One account's connection to its own server, and the conversations open on it. Conversations can
+ * be opened, created and edited whether or not it is connected.
+ *
+ * <p>Not thread safe: call it only on its loop. Whatever one turn of the loop does is sent in one
+ * frame as that turn ends.
+ */
+public final class Client {
+  private static final int PROTOCOL = 1;
+
+  /**
+   * Whom to connect as, and where.
+   *
+   * @param nodes base URLs such as {@code https://n1.example.org}, in the order to try them
+   */
+  public record Settings(Credentials credentials, List<URI> nodes) {}
+
+  private final Loop loop;
+  private final ClientListener listener;
+  private final Connection connection;
+  private final Map<String, OpenConversation> conversations = new LinkedHashMap<>(2);
+
+  /** The writers that have something unsaved, by id. */
+  private final Map<Long, Writer> writers = new LinkedHashMap<>(2);
+
+  private final List<Writer> due = new ArrayList<>(0);
+  private Credentials credentials;
+  private boolean flushQueued;
+  private boolean watchingInbox;
+
+  public Client(Loop loop, ClientTransport transport, Settings settings, ClientListener listener) {
+    this.loop = loop;
+    this.listener = listener;
+    this.credentials = settings.credentials();
+    this.connection = new Connection(this, transport, new Redial(settings.nodes()), listener);
+  }
+
+  public String address() {
+    return credentials.address();
+  }
+
+  /** Connects, and from then on reconnects by itself. */
+  public void connect() {
+    connection.start();
+  }
+
+  /** Connects with a new token for the same account, as {@link ClientListener#rejected} may ask. */
+  public void connect(String token) {
+    credentials = new Credentials(address(), token);
+    connection.stop();
+    connection.start();
+  }
+
+  /** Goes offline until {@link #connect}. Nothing is lost, and nothing else needs releasing. */
+  public void disconnect() {
+    connection.stop();
+  }
+
+  public boolean isConnected() {
+    return connection.isWelcomed();
+  }
+
+  /** Opens a conversation. It can be read and edited from {@link ConversationListener#loaded}. */
+  public OpenConversation open(String id, ConversationListener listener) {
+    OpenConversation conversation = add(id, listener);
+    conversation.subscribe();
+    return conversation;
+  }
+
+  /**
+   * Creates a conversation, owned by this account and editable at once.
+   *
+   * @param id this account's domain, a slash, and a name that is not in use
+   * @param contents the rest of the first delta, such as participants and a message
+   */
+  public OpenConversation create(
+      String id, ConversationListener listener, Consumer<Editor> contents) {
+    String domain = Names.domainOf(address());
+    checkArgument(id.startsWith(domain + "/"), "a new conversation's id must start %s/", domain);
+    OpenConversation conversation = add(id, listener);
+    conversation.startEmpty();
+    conversation.subscribe();
+    conversation.edit(editor -> contents.accept(editor.setParticipant(address(), Role.OWNER)));
+    return conversation;
+  }
+
+  /** A random id for a message. */
+  public long newId() {
+    return loop.random().nextLong(1, Limits.MAX_INTEGER + 1);
+  }
+
+  /** Asks for {@link ClientListener#inboxChanged}. Changes made while disconnected are not told. */
+  public void watchInbox() {
+    watchingInbox = true;
+    send(ClientMessage.newBuilder().setWatchInbox(true));
+  }
+
+  /** Every delta that is not known to be saved, for a later client to {@link #resend}. */
+  public List<Unsaved> unsaved() {
+    return writers.values().stream().map(Writer::unsaved).toList();
+  }
+
+  /**
+   * Sends an earlier client's deltas unchanged, which is safe even if they were saved after all.
+   * The conversation need not be open. If it is, they show as another writer's once they are saved.
+   */
+  public void resend(Unsaved unsaved, WriterListener listener) {
+    WriterId id = unsaved.deltas().getFirst().writer();
+    checkArgument(id.author().equals(address()), "the deltas were written by %s", id.author());
+    checkState(!writers.containsKey(id.id()), "this writer's deltas are already being sent");
+    Writer writer = new Writer(this, unsaved.conversation(), id, listener);
+    unsaved.deltas().forEach(writer::add);
+    wrote(writer);
+  }
+
+  private OpenConversation add(String id, ConversationListener listener) {
+    checkArgument(Names.isConversation(id), "not a conversation id (host-domain/name): %s", id);
+    checkState(!conversations.containsKey(id), "%s is already open", id);
+    OpenConversation conversation = new OpenConversation(this, id, listener);
+    conversations.put(id, conversation);
+    return conversation;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  void forget(OpenConversation conversation) {
+    conversations.remove(conversation.id());
+  }
+
+  void wrote(Writer writer) {
+    writers.put(writer.id().id(), writer);
+    flushSoon(writer);
+  }
+
+  void retire(Writer writer) {
+    writers.remove(writer.id().id());
+  }
+
+  void writerRefused(Writer writer) {
+    OpenConversation conversation = conversations.get(writer.conversation());
+    if (conversation != null) {
+      conversation.writerRefused(writer);
+    }
+  }
+
+  void send(ClientMessage.Builder message) {
+    if (connection.isOpen()) {
+      connection.send(message.build());
+      flushSoon();
+    }
+  }
+
+  /** Puts a writer's deltas ahead of whatever is sent next. */
+  void sendDeltas(Writer writer) {
+    if (connection.isOpen()) {
+      writer.flush(connection);
+      flushSoon();
+    }
+  }
+
+  void flushSoon(Writer writer) {
+    if (connection.isOpen() && (due.isEmpty() || due.getLast() != writer)) {
+      due.add(writer);
+      flushSoon();
+    }
+  }
+
+  private void flushSoon() {
+    if (!flushQueued) {
+      flushQueued = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushQueued = false;
+    for (int i = 0; i < due.size() && connection.isOpen(); i++) {
+      due.get(i).flush(connection);
+    }
+    due.clear();
+    connection.flush();
+  }
+
+  /** Tells a new socket everything, without waiting a round trip for its welcome. */
+  void greet() {
+    Hello hello = Hello.newBuilder().setProtocol(PROTOCOL).setToken(credentials.token()).build();
+    send(ClientMessage.newBuilder().setHello(hello));
+    List<OpenConversation> open = List.copyOf(conversations.values());
+    open.forEach(OpenConversation::subscribe);
+    for (Writer writer : writers.values()) {
+      writer.rewind();
+      flushSoon(writer);
+    }
+    if (watchingInbox) {
+      watchInbox();
+    }
+    open.forEach(OpenConversation::resetStatus);
+  }
+
+  void receive(ServerMessage message) throws ProtocolViolation {
+    switch (message.getKindCase()) {
+      case UPDATE -> route(message.getUpdate().getConversation(), message);
+      case SNAPSHOT -> route(message.getSnapshot().getConversation(), message);
+      case RESUMED -> route(message.getResumed().getConversation(), message);
+      case STATUS -> route(message.getStatus().getConversation(), message);
+      case CURSORS -> route(message.getCursors().getConversation(), message);
+      case CLOSED -> route(message.getClosed().getConversation(), message);
+      case HELD -> answer(message.getHeld().getWriter(), message);
+      case SAVED -> answer(message.getSaved().getWriter(), message);
+      case REFUSED -> answer(message.getRefused().getWriter(), message);
+      case DEFERRED -> answer(message.getDeferred().getWriter(), message);
+      case INBOX_CHANGED -> listener.inboxChanged(message.getInboxChanged());
+      // The first two are the connection's. The last is something that a newer server added.
+      case WELCOME, GOODBYE, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void route(String id, ServerMessage message) throws ProtocolViolation {
+    OpenConversation conversation = conversations.get(id);
+    if (conversation != null) {
+      conversation.receive(message);
+    }
+  }
+
+  private void answer(long writerId, ServerMessage message) {
+    Writer writer = writers.get(writerId);
+    if (writer != null) {
+      writer.receive(message);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package org.lattice.client;
+
+import java.net.URI;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/** Hears about a client's connection, on its loop. */
+public interface ClientListener {
+  ClientListener NONE = new ClientListener() {};
+
+  /** A node has accepted the token. */
+  default void connected(URI node) {}
+
+  /** A connection or an attempt ended. The client tries again by itself. */
+  default void disconnected(String reason) {}
+
+  /**
+   * The server wants a new sign-in, or calls our request bad. Trying again would not help, so the
+   * client stays offline, with its unsaved edits, until {@link Client#connect} is called.
+   */
+  default void rejected(Goodbye goodbye) {}
+
+  /** See {@link Client#watchInbox}. */
+  default void inboxChanged(String conversation) {}
+
+  /** For recording: every message, as it is handed to the socket. Must not call the client. */
+  default void sent(ClientMessage message) {}
+
+  /** For recording: every message, just after the client has applied or rejected it. */
+  default void received(ServerMessage message) {}
+}

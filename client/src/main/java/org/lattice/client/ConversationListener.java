@@ -1,0 +1,30 @@
+package org.lattice.client;
+
+import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Status;
+
+/** Hears about one open conversation, on the client's loop. Any of these may edit or close it. */
+public interface ConversationListener extends WriterListener {
+  ConversationListener NONE = new ConversationListener() {};
+
+  /**
+   * The document has been loaded and can be edited. This happens again after a refusal, with a new
+   * document and a new writer. It does not happen when a conversation is created.
+   */
+  default void loaded(OpenConversation conversation) {}
+
+  /** Another writer's change, in version order. The document already holds its whole update. */
+  default void changed(long version, Change change) {}
+
+  /** The document has moved to a later version. Follows that update's {@link #changed} calls. */
+  default void updated(OpenConversation conversation) {}
+
+  default void statusChanged(Status status) {}
+
+  /** See {@link OpenConversation#cursors}. */
+  default void cursorsChanged(OpenConversation conversation) {}
+
+  /** No more updates will come. The document can still be read. */
+  default void closed(Closed.Cause cause) {}
+}

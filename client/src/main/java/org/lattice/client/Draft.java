@@ -1,0 +1,101 @@
+package org.lattice.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.document.Delta;
+import org.lattice.document.Limits;
+import org.lattice.document.Op;
+import org.lattice.document.Ops;
+import org.lattice.document.Step;
+import org.lattice.document.proto.DocumentProto;
+
+/**
+ * Packs a writer's operations into numbered, chained deltas. The delta under construction takes
+ * more operations until it is sealed; after that it never changes, because it may have been sent.
+ */
+final class Draft {
+  /** Leaves room for the header: an address, two hashes and three numbers. */
+  private static final int MAX_BYTES = Limits.DELTA_BYTES - 512;
+
+  /** Separate edits merge only up to here, so that a host takes a backlog in small slices. */
+  private static final int MERGE_BYTES = 32 << 10;
+
+  private final Writer writer;
+  private final List<Op> ops = new ArrayList<>();
+  private long baseVersion;
+  private ByteString baseHash = ByteString.EMPTY;
+  private int bytes;
+  private long touchedItems;
+  private long lastNumber;
+  private ByteString lastLink = ByteString.EMPTY;
+
+  Draft(Writer writer) {
+    this.writer = writer;
+  }
+
+  /** Adds one edit, made at the given version, keeping it in one delta if it fits in one. */
+  void add(List<Op> edit, long version, ByteString hash) {
+    int[] sizes = new int[edit.size()];
+    long editBytes = 0;
+    long editItems = 0;
+    for (int i = 0; i < sizes.length; i++) {
+      sizes[i] =
+          CodedOutputStream.computeMessageSize(
+              DocumentProto.Delta.OPS_FIELD_NUMBER, Ops.encode(edit.get(i)));
+      editBytes += sizes[i];
+      editItems += touchedItems(edit.get(i));
+    }
+    if (version != baseVersion || !fits(editBytes, editItems, MERGE_BYTES)) {
+      seal();
+    }
+    baseVersion = version;
+    baseHash = hash;
+    for (int i = 0; i < sizes.length; i++) {
+      long items = touchedItems(edit.get(i));
+      if (!fits(sizes[i], items, MAX_BYTES)) {
+        seal();
+      }
+      ops.add(edit.get(i));
+      bytes += sizes[i];
+      touchedItems += items;
+    }
+  }
+
+  /** Hands the delta under construction, if any, to the writer. */
+  void seal() {
+    if (ops.isEmpty()) {
+      return;
+    }
+    Delta delta = Delta.of(writer.id(), ++lastNumber, baseVersion, baseHash, lastLink, ops);
+    lastLink = delta.link();
+    ops.clear();
+    bytes = 0;
+    touchedItems = 0;
+    writer.add(delta);
+  }
+
+  boolean isEmpty() {
+    return ops.isEmpty();
+  }
+
+  /** The number of the delta that holds the latest operation; 0 before the first. */
+  long number() {
+    return ops.isEmpty() ? lastNumber : lastNumber + 1;
+  }
+
+  private boolean fits(long moreBytes, long moreItems, int maxBytes) {
+    return bytes + moreBytes <= maxBytes && touchedItems + moreItems <= Limits.TOUCHED_ITEMS;
+  }
+
+  private static long touchedItems(Op op) {
+    long items = 0;
+    if (op instanceof Op.Edit edit) {
+      for (Step step : edit.steps()) {
+        items += step instanceof Step.Insert ? 0 : step.count();
+      }
+    }
+    return items;
+  }
+}

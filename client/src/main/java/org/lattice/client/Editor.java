@@ -1,0 +1,108 @@
+package org.lattice.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Utf8;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.lattice.document.Attributes;
+import org.lattice.document.Limits;
+import org.lattice.document.LocalConversation;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+
+/**
+ * Changes a document at once and collects the operations to send. Valid only inside {@link
+ * OpenConversation#edit}. Positions and counts are visible code points; an empty edit does nothing.
+ */
+public final class Editor {
+  /** At up to three bytes a char, a piece and its attributes always fit in one delta. */
+  private static final int PIECE_CHARS = Limits.DELTA_BYTES / 8;
+
+  private static final int ATTRIBUTE_BYTES = Limits.DELTA_BYTES / 2;
+
+  private final LocalConversation document;
+  final List<Op> ops = new ArrayList<>(2);
+
+  Editor(LocalConversation document) {
+    this.document = document;
+  }
+
+  public Editor insert(long message, int position, String text) {
+    return insert(message, position, text, Attributes.NONE);
+  }
+
+  /** Text of any length: a large paste becomes several deltas. */
+  public Editor insert(long message, int position, String text, Attributes attributes) {
+    checkSize(attributes);
+    // Throws for half a surrogate pair, before any piece has changed the document.
+    var _ = Utf8.encodedLength(text);
+    int next = position;
+    for (int start = 0; start < text.length(); ) {
+      int end = Math.min(text.length(), start + PIECE_CHARS);
+      if (Character.isHighSurrogate(text.charAt(end - 1))) {
+        end++;
+      }
+      ops.add(document.insert(message, next, text.substring(start, end), attributes));
+      next += text.codePointCount(start, end);
+      start = end;
+    }
+    return this;
+  }
+
+  public Editor delete(long message, int position, int count) {
+    if (count != 0) {
+      ops.add(document.delete(message, position, count));
+    }
+    return this;
+  }
+
+  /** An attribute with an empty value is removed. */
+  public Editor format(long message, int position, int count, Attributes attributes) {
+    checkSize(attributes);
+    if (count != 0 && !attributes.isEmpty()) {
+      ops.add(document.format(message, position, count, attributes));
+    }
+    return this;
+  }
+
+  /** Takes an id from {@link Client#newId}. The parent is 0 at the top level. */
+  public Editor addMessage(long id, long parent) {
+    ops.add(document.addMessage(id, parent));
+    return this;
+  }
+
+  public Editor deleteMessage(long id) {
+    ops.addAll(document.deleteMessage(id));
+    return this;
+  }
+
+  public Editor setParticipant(String address, Role role) {
+    ops.add(document.setParticipant(address, role));
+    return this;
+  }
+
+  public Editor removeParticipant(String address) {
+    ops.add(document.removeParticipant(address));
+    return this;
+  }
+
+  /** Sets an attribute of the conversation, such as "title". An empty value removes it. */
+  public Editor setAttribute(String key, String value) {
+    ops.add(document.setAttribute(key, value));
+    return this;
+  }
+
+  private static void checkSize(Attributes attributes) {
+    if (attributes.isEmpty()) {
+      return;
+    }
+    int bytes = 0;
+    for (Map.Entry<String, String> attribute : attributes.asMap().entrySet()) {
+      bytes += attribute.getKey().length() + Utf8.encodedLength(attribute.getValue());
+    }
+    checkArgument(
+        bytes <= ATTRIBUTE_BYTES, "an edit may have at most %s attribute bytes", ATTRIBUTE_BYTES);
+  }
+}

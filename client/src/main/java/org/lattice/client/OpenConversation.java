@@ -1,0 +1,341 @@
+package org.lattice.client;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.LocalConversation;
+import org.lattice.document.MalformedException;
+import org.lattice.document.Op;
+import org.lattice.document.Ops;
+import org.lattice.document.WriterId;
+import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Snapshot;
+import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.protocol.proto.ClientProto.Update;
+
+/**
+ * A conversation that a client has open: its document, kept up to date, and one writer. It is
+ * <em>loading</em> until a snapshot arrives and again after a refusal, then <em>editable</em>,
+ * connected or not, and finally <em>closed</em> by either side.
+ */
+public final class OpenConversation {
+  private enum State {
+    LOADING,
+    EDITABLE,
+    CLOSED
+  }
+
+  private final Client client;
+  private final String id;
+  private final ConversationListener listener;
+  private State state = State.LOADING;
+
+  /** Whether the last Open was answered. Until then, messages belong to an earlier one. */
+  private boolean subscribed;
+
+  private @Nullable LocalConversation document;
+  private long version;
+  private ByteString hash = ByteString.EMPTY;
+
+  /** The oldest version that a snapshot may have. */
+  private long leastVersion;
+
+  private Writer writer;
+
+  /** The writer's last delta that has come back in an update. */
+  private long confirmedNumber;
+
+  private Status status = Status.getDefaultInstance();
+  private @Nullable Presence presence;
+
+  OpenConversation(Client client, String id, ConversationListener listener) {
+    this.client = client;
+    this.id = id;
+    this.listener = listener;
+    this.writer = newWriter(client, id, listener);
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public boolean isEditable() {
+    return state == State.EDITABLE;
+  }
+
+  /** For reading and anchors. Changes must go through {@link #edit}, or they are never sent. */
+  public LocalConversation document() {
+    if (document == null) {
+      throw new IllegalStateException(id + " has not been loaded");
+    }
+    return document;
+  }
+
+  /** The last version that the document holds, beneath its unsaved edits. */
+  public long version() {
+    return version;
+  }
+
+  /** The history hash at {@link #version}. */
+  public ByteString hash() {
+    return hash;
+  }
+
+  public WriterId writer() {
+    return writer.id();
+  }
+
+  public SaveState saveState() {
+    return writer.state();
+  }
+
+  /** What the server last said about the link to the host. */
+  public Status status() {
+    return status;
+  }
+
+  /**
+   * Changes the document at once. The changes go in one delta unless they are too large for one.
+   * They share it with other edits made in the same turn or while disconnected.
+   *
+   * @return the number of the writer's delta that holds the last of them
+   * @throws IllegalStateException unless {@link #isEditable}
+   */
+  public long edit(Consumer<Editor> changes) {
+    checkEditable();
+    Editor editor = new Editor(document());
+    try {
+      changes.accept(editor);
+    } finally {
+      // Whatever changed the document before a failure must still reach the host.
+      if (!editor.ops.isEmpty()) {
+        writer.draft().add(editor.ops, version, hash);
+        client.wrote(writer);
+      }
+    }
+    return writer.draft().number();
+  }
+
+  /** Keeps the next edit out of the delta that holds the last one. */
+  public void endDelta() {
+    writer.draft().seal();
+  }
+
+  /** Shows others this selection, which then follows edits. Message 0 means only "present". */
+  public void showCursor(long message, int anchor, int head) {
+    checkEditable();
+    presence().show(message, anchor, head);
+  }
+
+  public void hideCursor() {
+    if (presence != null) {
+      presence.hide();
+    }
+  }
+
+  /** Other writers' selections, as they stand in the document now. */
+  public List<RemoteCursor> cursors() {
+    return presence == null ? List.of() : presence.others();
+  }
+
+  /** Stops updates. Unsaved edits are still sent, and the listener still hears their answers. */
+  public void close() {
+    if (state != State.CLOSED) {
+      hideCursor();
+      client.sendDeltas(writer);
+      unsubscribe();
+      end();
+    }
+  }
+
+  void startEmpty() {
+    document = LocalConversation.empty(client.address());
+    hash = Conversation.firstHash(id);
+    state = State.EDITABLE;
+  }
+
+  void subscribe() {
+    subscribed = false;
+    Open.Builder open = Open.newBuilder().setConversation(id);
+    if (isEditable()) {
+      open.setVersion(version).setHash(hash).setCreate(version == 0);
+    } else {
+      open.setVersion(leastVersion);
+    }
+    client.send(ClientMessage.newBuilder().setOpen(open));
+  }
+
+  private void unsubscribe() {
+    client.send(ClientMessage.newBuilder().setClose(id));
+  }
+
+  /** Refused edits cannot be taken out of a document, so a new one is loaded for a new writer. */
+  void writerRefused(Writer refused) {
+    if (refused == writer) {
+      dropPresence();
+      state = State.LOADING;
+      leastVersion = Math.max(version, writer.savedVersion());
+      writer = newWriter(client, id, listener);
+      confirmedNumber = 0;
+      unsubscribe();
+      subscribe();
+    }
+  }
+
+  void receive(ServerMessage message) throws ProtocolViolation {
+    if (message.hasClosed()) {
+      closed(message.getClosed().getCause());
+    } else if (message.hasSnapshot()) {
+      load(message.getSnapshot());
+    } else if (message.hasStatus()) {
+      setStatus(message.getStatus());
+    } else if (message.hasResumed()) {
+      subscribed = isEditable() && message.getResumed().getVersion() == version;
+    } else if (subscribed && message.hasUpdate()) {
+      apply(message.getUpdate());
+    } else if (subscribed && message.hasCursors()) {
+      presence().receive(message.getCursors());
+    }
+  }
+
+  private void load(Snapshot snapshot) throws ProtocolViolation {
+    if (isEditable()) {
+      // Closing and reopening at once can bring an answer to each Open. Carry on from the first.
+      if (snapshot.getVersion() != version) {
+        unsubscribe();
+        subscribe();
+      }
+      return;
+    }
+    if (snapshot.getVersion() < leastVersion) {
+      throw new ProtocolViolation(
+          "%s went back from version %d to %d".formatted(id, leastVersion, snapshot.getVersion()));
+    }
+    try {
+      document = LocalConversation.load(client.address(), snapshot.getContent());
+    } catch (MalformedException e) {
+      throw new ProtocolViolation(id + ": " + e.getMessage());
+    }
+    version = snapshot.getVersion();
+    hash = snapshot.getHash();
+    state = State.EDITABLE;
+    subscribed = true;
+    listener.loaded(this);
+  }
+
+  private void apply(Update update) throws ProtocolViolation {
+    List<List<Op>> changes = decode(update);
+    LocalConversation target = document();
+    WriterId own = writer.id();
+    try {
+      for (int i = 0; i < changes.size(); i++) {
+        Change change = update.getChanges(i);
+        if (isBy(own, change)) {
+          target.confirmOwn(change.getTimeMs(), change.getOpsCount());
+          confirmedNumber++;
+        } else {
+          target.applyRemote(change.getAuthor(), change.getTimeMs(), changes.get(i));
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      // The document stands between two versions now, so no node could continue it.
+      unsubscribe();
+      closed(Closed.Cause.DIVERGED);
+      return;
+    }
+    long before = version;
+    version = update.getVersion();
+    hash = update.getHash();
+    // Only now may listeners run: an edit needs a base hash, which only an update's end has.
+    for (int i = 0; i < changes.size(); i++) {
+      if (!isBy(own, update.getChanges(i))) {
+        listener.changed(before + i + 1, update.getChanges(i));
+      }
+    }
+    listener.updated(this);
+  }
+
+  /** Checks all that can be checked before the document changes. */
+  private List<List<Op>> decode(Update update) throws ProtocolViolation {
+    int count = update.getChangesCount();
+    if (update.getVersion() - count != version) {
+      throw new ProtocolViolation(
+          "%s is at version %d, but the update starts from %d"
+              .formatted(id, version, update.getVersion() - count));
+    }
+    List<List<Op>> changes = new ArrayList<>(count);
+    long number = confirmedNumber;
+    for (int i = 0; i < count; i++) {
+      Change change = update.getChanges(i);
+      if (isBy(writer.id(), change)
+          && (change.getNumber() != ++number || number > writer.draft().number())) {
+        throw new ProtocolViolation(
+            "%s holds our delta %d out of turn".formatted(id, change.getNumber()));
+      }
+      try {
+        changes.add(Ops.decodeAll(change.getOpsList()));
+      } catch (MalformedException e) {
+        throw new ProtocolViolation(id + ": " + e.getMessage());
+      }
+    }
+    return changes;
+  }
+
+  private static boolean isBy(WriterId writer, Change change) {
+    return change.getWriter() == writer.id() && change.getAuthor().equals(writer.author());
+  }
+
+  /** Every subscription starts live, and the server speaks only when that changes. */
+  void resetStatus() {
+    setStatus(Status.getDefaultInstance());
+  }
+
+  private void setStatus(Status next) {
+    if (next.getState() != Status.State.LIVE || status.getState() != Status.State.LIVE) {
+      status = next;
+      listener.statusChanged(next);
+    }
+  }
+
+  private void closed(Closed.Cause cause) {
+    end();
+    listener.closed(cause);
+  }
+
+  private void end() {
+    state = State.CLOSED;
+    dropPresence();
+    client.forget(this);
+  }
+
+  private Presence presence() {
+    if (presence == null) {
+      presence = new Presence(client, this, writer, listener);
+    }
+    return presence;
+  }
+
+  private void dropPresence() {
+    if (presence != null) {
+      presence.clear();
+      presence = null;
+    }
+  }
+
+  private void checkEditable() {
+    checkState(isEditable(), "%s is %s", id, state == State.CLOSED ? "closed" : "still loading");
+  }
+
+  private static Writer newWriter(Client client, String id, WriterListener listener) {
+    return new Writer(client, id, new WriterId(client.address(), client.newId()), listener);
+  }
+}

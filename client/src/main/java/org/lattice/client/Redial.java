@@ -1,0 +1,91 @@
+package org.lattice.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Which node to try next, when, and for how long. Every node gets one attempt at once, since one
+ * failed node is the usual case. Each further round of failures doubles the waits, up to a cap.
+ */
+final class Redial {
+  private static final long FIRST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_DELAY_DOUBLINGS = 6;
+
+  /** A paused node accepts connections but never answers, so only a time limit reveals it. */
+  private static final long FIRST_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
+  private static final int MAX_LEARNED_NODES = 64;
+
+  private List<URI> nodes;
+  private int index;
+  private int failures;
+  private int timeouts;
+
+  Redial(List<URI> nodes) {
+    checkArgument(!nodes.isEmpty(), "a client needs the URL of at least one node");
+    for (URI node : nodes) {
+      checkArgument(isNode(node), "a node's URL must be http://HOST or https://HOST, not %s", node);
+    }
+    this.nodes = List.copyOf(nodes);
+  }
+
+  URI node() {
+    return nodes.get(index);
+  }
+
+  long handshakeNanos() {
+    return FIRST_HANDSHAKE_NANOS << Math.min(timeouts / nodes.size(), MAX_HANDSHAKE_DOUBLINGS);
+  }
+
+  void timedOut() {
+    timeouts++;
+  }
+
+  /** Forgets past failures. */
+  void reset() {
+    failures = 0;
+    timeouts = 0;
+  }
+
+  /** Moves on to the next node, and returns how long to wait before trying it. */
+  long failed(RandomGenerator random) {
+    index = (index + 1) % nodes.size();
+    int round = failures++ / nodes.size();
+    if (round == 0) {
+      return 0;
+    }
+    long nanos = FIRST_DELAY_NANOS << Math.min(round - 1, MAX_DELAY_DOUBLINGS);
+    return nanos / 2 + random.nextLong(nanos / 2);
+  }
+
+  /** Adds the nodes that the server names, unless that would change whether TLS is used. */
+  void learn(List<String> urls) {
+    for (String url : urls) {
+      URI node;
+      try {
+        node = new URI(url);
+      } catch (URISyntaxException e) {
+        continue;
+      }
+      if (isNode(node)
+          && node.getScheme().equals(node().getScheme())
+          && nodes.size() < MAX_LEARNED_NODES
+          && nodes.stream().noneMatch(known -> known.getAuthority().equals(node.getAuthority()))) {
+        nodes = new ArrayList<>(nodes);
+        nodes.add(node);
+      }
+    }
+  }
+
+  private static boolean isNode(URI url) {
+    return url.getHost() != null
+        && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()));
+  }
+}

@@ -1,0 +1,225 @@
+package org.lattice.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.WriterId;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Deferred;
+import org.lattice.protocol.proto.ClientProto.Refused;
+import org.lattice.protocol.proto.ClientProto.Saved;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Submit;
+
+/**
+ * Gets one writer's deltas saved: sends them in order, and again after a reconnect or a deferral,
+ * until each has its answer. It needs no document, so it outlives a closed conversation.
+ */
+final class Writer {
+  /** Sent but neither held nor saved. A server defers far more than this, which wastes the link. */
+  private static final long WINDOW_BYTES = 4 << 20;
+
+  private static final int MIN_RETRY_MILLIS = 10;
+
+  private static final class Pending {
+    final Delta delta;
+
+    /** The bytes of all the writer's earlier deltas. */
+    final long offset;
+
+    boolean saved;
+
+    Pending(Delta delta, long offset) {
+      this.delta = delta;
+      this.offset = offset;
+    }
+  }
+
+  private final Client client;
+  private final String conversation;
+  private final WriterId id;
+  private final WriterListener listener;
+  private final Draft draft = new Draft(this);
+
+  /** From the oldest unsaved delta on, without gaps, even where answers came out of order. */
+  private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+
+  private long totalBytes;
+  private long answeredBytes;
+  private long nextToSend;
+  private long heldNumber;
+  private long savedVersion;
+  private Loop.@Nullable Timer deferral;
+
+  Writer(Client client, String conversation, WriterId id, WriterListener listener) {
+    this.client = client;
+    this.conversation = conversation;
+    this.id = id;
+    this.listener = listener;
+  }
+
+  String conversation() {
+    return conversation;
+  }
+
+  WriterId id() {
+    return id;
+  }
+
+  Draft draft() {
+    return draft;
+  }
+
+  /** The highest version that a delta of this writer was saved at. */
+  long savedVersion() {
+    return savedVersion;
+  }
+
+  SaveState state() {
+    if (draft.isEmpty() && pending.isEmpty()) {
+      return SaveState.SAVED;
+    }
+    return draft.isEmpty() && heldNumber >= pending.lastKey()
+        ? SaveState.HELD
+        : SaveState.ON_DEVICE;
+  }
+
+  /** Only for a writer that is not {@link SaveState#SAVED}. */
+  Unsaved unsaved() {
+    draft.seal();
+    return new Unsaved(conversation, deltas(pending));
+  }
+
+  void add(Delta delta) {
+    pending.put(delta.number(), new Pending(delta, totalBytes));
+    totalBytes += delta.bytes().size();
+  }
+
+  /** Starts again from the oldest unsaved delta, as every new connection must. */
+  void rewind() {
+    endDeferral();
+    nextToSend = 0;
+    answeredBytes = pending.isEmpty() ? totalBytes : pending.firstEntry().getValue().offset;
+  }
+
+  /** Sends whatever is due. Whatever waits stays in the draft, where later edits can join it. */
+  void flush(Connection connection) {
+    if (deferral != null) {
+      return;
+    }
+    for (Pending next; (next = nextInWindow()) != null; ) {
+      nextToSend = next.delta.number() + 1;
+      connection.send(
+          ClientMessage.newBuilder()
+              .setSubmit(
+                  Submit.newBuilder().setConversation(conversation).setDelta(next.delta.bytes()))
+              .build());
+    }
+  }
+
+  private @Nullable Pending nextInWindow() {
+    if (totalBytes - answeredBytes < WINDOW_BYTES) {
+      draft.seal();
+    }
+    Map.Entry<Long, Pending> next = pending.ceilingEntry(nextToSend);
+    return next != null && next.getValue().offset - answeredBytes < WINDOW_BYTES
+        ? next.getValue()
+        : null;
+  }
+
+  void receive(ServerMessage answer) {
+    switch (answer.getKindCase()) {
+      case HELD -> held(answer.getHeld().getNumber());
+      case SAVED -> saved(answer.getSaved());
+      case REFUSED -> refused(answer.getRefused());
+      case DEFERRED -> deferred(answer.getDeferred());
+      default -> throw new IllegalArgumentException("not an answer: " + answer.getKindCase());
+    }
+  }
+
+  private void held(long number) {
+    Map.Entry<Long, Pending> last = pending.floorEntry(number);
+    if (last != null) {
+      answered(last.getValue());
+      if (last.getKey() > heldNumber) {
+        heldNumber = last.getKey();
+        listener.held(id.id(), heldNumber);
+      }
+    }
+  }
+
+  private void saved(Saved saved) {
+    Pending answered = pending.get(saved.getNumber());
+    if (answered == null || answered.saved) {
+      return;
+    }
+    answered.saved = true;
+    answered(answered);
+    savedVersion = Math.max(savedVersion, saved.getVersion());
+    while (!pending.isEmpty() && pending.firstEntry().getValue().saved) {
+      pending.pollFirstEntry();
+    }
+    retireIfDone();
+    listener.saved(answered.delta, saved.getVersion(), saved.getHash());
+  }
+
+  private void answered(Pending last) {
+    answeredBytes = Math.max(answeredBytes, last.offset + last.delta.bytes().size());
+    if (!draft.isEmpty() || pending.ceilingKey(nextToSend) != null) {
+      client.flushSoon(this);
+    }
+  }
+
+  /** Gives up the refused deltas. Earlier ones stay until their own answers come. */
+  private void refused(Refused refused) {
+    draft.seal();
+    Map<Long, Pending> tail = pending.tailMap(refused.getNumber(), true);
+    List<Delta> lost = deltas(tail);
+    if (lost.isEmpty()) {
+      return;
+    }
+    tail.clear();
+    retireIfDone();
+    client.writerRefused(this);
+    listener.refused(new Unsaved(conversation, lost), refused.getCode(), refused.getReason());
+  }
+
+  private void deferred(Deferred deferred) {
+    nextToSend = Math.min(nextToSend, deferred.getNumber());
+    if (deferral == null) {
+      long millis = Math.max(MIN_RETRY_MILLIS, Integer.toUnsignedLong(deferred.getRetryMs()));
+      deferral =
+          client
+              .loop()
+              .schedule(
+                  TimeUnit.MILLISECONDS.toNanos(millis),
+                  () -> {
+                    deferral = null;
+                    client.flushSoon(this);
+                  });
+    }
+  }
+
+  private void retireIfDone() {
+    if (state() == SaveState.SAVED) {
+      endDeferral();
+      client.retire(this);
+    }
+  }
+
+  private void endDeferral() {
+    if (deferral != null) {
+      deferral.cancel();
+      deferral = null;
+    }
+  }
+
+  private static List<Delta> deltas(Map<Long, Pending> range) {
+    return range.values().stream().map(pending -> pending.delta).toList();
+  }
+}
