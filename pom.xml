@@ -24,6 +24,8 @@
   </modules>
 
   <properties>
+    <!-- The first warning stops the compiler. Set this to false to see them all at once. -->
+    <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
@@ -125,7 +127,6 @@
           <fork>true</fork>
           <compilerArgs>
             <arg>-Xlint:all,-processing,-classfile,-serial</arg>
-            <arg>-Werror</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
             <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.lattice -XepOpt:NullAway:UnannotatedSubPackages=org.lattice.[a-z]+.proto -XepOpt:NullAway:JSpecifyMode=true</arg>

@@ -1,6 +1,7 @@
 package org.lattice.node.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.CaseFormat;
 import com.google.protobuf.ByteString;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -28,6 +29,10 @@ public final class Json {
           .build();
 
   private Json() {}
+
+  static String nameOf(String javaName) {
+    return CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, javaName);
+  }
 
   private static final class BytesWriter extends ValueSerializer<ByteString> {
     @Override

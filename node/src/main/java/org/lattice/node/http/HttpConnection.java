@@ -1,0 +1,219 @@
+package org.lattice.node.http;
+
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.lattice.network.NettyLoop;
+import org.lattice.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's HTTP/1.1 requests, answered one at a time, until it becomes a WebSocket. */
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final long NEXT_REQUEST_NANOS = SECONDS.toNanos(75);
+  private static final WebSocketDecoderConfig FRAMES =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(WebSocket.MAX_MESSAGE_BYTES)
+          .closeOnProtocolViolation(false)
+          .withUTF8Validator(false)
+          .build();
+
+  private final NettyLoop loop;
+  private final Router router;
+  private final Channel channel;
+  private final Traffic traffic;
+  private final InputMeter meter;
+
+  private Loop.@Nullable Timer deadline;
+  private @Nullable ResponseStream stream;
+  private boolean answering;
+  private boolean lastRequest;
+
+  HttpConnection(
+      NettyLoop loop, Router router, Channel channel, Traffic traffic, InputMeter meter) {
+    super(FullHttpRequest.class);
+    this.loop = loop;
+    this.router = router;
+    this.channel = channel;
+    this.traffic = traffic;
+    this.meter = meter;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    awaitRequest();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    clearDeadline();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (stream != null) {
+      stream.writabilityChanged();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the connection from {}: {}", channel.remoteAddress(), cause.getClass());
+    close();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+    meter.finished();
+    if (answering) {
+      lastRequest = true; // A client that pipelines asks again for what a close left unanswered.
+      return;
+    }
+    answering = true;
+    lastRequest = !HttpUtil.isKeepAlive(message) || message.decoderResult().isFailure();
+    traffic.requests++;
+    clearDeadline();
+    // The message is released on return, and the answer may come later.
+    FullHttpRequest head =
+        new DefaultFullHttpRequest(
+            message.protocolVersion(), message.method(), message.uri(), Unpooled.EMPTY_BUFFER);
+    head.headers().set(message.headers());
+    loop.guard(
+        () -> {
+          var _ =
+              route(message)
+                  .exceptionally(HttpConnection::explain)
+                  .thenAccept(response -> loop.guard(() -> respond(head, response)));
+        });
+  }
+
+  private CompletableFuture<Response> route(FullHttpRequest message) {
+    try {
+      if (message.decoderResult().isFailure()) {
+        throw HttpException.badRequest("The request is malformed, or its headers are too long.");
+      }
+      if (message.method().equals(HttpMethod.OPTIONS)) {
+        return Response.empty(204)
+            .header("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
+            .header("Access-Control-Allow-Headers", "Authorization, *")
+            .header("Access-Control-Max-Age", "7200")
+            .now();
+      }
+      byte[] body = ByteBufUtil.getBytes(message.content());
+      var source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+      return router.route(new Request(message, body, source));
+    } catch (HttpException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static Response explain(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof HttpException refusal) {
+      return refusal.toResponse();
+    }
+    LOG.error("A request failed", cause);
+    return new HttpException(500, "internal", "The server failed; its log says why.").toResponse();
+  }
+
+  private void respond(FullHttpRequest request, Response response) {
+    if (!channel.isActive()) {
+      return;
+    }
+    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
+    switch (response.body) {
+      case Response.Whole whole -> {
+        var message =
+            new DefaultFullHttpResponse(HTTP_1_1, status, Unpooled.wrappedBuffer(whole.bytes()));
+        HttpUtil.setContentLength(message, whole.bytes().length);
+        setHeaders(request, response, message);
+        channel.writeAndFlush(message).addListener(_ -> awaitRequest());
+      }
+      case Response.Streamed streamed -> {
+        lastRequest = true;
+        var message = new DefaultHttpResponse(HTTP_1_1, status);
+        HttpUtil.setTransferEncodingChunked(message, true);
+        setHeaders(request, response, message);
+        var _ = channel.writeAndFlush(message);
+        stream = new ResponseStream(loop, channel);
+        streamed.writer().accept(stream);
+      }
+      case Response.Upgrade upgrade -> upgrade(request, upgrade);
+    }
+  }
+
+  private void setHeaders(FullHttpRequest request, Response response, HttpResponse message) {
+    HttpHeaders headers = message.headers();
+    headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'none'; sandbox");
+    if (request.uri().startsWith("/v1/")) {
+      // There are no cookies, so a page can do only what its own token allows.
+      headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+      headers.set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
+    }
+    headers.setAll(response.headers);
+    HttpUtil.setKeepAlive(headers, request.protocolVersion(), !lastRequest);
+  }
+
+  private void upgrade(FullHttpRequest request, Response.Upgrade upgrade) {
+    try {
+      if (!"13".equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+        throw new WebSocketHandshakeException("wrong version");
+      }
+      var _ = new WebSocketServerHandshaker13(null, null, FRAMES).handshake(channel, request);
+    } catch (WebSocketHandshakeException e) {
+      var refusal = new HttpException(426, "upgrade_required", "This path takes a WebSocket.");
+      respond(request, refusal.toResponse().header(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13"));
+      return;
+    }
+    ChannelPipeline pipeline = channel.pipeline();
+    pipeline.replace(this, null, new WebSocketFrameAggregator(WebSocket.MAX_MESSAGE_BYTES));
+    new WebSocket(loop, channel, traffic, meter).start(upgrade.accept());
+  }
+
+  private void awaitRequest() {
+    if (lastRequest) {
+      close();
+    } else if (channel.isOpen()) {
+      answering = false;
+      deadline = loop.schedule(NEXT_REQUEST_NANOS, this::close);
+    }
+  }
+
+  private void close() {
+    var _ = channel.close();
+  }
+
+  private void clearDeadline() {
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.lattice.node.http;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.network.Addresses;
+import org.lattice.network.NettyLoop;
+import org.lattice.network.Transport;
+
+/** Accepts clients' connections on the loop, until it closes. */
+public final class HttpServer {
+  public static final int MAX_BODY_BYTES = 4 << 20;
+  private static final int MAX_CONNECTIONS = 20_000;
+
+  /** A client that takes no bytes for this long, heartbeats included, is gone. */
+  private static final int UNACKNOWLEDGED_MILLIS = 60_000;
+
+  private final NettyLoop loop;
+  private final Router router;
+  private final Traffic traffic = new Traffic();
+
+  public HttpServer(NettyLoop loop, Router router) {
+    this.loop = loop;
+    this.router = router;
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  /**
+   * Returns the port taken. Called from outside the loop, because it waits.
+   *
+   * @param tls asked for each connection, so that a certificate can be renewed; null for plain text
+   */
+  public int listen(InetSocketAddress address, @Nullable Supplier<SslContext> tls)
+      throws IOException {
+    var local =
+        new InetSocketAddress(InetAddress.getByName(address.getHostString()), address.getPort());
+    if (tls == null && !local.getAddress().isLoopbackAddress()) {
+      throw new IOException(
+          Addresses.format(address) + " is not on loopback, so it needs a TLS certificate");
+    }
+    ChannelFuture bound =
+        Transport.server(loop.eventLoop())
+            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
+            // One read a turn: a client that floods us gets no more attention than one that types.
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(512, 2048, 64 << 10).maxMessagesPerRead(1))
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(4096, 8192))
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel, tls);
+                  }
+                })
+            .bind(local)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + Addresses.format(address) + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  private void accept(Channel channel, @Nullable Supplier<SslContext> tls) {
+    if (traffic.connections >= MAX_CONNECTIONS) {
+      traffic.connectionsShed++;
+      var _ = channel.close();
+      return;
+    }
+    traffic.connections++;
+    channel.closeFuture().addListener(_ -> traffic.connections--);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+    }
+    InputMeter meter = new InputMeter(loop, traffic);
+    channel
+        .pipeline()
+        .addLast(
+            meter,
+            new HttpServerCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new HttpConnection(loop, router, channel, traffic, meter));
+  }
+}

@@ -1,0 +1,150 @@
+package org.lattice.node.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.lang.reflect.RecordComponent;
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+
+/** A whole HTTP request. Asking for a part that is missing or malformed answers 400. */
+public final class Request {
+  private static final String BEARER = "Bearer ";
+
+  private final HttpRequest head;
+  private final byte[] body;
+  private final InetAddress source;
+  private final String path;
+  private final Map<String, List<String>> query;
+  private Map<String, String> parameters = Map.of();
+
+  Request(HttpRequest head, byte[] body, InetAddress source) {
+    this.head = head;
+    this.body = body;
+    this.source = source;
+    try {
+      QueryStringDecoder target = new QueryStringDecoder(head.uri());
+      this.path = target.path();
+      this.query = target.parameters();
+    } catch (IllegalArgumentException e) {
+      throw HttpException.badRequest("The URL has a malformed % escape.");
+    }
+  }
+
+  public String method() {
+    return head.method().name();
+  }
+
+  public String path() {
+    return path;
+  }
+
+  public InetAddress source() {
+    return source;
+  }
+
+  public @Nullable String header(CharSequence name) {
+    return head.headers().get(name);
+  }
+
+  /** The path segment that matched {@code {name}} in the route. */
+  public String parameter(String name) {
+    return Objects.requireNonNull(parameters.get(name), name);
+  }
+
+  public String query(String name) {
+    if (!query.containsKey(name)) {
+      throw HttpException.badRequest("The query parameter " + name + " is missing.");
+    }
+    return query(name, "");
+  }
+
+  public String query(String name, String fallback) {
+    List<String> values = query.get(name);
+    return values == null ? fallback : values.getFirst();
+  }
+
+  public long number(String name, long min, long max, long fallback) {
+    if (!query.containsKey(name)) {
+      return fallback;
+    }
+    try {
+      long value = Long.parseLong(query(name));
+      if (value >= min && value <= max) {
+        return value;
+      }
+    } catch (NumberFormatException e) {
+      // Answered below.
+    }
+    throw HttpException.badRequest(name + " must be a number from " + min + " to " + max + ".");
+  }
+
+  /** The token in the Authorization header. Without one the answer is 401. */
+  public String bearer() {
+    String value = header(HttpHeaderNames.AUTHORIZATION);
+    if (value == null || !value.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw HttpException.unauthorized("Send the header Authorization: Bearer TOKEN.");
+    }
+    return value.substring(BEARER.length()).strip();
+  }
+
+  /** The body as a record or an array. Only components marked Nullable may be left out. */
+  public <T> T json(Class<T> type) {
+    try {
+      T value =
+          Json.MAPPER
+              .readerFor(type)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(body);
+      requirePresent(value, "The body");
+      return value;
+    } catch (UnrecognizedPropertyException e) {
+      throw HttpException.badRequest("There is no field " + e.getPropertyName() + ".");
+    } catch (JacksonException e) {
+      String field = e.getPath().isEmpty() ? null : e.getPath().getLast().getPropertyName();
+      throw HttpException.badRequest(
+          field == null
+              ? "The body is not JSON of the expected shape."
+              : "The field " + field + " is malformed.");
+    }
+  }
+
+  void bind(Map<String, String> matched) {
+    parameters = matched;
+  }
+
+  private static void requirePresent(@Nullable Object value, String what) {
+    switch (value) {
+      case null -> throw HttpException.badRequest(what + " is missing.");
+      case Object[] items -> requirePresent(Arrays.asList(items), what);
+      case Collection<?> items -> items.forEach(item -> requirePresent(item, "A list's item"));
+      case Record fields -> {
+        for (RecordComponent field : fields.getClass().getRecordComponents()) {
+          Object inner = valueOf(field, fields);
+          if (inner != null || !field.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+            requirePresent(inner, "The field " + Json.nameOf(field.getName()));
+          }
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static @Nullable Object valueOf(RecordComponent field, Record owner) {
+    try {
+      var accessor = field.getAccessor();
+      accessor.setAccessible(true);
+      return accessor.invoke(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+}

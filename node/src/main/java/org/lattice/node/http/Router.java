@@ -1,0 +1,81 @@
+package org.lattice.node.http;
+
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the handler of a request. The first route that matches wins. */
+public final class Router {
+  private final List<Route> routes = new ArrayList<>();
+
+  /**
+   * Runs on the loop, and its future completes there. It may throw, or fail with, an {@link
+   * HttpException}. Anything else that it throws stops the node.
+   */
+  public interface Handler {
+    CompletableFuture<Response> handle(Request request);
+  }
+
+  /** In a pattern, {@code {name}} matches one segment and a final {@code *} all the rest. */
+  public Router add(String method, String pattern, Handler handler) {
+    routes.add(new Route(method, segments(pattern), handler));
+    return this;
+  }
+
+  CompletableFuture<Response> route(Request request) {
+    String method = request.method().equals("HEAD") ? "GET" : request.method();
+    List<String> path = segments(request.path());
+    List<String> allowed = new ArrayList<>();
+    for (Route route : routes) {
+      Map<String, String> parameters = route.match(path);
+      if (parameters == null || (route.isWildcard() && !allowed.isEmpty())) {
+        continue;
+      }
+      if (route.method().equals(method)) {
+        request.bind(parameters);
+        return route.handler().handle(request);
+      }
+      if (!route.isWildcard()) {
+        allowed.add(route.method());
+      }
+    }
+    if (allowed.isEmpty()) {
+      throw HttpException.notFound("There is nothing at this path.");
+    }
+    String methods = String.join(", ", allowed);
+    return new HttpException(405, "method_not_allowed", "This path takes " + methods + ".")
+        .toResponse()
+        .header("Allow", methods)
+        .now();
+  }
+
+  private static List<String> segments(String path) {
+    return Splitter.on('/').splitToList(path);
+  }
+
+  private record Route(String method, List<String> pattern, Handler handler) {
+    boolean isWildcard() {
+      return pattern.getLast().equals("*");
+    }
+
+    @Nullable Map<String, String> match(List<String> path) {
+      if (isWildcard() ? path.size() < pattern.size() : path.size() != pattern.size()) {
+        return null;
+      }
+      Map<String, String> parameters = new HashMap<>();
+      for (int i = 0; i < pattern.size(); i++) {
+        String part = pattern.get(i);
+        if (part.startsWith("{")) {
+          parameters.put(part.substring(1, part.length() - 1), path.get(i));
+        } else if (!part.equals("*") && !part.equals(path.get(i))) {
+          return null;
+        }
+      }
+      return parameters;
+    }
+  }
+}

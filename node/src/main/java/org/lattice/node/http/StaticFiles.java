@@ -1,0 +1,111 @@
+package org.lattice.node.http;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
+import org.lattice.platform.Loop;
+
+/** Serves the web app. */
+public final class StaticFiles implements Router.Handler {
+  /** No segment starts with a dot, so a path cannot leave the folder. */
+  private static final Pattern PATH = Pattern.compile("(/[\\w-][\\w.-]{0,100}){1,8}");
+
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "json", "application/json",
+          "webmanifest", "application/manifest+json",
+          "svg", "image/svg+xml",
+          "png", "image/png",
+          "woff2", "font/woff2");
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  private record Asset(FileTime modified, String tag, byte[] plain, byte[] gzipped) {}
+
+  private final Path root;
+  private final String policy;
+  private final Worker worker;
+
+  /** Used only on the worker. */
+  private final Map<Path, Asset> assets = new HashMap<>();
+
+  /** The page may connect to any of {@code nodes}, and to nothing else. */
+  public StaticFiles(Loop loop, Path root, List<URI> nodes) {
+    this.root = root;
+    this.worker = new Worker(loop, "files", 1000);
+    this.policy =
+        "default-src 'self'; img-src 'self' data:; object-src 'none'; base-uri 'none';"
+            + " form-action 'self'; frame-ancestors 'none'; connect-src 'self' "
+            + nodes.stream()
+                .map(url -> url + " " + url.toString().replaceFirst("^http", "ws"))
+                .collect(Collectors.joining(" "));
+  }
+
+  @Override
+  public CompletableFuture<Response> handle(Request request) {
+    String path = request.path().equals("/") ? "/index.html" : request.path();
+    if (!PATH.matcher(path).matches()) {
+      throw missing();
+    }
+    Path file = root.resolve(path.substring(1));
+    return worker.run(() -> load(file)).thenApply(asset -> respond(request, file, asset));
+  }
+
+  private Response respond(Request request, Path file, Asset asset) {
+    String type = TYPES.getOrDefault(MoreFiles.getFileExtension(file), "application/octet-stream");
+    Response response;
+    if (asset.tag().equals(request.header(HttpHeaderNames.IF_NONE_MATCH))) {
+      response = Response.empty(304);
+    } else if (String.valueOf(request.header(HttpHeaderNames.ACCEPT_ENCODING)).contains("gzip")) {
+      response = Response.bytes(type, asset.gzipped()).header("Content-Encoding", "gzip");
+    } else {
+      response = Response.bytes(type, asset.plain());
+    }
+    // The build puts a hash of its content in the name of everything under /assets.
+    boolean hashed = request.path().startsWith("/assets/");
+    return response
+        .header("Cache-Control", hashed ? "public, max-age=31536000, immutable" : "no-cache")
+        .header("ETag", asset.tag())
+        .header("Vary", "Accept-Encoding")
+        .header("Content-Security-Policy", policy)
+        .header("Referrer-Policy", "no-referrer");
+  }
+
+  private Asset load(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw missing();
+    }
+    FileTime modified = Files.getLastModifiedTime(file);
+    Asset asset = assets.get(file);
+    if (asset == null || !asset.modified().equals(modified)) {
+      byte[] plain = Files.readAllBytes(file);
+      ByteArrayOutputStream gzipped = new ByteArrayOutputStream();
+      try (GZIPOutputStream out = new GZIPOutputStream(gzipped)) {
+        out.write(plain);
+      }
+      String tag = "W/\"" + Hashing.sha256().hashBytes(plain).toString().substring(0, 32) + "\"";
+      asset = new Asset(modified, tag, plain, gzipped.toByteArray());
+      assets.put(file, asset);
+    }
+    return asset;
+  }
+
+  private static HttpException missing() {
+    return HttpException.notFound("There is nothing at this path.");
+  }
+}

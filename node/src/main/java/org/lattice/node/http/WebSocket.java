@@ -1,0 +1,211 @@
+package org.lattice.node.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lattice.network.NettyLoop;
+import org.lattice.platform.Loop;
+
+/**
+ * A WebSocket of binary messages. Whatever is sent in one turn of the loop leaves in one buffer and
+ * one write. Used on the loop.
+ */
+public final class WebSocket {
+  /** The largest message that a client may send. */
+  public static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+  private static final long FIRST_MESSAGE_NANOS = SECONDS.toNanos(30);
+  private static final long CLOSING_NANOS = SECONDS.toNanos(5);
+
+  /** A client this far behind is not read from, so that it cannot ask for yet more. */
+  private static final long STOP_READING_BYTES = 4 << 20;
+
+  /** Once all queues together hold this much, the clients that are not reading are dropped. */
+  private static final long TOTAL_QUEUED_BYTES = 128 << 20;
+
+  /** Never called from inside a call to the socket. What it throws stops the node. */
+  public interface Listener {
+    void receive(ByteString message);
+
+    void closed();
+  }
+
+  private final NettyLoop loop;
+  private final Channel channel;
+  private final Traffic traffic;
+  private final InputMeter meter;
+  private final FrameQueue queue = new FrameQueue();
+  private final Runnable flush = this::flush;
+
+  private Loop.@Nullable Timer deadline;
+  private boolean flushDue;
+  private boolean closing;
+
+  WebSocket(NettyLoop loop, Channel channel, Traffic traffic, InputMeter meter) {
+    this.loop = loop;
+    this.channel = channel;
+    this.traffic = traffic;
+    this.meter = meter;
+  }
+
+  public void send(ByteString message) {
+    if (traffic.queuedOutputBytes > TOTAL_QUEUED_BYTES && !channel.isWritable() && !closing) {
+      traffic.connectionsShed++;
+      abort();
+    }
+    traffic.framesSent++;
+    enqueue(FrameQueue.BINARY, message);
+  }
+
+  /** Bytes waiting for the client to read. */
+  public long queuedBytes() {
+    return queue.bytes();
+  }
+
+  /** Sends what is queued, if the client reads it soon, and then closes. */
+  public void close() {
+    close(WebSocketCloseStatus.NORMAL_CLOSURE);
+  }
+
+  void start(Function<WebSocket, Listener> accept) {
+    traffic.webSockets++;
+    setDeadline(FIRST_MESSAGE_NANOS);
+    channel.pipeline().addLast(new Reader(accept.apply(this)));
+  }
+
+  private void close(WebSocketCloseStatus status) {
+    if (!closing) {
+      byte[] code = {(byte) (status.code() >> 8), (byte) status.code()};
+      enqueue(FrameQueue.CLOSE, ByteString.copyFrom(code));
+      closing = true;
+      setDeadline(CLOSING_NANOS);
+    }
+  }
+
+  private void abort() {
+    closing = true;
+    traffic.queuedOutputBytes -= queue.bytes();
+    queue.clear();
+    var _ = channel.close();
+  }
+
+  private void setDeadline(long delayNanos) {
+    clearDeadline();
+    deadline = loop.schedule(delayNanos, this::abort);
+  }
+
+  private void clearDeadline() {
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+  }
+
+  private void enqueue(int opcode, ByteString payload) {
+    if (!closing) {
+      traffic.queuedOutputBytes += queue.add(opcode, payload);
+      scheduleFlush();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushDue) {
+      flushDue = true;
+      loop.atEndOfTurn(flush);
+    }
+  }
+
+  /** Writes one piece. The rest waits for later turns, so that one download stalls nobody. */
+  private void flush() {
+    flushDue = false;
+    if (queue.bytes() > 0 && channel.isWritable()) {
+      ByteBuf piece = queue.take(channel.alloc());
+      traffic.queuedOutputBytes -= piece.readableBytes();
+      var _ = channel.writeAndFlush(piece, channel.voidPromise());
+      if (queue.bytes() > 0) {
+        loop.execute(this::scheduleFlush);
+      } else if (closing) {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      }
+    }
+    boolean read = queue.bytes() < STOP_READING_BYTES;
+    if (read != channel.config().isAutoRead()) {
+      channel.config().setAutoRead(read);
+    }
+  }
+
+  private final class Reader extends SimpleChannelInboundHandler<WebSocketFrame> {
+    private final Listener listener;
+
+    Reader(Listener listener) {
+      super(WebSocketFrame.class);
+      this.listener = listener;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+      if (closing) {
+        return;
+      }
+      ByteString payload = UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame.content()));
+      switch (frame) {
+        case BinaryWebSocketFrame _ -> {
+          meter.finished();
+          clearDeadline();
+          traffic.framesReceived++;
+          loop.guard(() -> listener.receive(payload));
+        }
+        case PingWebSocketFrame _ -> {
+          meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
+          enqueue(FrameQueue.PONG, payload);
+        }
+        case PongWebSocketFrame _ ->
+            meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
+        case CloseWebSocketFrame _ -> close();
+        default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (channel.isWritable() && queue.bytes() > 0) {
+        loop.execute(WebSocket.this::scheduleFlush);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      abort();
+      clearDeadline();
+      traffic.webSockets--;
+      loop.guard(listener::closed);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      switch (cause) {
+        case CorruptedWebSocketFrameException corrupt -> close(corrupt.closeStatus());
+        case TooLongFrameException _ -> close(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+        default -> abort();
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.lattice.node.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.lattice.platform.Loop;
+
+/** A thread for work that would stall the loop. It exists only while there is some. */
+public final class Worker {
+  private final Loop loop;
+  private final ThreadPoolExecutor executor;
+
+  public Worker(Loop loop, String name, int maxWaiting) {
+    this.loop = loop;
+    this.executor =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            SECONDS,
+            new ArrayBlockingQueue<>(maxWaiting),
+            Thread.ofPlatform().name(name).daemon().factory());
+  }
+
+  /** The future completes on the loop. If too much is waiting it fails at once, with 503. */
+  public <T> CompletableFuture<T> run(Callable<T> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    try {
+      executor.execute(
+          () -> {
+            try {
+              T value = work.call();
+              loop.execute(() -> result.complete(value));
+            } catch (Exception e) {
+              loop.execute(() -> result.completeExceptionally(e));
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(HttpException.unavailable("The server is busy. Try again."));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,158 @@
+package org.lattice.node.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.network.NettyLoop;
+
+@Timeout(60)
+class HttpServerTest {
+  record Note(String text, @Nullable String replyTo) {}
+
+  private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
+  private final NettyLoop loop = new NettyLoop("test", fatal::complete);
+  private final Router router = new Router();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final int port =
+      new HttpServer(loop, router).listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+
+  HttpServerTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    http.shutdownNow();
+    loop.close();
+  }
+
+  private HttpRequest.Builder to(String path) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+  }
+
+  private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    return http.send(request.build(), BodyHandlers.ofString());
+  }
+
+  private String post(String path, String body) throws Exception {
+    HttpResponse<String> response = send(to(path).POST(BodyPublishers.ofString(body)));
+    return response.statusCode() + " " + response.body();
+  }
+
+  private String raw(String request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+    }
+  }
+
+  @Test
+  void routesByMethodAndPath() throws Exception {
+    router.add("POST", "/notes/{id}", r -> Response.json(List.of(r.parameter("id"))).now());
+    assertThat(post("/notes/7", "")).isEqualTo("200 [\"7\"]");
+    assertThat(post("/notes/7/8", "")).startsWith("404 {\"error\":\"not_found\"");
+    assertThat(send(to("/notes/7")).headers().firstValue("Allow")).hasValue("POST");
+  }
+
+  @Test
+  void explainsEachKindOfBadBody() throws Exception {
+    router.add("POST", "/echo", r -> Response.json(r.json(Note[].class)).now());
+    assertThat(post("/echo", "[{\"text\":\"a\",\"reply_to\":\"b\"},{\"text\":\"c\"}]"))
+        .isEqualTo("200 [{\"text\":\"a\",\"reply_to\":\"b\"},{\"text\":\"c\"}]");
+    assertThat(post("/echo", "[{}]")).contains("400", "The field text is missing");
+    assertThat(post("/echo", "[{\"text\":[]}]")).contains("400", "The field text is malformed");
+    assertThat(post("/echo", "[{\"text\":\"\",\"txet\":1}]")).contains("400", "no field txet");
+    for (String body : List.of("", "null", "[null]", "{", "[] []", "[".repeat(100_000))) {
+      assertThat(post("/echo", body)).startsWith("400");
+    }
+    assertThat(fatal).isNotDone();
+  }
+
+  @Test
+  void refusesMalformedAndOversizedRequests() throws Exception {
+    assertThat(raw("GET /%zz HTTP/1.1\r\nConnection: close\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(raw("nonsense\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(raw("POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: 99999999\r\n\r\n"))
+        .startsWith("HTTP/1.1 413");
+    assertThat(fatal).isNotDone();
+  }
+
+  @Test
+  void aHandlerThatThrowsIsFatal() throws Exception {
+    IllegalStateException bug = new IllegalStateException();
+    router.add(
+        "GET",
+        "/bug",
+        _ -> {
+          throw bug;
+        });
+    var _ = http.sendAsync(to("/bug").build(), BodyHandlers.discarding());
+    assertThat(fatal.get()).isSameAs(bug);
+  }
+
+  @Test
+  void streamsAtTheReadersPaceAndCannotBeMistakenForWholeWhenBroken() throws Exception {
+    router.add("GET", "/long", _ -> Response.stream("text/plain", out -> pump(out, 300)).now());
+    router.add("GET", "/broken", _ -> Response.stream("text/plain", ResponseStream::abort).now());
+    assertThat(send(to("/long")).body()).hasSize(300 * 100_000);
+    assertThatThrownBy(() -> send(to("/broken"))).isInstanceOf(IOException.class);
+  }
+
+  private static void pump(ResponseStream out, int pieces) {
+    if (pieces == 0) {
+      out.end();
+    } else {
+      out.write(new byte[100_000]);
+      out.whenWritable(() -> pump(out, pieces - 1));
+    }
+  }
+
+  @Test
+  void servesTheWebAppAndNothingBesideIt(@TempDir Path dir) throws Exception {
+    Path web = Files.createDirectories(dir.resolve("web/assets")).resolveSibling("");
+    Files.writeString(web.resolve("index.html"), "<p>hello");
+    Files.writeString(web.resolve("assets/app-1.js"), "1");
+    Files.writeString(dir.resolve("secret"), "no");
+    router.add("GET", "/*", new StaticFiles(loop, web, List.of(URI.create("https://a.test"))));
+
+    HttpResponse<String> page = send(to("/"));
+    assertThat(page.body()).isEqualTo("<p>hello");
+    assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
+        .contains("default-src 'self'", "connect-src 'self' https://a.test wss://a.test");
+    String tag = page.headers().firstValue("ETag").orElseThrow();
+    assertThat(send(to("/").header("If-None-Match", tag)).statusCode()).isEqualTo(304);
+    assertThat(send(to("/assets/app-1.js")).headers().allValues("Cache-Control").getFirst())
+        .contains("immutable");
+    for (String path : List.of("/../secret", "/%2e%2e/secret", "/assets", "//secret", "/%00")) {
+      assertThat(send(to(path)).statusCode()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void refusesPlainTextOffLoopback() {
+    assertThatThrownBy(
+            () ->
+                new HttpServer(loop, router)
+                    .listen(InetSocketAddress.createUnresolved("0.0.0.0", 0), null))
+        .hasMessageContaining("needs a TLS certificate");
+  }
+}

@@ -1,0 +1,213 @@
+package org.lattice.node.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.lattice.network.NettyLoop;
+
+/** An echoing server against the JDK's client, which shares no code with it. */
+@Timeout(60)
+class WebSocketTest {
+  private static final String HANDSHAKE =
+      """
+      GET /echo HTTP/1.1\r
+      Connection: Upgrade\r
+      Upgrade: websocket\r
+      Sec-WebSocket-Version: 13\r
+      Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+      \r
+      """;
+
+  private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
+  private final NettyLoop loop = new NettyLoop("test", fatal::complete);
+  private final BlockingQueue<WebSocket> accepted = new LinkedBlockingQueue<>();
+  private final BlockingQueue<WebSocket> closed = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final HttpServer server =
+      new HttpServer(
+          loop, new Router().add("GET", "/echo", _ -> Response.webSocket(this::echo).now()));
+  private final int port = server.listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+
+  WebSocketTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    http.shutdownNow();
+    loop.close();
+    assertThat(fatal).isNotDone();
+  }
+
+  private WebSocket.Listener echo(WebSocket socket) {
+    accepted.add(socket);
+    return new WebSocket.Listener() {
+      @Override
+      public void receive(ByteString message) {
+        socket.send(message);
+      }
+
+      @Override
+      public void closed() {
+        closed.add(socket);
+      }
+    };
+  }
+
+  private java.net.http.WebSocket connect() {
+    var listener =
+        new java.net.http.WebSocket.Listener() {
+          private ByteString message = ByteString.EMPTY;
+
+          @Override
+          public @Nullable CompletionStage<?> onBinary(
+              java.net.http.WebSocket socket, ByteBuffer part, boolean last) {
+            message = message.concat(ByteString.copyFrom(part));
+            if (last) {
+              heard.add(message);
+              message = ByteString.EMPTY;
+            }
+            socket.request(1);
+            return null;
+          }
+
+          @Override
+          public @Nullable CompletionStage<?> onPong(
+              java.net.http.WebSocket socket, ByteBuffer data) {
+            heard.add("pong");
+            socket.request(1);
+            return null;
+          }
+
+          @Override
+          public @Nullable CompletionStage<?> onClose(
+              java.net.http.WebSocket socket, int status, String reason) {
+            heard.add(status);
+            return null;
+          }
+        };
+    URI url = URI.create("ws://127.0.0.1:" + port + "/echo");
+    return http.newWebSocketBuilder().buildAsync(url, listener).join();
+  }
+
+  private Socket connectWithoutReading() throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.getOutputStream().write(HANDSHAKE.getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static ByteString bytes(int size) {
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+
+  private void onLoop(Runnable task) {
+    loop.call(
+        () -> {
+          task.run();
+          return true;
+        });
+  }
+
+  @Test
+  void echoesMessagesAtEveryBoundaryOfTheFraming() throws Exception {
+    var client = connect();
+    for (int size : List.of(0, 1, 125, 126, 65_531, 65_535, 65_536, WebSocket.MAX_MESSAGE_BYTES)) {
+      client.sendBinary(bytes(size).asReadOnlyByteBuffer(), true).join();
+      assertThat(heard.take()).isEqualTo(bytes(size));
+    }
+    client.sendPing(ByteBuffer.allocate(3)).join();
+    assertThat(heard.take()).isEqualTo("pong");
+  }
+
+  @Test
+  void sendsEverythingQueuedInOrderBeforeClosing() throws Exception {
+    connect();
+    WebSocket socket = accepted.take();
+    List<ByteString> messages = new ArrayList<>();
+    new Random(1).ints(3000, 0, 400).forEach(size -> messages.add(bytes(size)));
+    onLoop(
+        () -> {
+          messages.forEach(socket::send);
+          socket.close();
+        });
+    for (ByteString message : messages) {
+      assertThat(heard.take()).isEqualTo(message);
+    }
+    assertThat(heard.take()).isEqualTo(1000);
+    assertThat(closed.take()).isSameAs(socket);
+  }
+
+  @Test
+  void saysWhyItClosesOnText() throws Exception {
+    connect().sendText("hello", true).join();
+    assertThat(heard.take()).isEqualTo(1003);
+  }
+
+  @Test
+  void refusesAnOversizedFrameFromItsHeader() throws Exception {
+    try (Socket client = connectWithoutReading()) {
+      accepted.take();
+      byte[] header = {(byte) 0x82, (byte) 0xff, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0};
+      client.getOutputStream().write(header);
+      assertThat(client.getInputStream().readAllBytes()).endsWith(0x88, 2, 1009 >> 8, 1009 & 0xff);
+    }
+  }
+
+  @Test
+  void dropsAClientThatDoesNotReadAndServesTheOthers() throws Exception {
+    try (Socket _ = connectWithoutReading()) {
+      WebSocket stalled = accepted.take();
+      ByteString megabyte = bytes(1 << 20);
+      while (closed.isEmpty()) {
+        onLoop(() -> stalled.send(megabyte));
+      }
+      assertThat(loop.call(server.traffic()::connectionsShed)).isEqualTo(1);
+      assertThat(loop.call(server.traffic()::queuedOutputBytes)).isZero();
+    }
+    connect().sendBinary(bytes(5).asReadOnlyByteBuffer(), true).join();
+    assertThat(heard.take()).isEqualTo(bytes(5));
+  }
+
+  @Test
+  void boundsWhatUnfinishedFramesHoldAltogether() throws Exception {
+    List<Socket> clients = new ArrayList<>();
+    byte[] header = {(byte) 0x82, (byte) 0xff, 0, 0, 0, 0, 0, 0x40, 0, 0, 0, 0, 0, 0};
+    try {
+      for (int i = 0; i < 20; i++) {
+        clients.add(connectWithoutReading());
+        accepted.take();
+        clients.getLast().getOutputStream().write(header);
+        clients.getLast().getOutputStream().write(new byte[3 << 20]);
+      }
+    } catch (IOException shed) {
+      // The server has closed this one, which is checked below.
+    }
+    closed.take();
+    assertThat(loop.call(server.traffic()::connectionsShed)).isPositive();
+    connect().sendBinary(bytes(5).asReadOnlyByteBuffer(), true).join();
+    assertThat(heard.take()).isEqualTo(bytes(5));
+    for (Socket client : clients) {
+      client.close();
+    }
+  }
+}
