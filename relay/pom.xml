@@ -15,5 +15,15 @@
       <artifactId>lattice-network</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-document</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-trust</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

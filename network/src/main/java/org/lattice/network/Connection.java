@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
+import org.lattice.trust.pki.Subject;
 
 /**
  * A connection that carries frames, each a four-byte length and that many bytes. Everything sent in
@@ -39,7 +40,7 @@ public final class Connection {
   private long queuedBytes;
   private boolean flushDue;
 
-  @Nullable String peerName;
+  @Nullable Subject peer;
   @Nullable String closeReason;
   boolean sentSinceHeartbeat;
 
@@ -91,10 +92,18 @@ public final class Connection {
     whenDrained = task;
   }
 
-  /** Refuses a peer whose certificate is for another name. On loopback, any name passes. */
-  public void requirePeer(String name) throws ProtocolException {
-    if (peerName != null && !peerName.equals(name)) {
-      throw new ProtocolException("its certificate is for " + peerName + ", not " + name);
+  /** Refuses a peer whose certificate is for another role. In plain text, any peer passes. */
+  public void requirePeer(Subject.Role role) throws ProtocolException {
+    if (peer != null && peer.role() != role) {
+      throw new ProtocolException("its certificate is not a " + role.label() + "'s");
+    }
+  }
+
+  /** Refuses a peer whose certificate is not for a node of this domain. */
+  public void requireNodeOf(String domain) throws ProtocolException {
+    requirePeer(Subject.Role.NODE);
+    if (peer != null && !peer.domain().equals(domain)) {
+      throw new ProtocolException("its certificate is for " + peer.domain() + ", not " + domain);
     }
   }
 

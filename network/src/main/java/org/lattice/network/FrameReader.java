@@ -31,12 +31,16 @@ final class FrameReader extends ByteToMessageDecoder {
   /** A TLS handshake between JVMs that have just started on a busy machine takes seconds. */
   private static final int MAX_OPENING_BEATS = 15;
 
+  /** How often an open connection's certificate is checked for expiry and revocation. */
+  private static final int TRUST_CHECK_BEATS = 30;
+
   private final Endpoint endpoint;
   private final Channel channel;
   private final Connection connection;
   private final Connection.Listener listener;
   private Loop.@Nullable Timer heartbeat;
   private int silentBeats;
+  private long beats;
   private boolean open;
 
   FrameReader(Endpoint endpoint, Channel channel, Connection.Listener listener) {
@@ -118,7 +122,7 @@ final class FrameReader extends ByteToMessageDecoder {
     if (!hello.startsWith(prefix) || !hello.chars().allMatch(c -> c >= ' ' && c <= '~')) {
       throw foreign();
     }
-    connection.peerName = Security.peerName(channel);
+    connection.peer = endpoint.security().identify(channel);
     listener.opened(connection, hello.substring(prefix.length()));
     open = true;
     silentBeats = 0;
@@ -133,6 +137,14 @@ final class FrameReader extends ByteToMessageDecoder {
     if (++silentBeats > (open ? MAX_SILENT_BEATS : MAX_OPENING_BEATS)) {
       connection.close("it has gone silent");
       return;
+    }
+    if (open && ++beats % TRUST_CHECK_BEATS == 0) {
+      try {
+        endpoint.security().identify(channel);
+      } catch (IOException e) {
+        connection.close(String.valueOf(e.getMessage()));
+        return;
+      }
     }
     if (!connection.sentSinceHeartbeat) {
       connection.startFrame(0);

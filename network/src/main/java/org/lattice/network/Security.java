@@ -8,21 +8,22 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.cert.CertificateParsingException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Collection;
-import java.util.List;
+import java.util.Arrays;
 import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
+import org.lattice.trust.pki.Subject;
 
 /** How servers' connections are protected: by mutual TLS, or by never leaving the machine. */
 public final class Security {
-  private static final Integer DNS_NAME = 2;
 
-  private record Contexts(SslContext dialing, SslContext listening) {}
+  private record Contexts(SslContext dialing, SslContext listening, X509TrustManager trust) {}
 
   private final @Nullable Contexts tls;
 
@@ -35,13 +36,13 @@ public final class Security {
     return new Security(null);
   }
 
-  /** Mutual TLS 1.3. A peer is known by the first DNS name of its certificate. */
-  public static Security tls(KeyManager keys, TrustManager trust) throws SSLException {
-    // Peers are checked by that name, which need not be the name of their machine.
+  /** Mutual TLS 1.3. A peer is known by the {@link Subject} of its certificate. */
+  public static Security tls(KeyManager keys, X509TrustManager trust) throws SSLException {
+    // Peers are checked by their domain, which need not be the name of their machine.
     SslContextBuilder dialing =
         SslContextBuilder.forClient().keyManager(keys).endpointIdentificationAlgorithm(null);
     SslContextBuilder listening = SslContextBuilder.forServer(keys).clientAuth(ClientAuth.REQUIRE);
-    return new Security(new Contexts(build(dialing, trust), build(listening, trust)));
+    return new Security(new Contexts(build(dialing, trust), build(listening, trust), trust));
   }
 
   private static SslContext build(SslContextBuilder builder, TrustManager trust)
@@ -67,23 +68,24 @@ public final class Security {
     }
   }
 
-  /** The name that the peer has proved, or null in plain text. */
-  static @Nullable String peerName(Channel channel) throws IOException {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
+  /** Whom the peer's certificate names, or null in plain text. Throws unless it is trusted now. */
+  @Nullable Subject identify(Channel channel) throws IOException {
     if (tls == null) {
       return null;
     }
-    var leaf = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+    SSLEngine engine = channel.pipeline().get(SslHandler.class).engine();
+    Certificate[] presented = engine.getSession().getPeerCertificates();
+    X509Certificate[] chain = Arrays.copyOf(presented, presented.length, X509Certificate[].class);
     try {
-      Collection<List<?>> names = leaf.getSubjectAlternativeNames();
-      for (List<?> name : names == null ? List.<List<?>>of() : names) {
-        if (DNS_NAME.equals(name.get(0))) {
-          return (String) name.get(1);
-        }
+      // The handshake is not enough: a resumed session skips this check, and trust can end.
+      if (engine.getUseClientMode()) {
+        tls.trust().checkServerTrusted(chain, "UNKNOWN");
+      } else {
+        tls.trust().checkClientTrusted(chain, "UNKNOWN");
       }
-    } catch (CertificateParsingException e) {
-      throw new IOException("the peer's certificate is malformed", e);
+      return Subject.of(chain[0]);
+    } catch (CertificateException e) {
+      throw new IOException("its certificate is not trusted: " + e.getMessage(), e);
     }
-    throw new SSLPeerUnverifiedException("the peer's certificate has no DNS name");
   }
 }

@@ -99,7 +99,7 @@ public final class TcpSiblings {
 
     @Override
     public void opened(Connection connection, String greeting) throws ProtocolException {
-      connection.requirePeer(members.domain());
+      connection.requireNodeOf(members.domain());
       node = identify(greeting);
       Multiplexer stale = links[node];
       if (stale != null) {

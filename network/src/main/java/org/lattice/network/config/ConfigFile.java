@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
@@ -111,6 +113,24 @@ public final class ConfigFile {
 
   public List<String> strings(String key) throws ConfigException {
     return list(key, String.class, "a list of texts in quotes");
+  }
+
+  public List<Integer> integers(String key, int min, int max) throws ConfigException {
+    List<Long> values = list(key, Long.class, "a list of whole numbers");
+    if (values.stream().anyMatch(value -> value < min || value > max)) {
+      throw error(key, "must hold numbers from " + min + " to " + max);
+    }
+    return values.stream().map(Long::intValue).toList();
+  }
+
+  /** Reads a table whose keys are names that the operator chooses. */
+  public Map<String, Integer> allIntegers(int min, int max) throws ConfigException {
+    Map<String, Integer> values = new TreeMap<>();
+    for (String name : table.keySet()) {
+      values.put(name, integer(Toml.joinKeyPath(List.of(name)), min, max));
+      known.add(name);
+    }
+    return values;
   }
 
   /** An absent table reads as an empty one. */

@@ -1,0 +1,145 @@
+package org.lattice.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Loop;
+import org.lattice.relay.fault.Alarm;
+import org.lattice.relay.fault.Counters;
+import org.lattice.relay.fault.Counters.Drop;
+import org.lattice.relay.fault.Parcel;
+
+/**
+ * Hands a domain's frames to the node that claims them with the highest term, or the latest of
+ * equals. While nobody claims, as during an election, the newest frames are stored briefly.
+ */
+final class Mailboxes {
+  static final long STORE_NANOS = SECONDS.toNanos(5);
+  static final long MAX_STORED_BYTES_PER_DOMAIN = 8 << 20;
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(500);
+
+  interface Claimant {
+    /** Returns false if the node is too far behind to take it. */
+    boolean take(Parcel parcel);
+  }
+
+  private record Stored(Parcel parcel, long expiryNanos) {}
+
+  private final Loop loop;
+  private final Counters counters;
+  private final long maxStoredBytes;
+  private final Alarm sweep;
+  private final Map<String, Mailbox> mailboxes = new HashMap<>();
+  private long storedBytes;
+
+  Mailboxes(Loop loop, Counters counters, long maxStoredBytes) {
+    this.loop = loop;
+    this.counters = counters;
+    this.maxStoredBytes = maxStoredBytes;
+    this.sweep = new Alarm(loop, SWEEP_NANOS, this::sweep);
+  }
+
+  void deliver(Parcel parcel) {
+    Mailbox mailbox = mailboxes.get(parcel.to());
+    if (mailbox != null && mailbox.winner != null) {
+      hand(parcel, mailbox.winner);
+    } else if (storedBytes + parcel.weight() > maxStoredBytes) {
+      counters.dropped(Drop.UNCLAIMED);
+    } else {
+      mailbox(parcel.to()).store(parcel);
+    }
+  }
+
+  void claim(String domain, Claimant claimant, long term) {
+    Mailbox mailbox = mailbox(domain);
+    mailbox.terms.remove(claimant);
+    mailbox.terms.put(claimant, term);
+    mailbox.elect();
+    mailbox.expire();
+    // Frames are stored only while there is no claim, so this is the only one.
+    while (!mailbox.stored.isEmpty()) {
+      hand(mailbox.takeOldest(), claimant);
+    }
+  }
+
+  void release(String domain, Claimant claimant) {
+    Mailbox mailbox = mailboxes.get(domain);
+    if (mailbox != null) {
+      mailbox.terms.remove(claimant);
+      mailbox.elect();
+      if (mailbox.isUnused()) {
+        mailboxes.remove(domain);
+      }
+    }
+  }
+
+  private Mailbox mailbox(String domain) {
+    return mailboxes.computeIfAbsent(domain, _ -> new Mailbox());
+  }
+
+  private void hand(Parcel parcel, Claimant claimant) {
+    if (claimant.take(parcel)) {
+      counters.delivered(parcel);
+    } else {
+      counters.dropped(Drop.SLOW_RECEIVER);
+    }
+  }
+
+  private void sweep() {
+    mailboxes.values().forEach(Mailbox::expire);
+    mailboxes.values().removeIf(Mailbox::isUnused);
+    if (storedBytes > 0) {
+      sweep.ringAt(loop.nanos());
+    }
+  }
+
+  private final class Mailbox {
+    final Map<Claimant, Long> terms = new LinkedHashMap<>();
+    final Queue<Stored> stored = new ArrayDeque<>(1);
+    @Nullable Claimant winner;
+    long bytes;
+
+    void elect() {
+      winner =
+          terms.entrySet().stream()
+              .reduce((earlier, later) -> later.getValue() >= earlier.getValue() ? later : earlier)
+              .map(Map.Entry::getKey)
+              .orElse(null);
+    }
+
+    void store(Parcel parcel) {
+      long expiryNanos = loop.nanos() + STORE_NANOS;
+      stored.add(new Stored(parcel, expiryNanos));
+      bytes += parcel.weight();
+      storedBytes += parcel.weight();
+      expire();
+      sweep.ringAt(expiryNanos);
+    }
+
+    void expire() {
+      long now = loop.nanos();
+      while (!stored.isEmpty()
+          && (bytes > MAX_STORED_BYTES_PER_DOMAIN || stored.element().expiryNanos() <= now)) {
+        takeOldest();
+        counters.dropped(Drop.UNCLAIMED);
+      }
+    }
+
+    Parcel takeOldest() {
+      Parcel parcel = stored.remove().parcel();
+      bytes -= parcel.weight();
+      storedBytes -= parcel.weight();
+      return parcel;
+    }
+
+    boolean isUnused() {
+      return winner == null && stored.isEmpty();
+    }
+  }
+}

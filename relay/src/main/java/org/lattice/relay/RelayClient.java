@@ -1,0 +1,154 @@
+package org.lattice.relay;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.network.Connection;
+import org.lattice.network.Dialer;
+import org.lattice.network.Endpoint;
+import org.lattice.network.NettyLoop;
+import org.lattice.network.Security;
+import org.lattice.platform.RelayPort;
+import org.lattice.trust.pki.Subject;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's connection to its domain's shard. It dials by itself, and drops frames while it has no
+ * connection. Its methods are called on the loop.
+ */
+public final class RelayClient implements RelayPort {
+  private static final Logger log = LoggerFactory.getLogger(RelayClient.class);
+
+  /** Our domain, and the address of its shard. */
+  public record Target(String domain, InetSocketAddress shard) {}
+
+  private final NettyLoop loop;
+
+  private final Dialer dialer;
+  private final Runnable writeLatest = this::writeLatest;
+  private @Nullable Connection connection;
+  private @Nullable Receiver receiver;
+  private long term;
+
+  // The latest frame waits, at most until the end of the turn, in case it is sent again.
+  private byte @Nullable [] latest;
+  private String latestDomain = "";
+  private int copies;
+
+  public RelayClient(NettyLoop loop, Security security, Target target) {
+    this.loop = loop;
+
+    String greeting = Wire.NODE_GREETING + target.domain();
+    dialer =
+        new Endpoint(loop, security, Wire.PROTOCOL, greeting).dial(target.shard(), new Events());
+  }
+
+  /** Why there is no connection to the relay, or null if there is one. */
+  public @Nullable String problem() {
+    return dialer.problem();
+  }
+
+  @Override
+  public void send(String domain, byte[] frame) {
+    if (domain.equals(latestDomain)
+        && Arrays.equals(frame, latest)
+        && copies < Wire.MAX_SENT_COPIES) {
+      copies++;
+      return;
+    }
+    if (frame.length > MAX_FRAME_BYTES || !Names.isDomain(domain)) {
+      log.error("Dropped a frame of {} bytes: too long, or not for a domain", frame.length);
+      return;
+    }
+    if (latest == null) {
+      loop.atEndOfTurn(writeLatest);
+    }
+    writeLatest();
+    latest = frame;
+    latestDomain = domain;
+    copies = 1;
+  }
+
+  @Override
+  public void claim(long term, Receiver receiver) {
+    this.term = term;
+    this.receiver = receiver;
+    ByteBuf out = startUrgent(1 + Long.BYTES);
+    if (out != null) {
+      out.writeByte(Wire.CLAIM).writeLong(term);
+    }
+  }
+
+  @Override
+  public void release() {
+    receiver = null;
+    ByteBuf out = startUrgent(1);
+    if (out != null) {
+      out.writeByte(Wire.RELEASE);
+    }
+  }
+
+  /** A claim or release must not be lost. A new connection starts from the right state. */
+  private @Nullable ByteBuf startUrgent(int bytes) {
+    if (connection == null) {
+      return null;
+    }
+    ByteBuf out = connection.startFrame(bytes);
+    if (out == null) {
+      connection.close("the relay is not keeping up");
+    }
+    return out;
+  }
+
+  private void writeLatest() {
+    byte[] frame = latest;
+    latest = null;
+    if (frame == null || connection == null) {
+      return;
+    }
+    ByteBuf out = connection.startFrame(2 + Wire.nameBytes(latestDomain) + frame.length);
+    if (out != null) {
+      Wire.writeName(out.writeByte(Wire.SEND).writeByte(copies), latestDomain);
+      out.writeBytes(frame);
+    }
+  }
+
+  private final class Events implements Connection.Listener {
+    @Override
+    public void opened(Connection opened, String greeting) throws ProtocolException {
+      opened.requirePeer(Subject.Role.RELAY);
+      connection = opened;
+      Receiver claimant = receiver;
+      if (claimant != null) {
+        claim(term, claimant);
+        claimant.reconnected();
+      }
+    }
+
+    @Override
+    public void received(Connection from, ByteBuf message) throws ProtocolException {
+      int kind = message.readUnsignedByte();
+      switch (kind) {
+        case Wire.DELIVER -> {
+          if (receiver != null) {
+            receiver.receive(Wire.readName(message), Wire.readFrame(message));
+          }
+        }
+        case Wire.REFUSE ->
+            from.close("refused: " + message.toString(US_ASCII).replaceAll("[^ -~]", "?"));
+        default -> throw Wire.unexpected(kind);
+      }
+    }
+
+    @Override
+    public void closed(Connection closed) {
+      connection = null;
+    }
+  }
+}

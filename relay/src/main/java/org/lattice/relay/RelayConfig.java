@@ -1,0 +1,85 @@
+package org.lattice.relay;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.network.Security;
+import org.lattice.network.config.ConfigException;
+import org.lattice.network.config.ConfigFile;
+
+/** The settings of one relay process. docs/relay.md describes the file. */
+public record RelayConfig(
+    Shards shards, Placement placement, FaultPolicy faults, Security security) {
+
+  /**
+   * The relay's shards.
+   *
+   * @param addresses of all of them, in the same order in every process
+   * @param run the places in that list of those that this process runs
+   * @param listenHost where they listen, if not on the hosts of their addresses
+   */
+  public record Shards(
+      List<InetSocketAddress> addresses, List<Integer> run, @Nullable String listenHost) {
+    InetSocketAddress listenAddress(int shard) {
+      InetSocketAddress address = addresses.get(shard);
+      return listenHost == null
+          ? address
+          : InetSocketAddress.createUnresolved(listenHost, address.getPort());
+    }
+  }
+
+  /** Whether faults may be injected, and the folder in which they outlast a restart. */
+  public record FaultPolicy(boolean allow, @Nullable Path rememberIn) {}
+
+  public static RelayConfig read(Path path) throws ConfigException {
+    ConfigFile file = ConfigFile.read(path);
+    Shards shards = readShards(file);
+    RelayConfig config =
+        new RelayConfig(
+            shards,
+            readPlacement(file, shards.addresses().size()),
+            readFaults(file.table("faults")),
+            Security.loopbackOnly());
+    file.finish();
+    return config;
+  }
+
+  private static Shards readShards(ConfigFile file) throws ConfigException {
+    List<InetSocketAddress> addresses = file.addresses("shards");
+    requireDistinct(file, "shards", addresses);
+    List<Integer> run =
+        file.has("run")
+            ? file.integers("run", 0, addresses.size() - 1)
+            : IntStream.range(0, addresses.size()).boxed().toList();
+    requireDistinct(file, "run", run);
+    return new Shards(addresses, run, file.has("listen_host") ? file.string("listen_host") : null);
+  }
+
+  private static void requireDistinct(ConfigFile file, String key, List<?> values)
+      throws ConfigException {
+    if (values.isEmpty() || Set.copyOf(values).size() < values.size()) {
+      throw file.error(key, "must list at least one shard, and none twice");
+    }
+  }
+
+  private static Placement readPlacement(ConfigFile file, int shards) throws ConfigException {
+    ConfigFile table = file.table("placement");
+    Map<String, Integer> pinned = table.allIntegers(0, shards - 1);
+    for (String domain : pinned.keySet()) {
+      if (!Names.isDomain(domain)) {
+        throw table.error(ConfigFile.quote(domain), "is not a domain name");
+      }
+    }
+    return new Placement(shards, pinned);
+  }
+
+  private static FaultPolicy readFaults(ConfigFile table) throws ConfigException {
+    return new FaultPolicy(
+        table.bool("allow", false), table.has("remember_in") ? table.path("remember_in") : null);
+  }
+}

@@ -1,0 +1,141 @@
+package org.lattice.relay;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.network.Addresses;
+import org.lattice.network.Connection;
+import org.lattice.network.Endpoint;
+import org.lattice.network.NettyLoop;
+import org.lattice.relay.fault.Carrier;
+import org.lattice.relay.fault.Counters;
+import org.lattice.relay.fault.Downlink;
+import org.lattice.relay.fault.Faults;
+import org.lattice.relay.fault.Parcel;
+import org.lattice.relay.fault.Uplink;
+import org.lattice.trust.pki.Subject;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread of the relay, serving some of the domains. It shares nothing with other shards.
+ *
+ * <pre>
+ * NodeSession -> Uplink -> [Forwarder -> another shard's ShardSession] -> Downlink -> Mailboxes
+ * </pre>
+ */
+final class Shard {
+  private static final Logger log = LoggerFactory.getLogger(Shard.class);
+
+  private final RelayConfig config;
+  private final int number;
+  private final Endpoint endpoint;
+  private final Counters counters = new Counters();
+  private final List<Carrier> carriers = new ArrayList<>();
+  private final Uplink uplink;
+  private final Downlink downlink;
+  private final Mailboxes mailboxes;
+  private final FaultSwitch faults;
+  private String lastFailure = "";
+
+  /** The shard keeps at most about {@code maxBytes} of frames on the heap. */
+  Shard(RelayConfig config, int number, NettyLoop loop, long maxBytes) {
+    this.config = config;
+    this.number = number;
+    endpoint = new Endpoint(loop, config.security(), Wire.PROTOCOL, Wire.SHARD_GREETING + number);
+    mailboxes = new Mailboxes(loop, counters, maxBytes / 8);
+    downlink = new Downlink(loop, counters, maxBytes / 2, mailboxes::deliver);
+    uplink = new Uplink(loop, counters, maxBytes / 8, this::route);
+    faults = new FaultSwitch(config.faults(), number, this::setFaults);
+    for (int shard = 0; shard < config.shards().addresses().size(); shard++) {
+      carriers.add(shard == number ? downlink : new Forwarder(loop, counters, shard));
+    }
+  }
+
+  void listen() throws IOException {
+    faults.restore();
+    endpoint.listen(config.shards().listenAddress(number), Visitor::new);
+  }
+
+  void dialOtherShards() {
+    for (int shard = 0; shard < carriers.size(); shard++) {
+      if (carriers.get(shard) instanceof Forwarder forwarder) {
+        endpoint.dial(config.shards().addresses().get(shard), forwarder);
+      }
+    }
+  }
+
+  private void route(Parcel parcel, long arrivalNanos) {
+    carriers.get(config.placement().shardOf(parcel.to())).carry(parcel, arrivalNanos);
+  }
+
+  private void setFaults(Faults next) {
+    downlink.setFaults(next);
+    uplink.setFaults(next);
+  }
+
+  private Session admit(Connection connection, String greeting) throws ProtocolException {
+    if (greeting.startsWith(Wire.NODE_GREETING)) {
+      return admitNode(connection, greeting.substring(Wire.NODE_GREETING.length()));
+    }
+    connection.requirePeer(Subject.Role.RELAY);
+    if (greeting.startsWith(Wire.SHARD_GREETING)) {
+      return new ShardSession(endpoint.loop(), downlink);
+    }
+    if (greeting.equals(Wire.CONTROL_GREETING)) {
+      return new ControlSession(connection, faults, counters);
+    }
+    throw new ProtocolException("its greeting is unknown");
+  }
+
+  private Session admitNode(Connection connection, String domain) throws ProtocolException {
+    if (!Names.isDomain(domain)) {
+      throw new ProtocolException("its domain is malformed");
+    }
+    connection.requireNodeOf(domain);
+    int home = config.placement().shardOf(domain);
+    if (home == number) {
+      return new NodeSession(connection, domain, uplink, mailboxes);
+    }
+    String address = Addresses.format(config.shards().addresses().get(home));
+    String reason = domain + " belongs to the relay shard at " + address;
+    // The node hangs up once it has read why.
+    Wire.send(connection, Wire.REFUSE, reason.getBytes(US_ASCII));
+    return (_, _) -> {};
+  }
+
+  /** Whoever dialed us. Its greeting decides which kind of session it gets. */
+  private final class Visitor implements Connection.Listener {
+    private @Nullable Session session;
+
+    @Override
+    public void opened(Connection connection, String greeting) throws ProtocolException {
+      session = admit(connection, greeting);
+    }
+
+    @Override
+    public void received(Connection connection, ByteBuf message) throws ProtocolException {
+      requireNonNull(session).receive(message.readUnsignedByte(), message);
+    }
+
+    @Override
+    public void closed(Connection connection) {
+      requireNonNull(session).closed();
+    }
+
+    @Override
+    public void failed(String reason) {
+      if (!reason.equals(lastFailure)) {
+        lastFailure = reason;
+        log.info("Shard {} turned a connection away: {}", number, reason);
+      }
+    }
+  }
+}
