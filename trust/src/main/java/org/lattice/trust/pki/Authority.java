@@ -11,7 +11,6 @@ import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
-import java.security.interfaces.EdECKey;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
@@ -155,8 +154,7 @@ public record Authority(Credential root) {
 
   private static ContentSigner signer(PrivateKey key) throws GeneralSecurityException {
     try {
-      return new JcaContentSignerBuilder(key instanceof EdECKey ? "Ed25519" : "SHA256withECDSA")
-          .build(key);
+      return new JcaContentSignerBuilder(Credential.signatureAlgorithm(key)).build(key);
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

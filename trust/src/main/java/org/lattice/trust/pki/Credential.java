@@ -1,7 +1,10 @@
 package org.lattice.trust.pki;
 
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECKey;
 import java.util.List;
 
 /** A private key and its certificates, the key's own first. */
@@ -12,6 +15,23 @@ public record Credential(PrivateKey key, List<X509Certificate> chain) {
 
   public X509Certificate certificate() {
     return chain.getFirst();
+  }
+
+  /** Whether the private key is the one that the certificate names. */
+  public boolean isPair() {
+    try {
+      Signature signature = Signature.getInstance(signatureAlgorithm(key));
+      signature.initSign(key);
+      byte[] signed = signature.sign();
+      signature.initVerify(certificate().getPublicKey());
+      return signature.verify(signed);
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  static String signatureAlgorithm(PrivateKey key) {
+    return key instanceof EdECKey ? "Ed25519" : "SHA256withECDSA";
   }
 
   /** Leaves the key out. */

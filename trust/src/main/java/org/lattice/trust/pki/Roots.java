@@ -30,11 +30,16 @@ public record Roots(
   public Validity check(String domain, List<X509Certificate> chain) throws CertificateException {
     X509Certificate root = rootOf(domain, chain);
     long notAfter = Long.MAX_VALUE;
+    long revoked = Validity.NEVER;
+    // Every link is looked up: a sender may pad its chain with the root itself.
     for (X509Certificate certificate : chain) {
       notAfter = Math.min(notAfter, certificate.getNotAfter().toInstant().toEpochMilli());
+      if (certificate.getIssuerX500Principal().equals(root.getSubjectX500Principal())) {
+        var issued = new Issued(root, certificate.getSerialNumber());
+        revoked = Math.min(revoked, revokedMillis.getOrDefault(issued, Validity.NEVER));
+      }
     }
-    var issued = new Issued(root, chain.getLast().getSerialNumber());
-    return new Validity(notAfter, revokedMillis.getOrDefault(issued, Validity.NEVER));
+    return new Validity(notAfter, revoked);
   }
 
   private X509Certificate rootOf(String domain, List<X509Certificate> chain)

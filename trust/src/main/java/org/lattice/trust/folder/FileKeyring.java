@@ -1,0 +1,94 @@
+package org.lattice.trust.folder;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.OwnKey;
+import org.lattice.trust.RootTrust;
+import org.lattice.trust.Signer;
+import org.lattice.trust.UntrustedException;
+
+/** The keyring in a keys folder. Thread-safe; only {@link #reload} touches the disk. */
+public final class FileKeyring implements Keyring {
+  private record State(SigningKeys keys, RootTrust trust, Set<String> blocked) {}
+
+  private final String domain;
+  private final InstantSource clock;
+  private final Watched<State> state;
+
+  private FileKeyring(KeysFolder folder, InstantSource clock) throws KeysException {
+    String name = folder.domain();
+    this.domain = name;
+    this.clock = clock;
+    List<Path> files =
+        List.of(
+            folder.rootFile(),
+            folder.signingFile(),
+            folder.trustedFile(),
+            folder.revokedFile(),
+            folder.blockedFile());
+    state = new Watched<>(files, previous -> read(folder, name, previous));
+  }
+
+  public static FileKeyring open(Path folder) throws KeysException {
+    return open(folder, InstantSource.system());
+  }
+
+  public static FileKeyring open(Path folder, InstantSource clock) throws KeysException {
+    return new FileKeyring(new KeysFolder(folder), clock);
+  }
+
+  private static State read(KeysFolder folder, String domain, @Nullable State previous)
+      throws KeysException {
+    if (!folder.domain().equals(domain)) {
+      throw new KeysException(folder.rootFile() + " now names another domain than " + domain);
+    }
+    var trust = new RootTrust(folder.roots());
+    var read = new State(SigningKeys.read(folder, trust), trust, Set.copyOf(folder.blocked()));
+    if (previous != null) {
+      trust.warmFrom(previous.trust());
+    }
+    return read;
+  }
+
+  /**
+   * Picks up changed files, and returns whether there were any. If one is bad, it throws and
+   * nothing changes. Call it off the event loop.
+   */
+  public boolean reload() throws KeysException {
+    return state.reload();
+  }
+
+  public String domain() {
+    return domain;
+  }
+
+  @Override
+  public OwnKey currentKey() {
+    return state.get().keys().inUse(clock.millis());
+  }
+
+  @Override
+  public List<OwnKey> keys() {
+    return state.get().keys().newestFirst();
+  }
+
+  @Override
+  public boolean blocked(String other) {
+    return state.get().blocked().contains(other);
+  }
+
+  @Override
+  public Signer admit(ByteString info) throws UntrustedException {
+    return state.get().trust().admit(info);
+  }
+
+  @Override
+  public boolean vouches(Signer signer, long atMillis) {
+    return state.get().trust().vouches(signer, atMillis);
+  }
+}

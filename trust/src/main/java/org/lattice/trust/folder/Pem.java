@@ -1,0 +1,167 @@
+package org.lattice.trust.folder;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CRLException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.lattice.trust.pki.Certificates;
+import org.lattice.trust.pki.Credential;
+
+/**
+ * PEM files (RFC 7468). The JDK's reader is still a preview, and BouncyCastle's gives neither line
+ * numbers nor the text between blocks.
+ */
+final class Pem {
+  private static final String CERTIFICATE = "CERTIFICATE";
+  private static final String PRIVATE_KEY = "PRIVATE KEY";
+  private static final String REVOCATION_LIST = "X509 CRL";
+
+  private Pem() {}
+
+  /**
+   * One block of a file.
+   *
+   * @param place the file and line, for errors
+   * @param heading the line before the block
+   */
+  record Block(String place, String heading, String label, String base64) {
+    X509Certificate certificate() throws KeysException {
+      try {
+        return Certificates.parse(der(CERTIFICATE));
+      } catch (GeneralSecurityException e) {
+        throw new KeysException(place + ": the certificate is damaged", e);
+      }
+    }
+
+    X509CRL revocationList() throws KeysException {
+      try {
+        return (X509CRL)
+            CertificateFactory.getInstance("X.509")
+                .generateCRL(new ByteArrayInputStream(der(REVOCATION_LIST)));
+      } catch (GeneralSecurityException e) {
+        throw new KeysException(place + ": the revocation list is damaged", e);
+      }
+    }
+
+    PrivateKey keyOf(X509Certificate certificate) throws KeysException {
+      try {
+        return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+            .generatePrivate(new PKCS8EncodedKeySpec(der(PRIVATE_KEY)));
+      } catch (GeneralSecurityException e) {
+        throw new KeysException(place + ": the private key does not fit its certificate", e);
+      }
+    }
+
+    private byte[] der(String expected) throws KeysException {
+      if (!label.equals(expected)) {
+        throw new KeysException(place + ": expected " + expected + ", found " + label);
+      }
+      try {
+        return Base64.getDecoder().decode(base64);
+      } catch (IllegalArgumentException e) {
+        throw new KeysException(place + ": the block is not Base64", e);
+      }
+    }
+
+    /** Leaves the content out, which may be a private key. */
+    @Override
+    public String toString() {
+      return label + " at " + place;
+    }
+  }
+
+  static List<Block> read(Path file) throws KeysException {
+    List<String> lines = TextFiles.read(file).lines().map(String::strip).toList();
+    List<Block> blocks = new ArrayList<>();
+    int at = 0;
+    while (at < lines.size()) {
+      String line = lines.get(at);
+      if (!line.startsWith("-----")) {
+        at++;
+        continue;
+      }
+      String place = file + ":" + (at + 1);
+      String label = line.replace("-----BEGIN ", "").replace("-----", "");
+      int length = lines.subList(at + 1, lines.size()).indexOf("-----END " + label + "-----");
+      if (length < 0) {
+        throw new KeysException(place + ": the block is cut short");
+      }
+      String base64 = String.join("", lines.subList(at + 1, at + 1 + length));
+      blocks.add(new Block(place, at == 0 ? "" : lines.get(at - 1), label, base64));
+      at += length + 2;
+    }
+    return blocks;
+  }
+
+  static Block readOne(Path file) throws KeysException {
+    List<Block> blocks = read(file);
+    if (blocks.size() != 1) {
+      throw new KeysException(file + " should hold one PEM block, but holds " + blocks.size());
+    }
+    return blocks.getFirst();
+  }
+
+  /** One or more of: a private key, followed by its certificates. */
+  static List<Credential> readCredentials(Path file) throws KeysException {
+    List<Block> blocks = read(file);
+    List<Credential> credentials = new ArrayList<>();
+    int at = 0;
+    while (at < blocks.size()) {
+      Block key = blocks.get(at++);
+      List<X509Certificate> chain = new ArrayList<>();
+      while (at < blocks.size() && !blocks.get(at).label().equals(PRIVATE_KEY)) {
+        chain.add(blocks.get(at++).certificate());
+      }
+      if (chain.isEmpty()) {
+        throw new KeysException(key.place() + ": expected a private key, then its certificate");
+      }
+      var credential = new Credential(key.keyOf(chain.getFirst()), chain);
+      if (!credential.isPair()) {
+        throw new KeysException(key.place() + ": the private key does not fit its certificate");
+      }
+      credentials.add(credential);
+    }
+    if (credentials.isEmpty()) {
+      throw new KeysException(file + " holds no key");
+    }
+    return credentials;
+  }
+
+  static String of(X509Certificate certificate) {
+    return block(CERTIFICATE, Certificates.der(certificate));
+  }
+
+  static String of(PrivateKey key) {
+    return block(PRIVATE_KEY, key.getEncoded());
+  }
+
+  static String of(X509CRL list) {
+    try {
+      return block(REVOCATION_LIST, list.getEncoded());
+    } catch (CRLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static String of(Credential credential) {
+    var text = new StringBuilder(of(credential.key()));
+    credential.chain().forEach(certificate -> text.append(of(certificate)));
+    return text.toString();
+  }
+
+  private static String block(String label, byte[] der) {
+    String base64 = Base64.getMimeEncoder(64, "\n".getBytes(US_ASCII)).encodeToString(der);
+    return "-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n";
+  }
+}

@@ -1,0 +1,52 @@
+package org.lattice.trust.folder;
+
+import static java.util.Comparator.comparing;
+
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.trust.OwnKey;
+import org.lattice.trust.Signer;
+import org.lattice.trust.Trust;
+import org.lattice.trust.UntrustedException;
+import org.lattice.trust.pki.Credential;
+
+/** The keys of signing.pem, and which of them to use. */
+record SigningKeys(List<OwnKey> newestFirst, Trust trust) {
+
+  static SigningKeys read(KeysFolder folder, Trust trust) throws KeysException {
+    String domain = folder.domain();
+    List<OwnKey> keys = new ArrayList<>();
+    for (Credential credential : Pem.readCredentials(folder.signingFile())) {
+      try {
+        var key = new OwnKey(credential);
+        Signer signer = trust.admit(key.signer().info());
+        if (!signer.domain().equals(domain)) {
+          throw new KeysException(folder.signingFile() + " holds " + signer + ", not of " + domain);
+        }
+        keys.add(key);
+      } catch (GeneralSecurityException | UntrustedException e) {
+        throw new KeysException(folder.signingFile() + ": " + e.getMessage(), e);
+      }
+    }
+    keys.sort(comparing(OwnKey::signer, Signer.OLDEST_FIRST.reversed()));
+    return new SigningKeys(List.copyOf(keys), trust);
+  }
+
+  /**
+   * The newest valid key whose start has come; failing that, the valid one that starts soonest.
+   * With none valid, the newest, so that peers can say what is wrong with it.
+   */
+  OwnKey inUse(long nowMillis) {
+    OwnKey best = newestFirst.getFirst();
+    for (OwnKey key : newestFirst) {
+      if (trust.vouches(key.signer(), nowMillis)) {
+        best = key;
+        if (key.signer().notBeforeMillis() <= nowMillis) {
+          break;
+        }
+      }
+    }
+    return best;
+  }
+}

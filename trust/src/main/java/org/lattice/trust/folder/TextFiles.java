@@ -1,0 +1,68 @@
+package org.lattice.trust.folder;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/** Reads and replaces whole files, with errors that name the file. */
+final class TextFiles {
+  private static final int MAX_BYTES = 32 << 20;
+
+  /** Who may read a file. */
+  enum Access {
+    OWNER,
+    EVERYONE
+  }
+
+  private TextFiles() {}
+
+  /** An empty file is an error: it is what a copy in progress looks like. */
+  static String read(Path file) throws KeysException {
+    byte[] bytes;
+    try (var in = Files.newInputStream(file)) {
+      bytes = in.readNBytes(MAX_BYTES + 1);
+    } catch (IOException e) {
+      throw failure("read", file, e);
+    }
+    if (bytes.length == 0 || bytes.length > MAX_BYTES) {
+      throw new KeysException(file + (bytes.length == 0 ? " is empty" : " is over 32 MiB"));
+    }
+    return new String(bytes, ISO_8859_1);
+  }
+
+  /** A reader sees the old file or the new one, never a part. */
+  static void write(Path file, String text, Access access) throws KeysException {
+    try {
+      Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
+      Path temporary = Files.createTempFile(folder, ".", ".tmp"); // Mode 0600.
+      try {
+        Files.writeString(temporary, text, ISO_8859_1, WRITE, SYNC);
+        if (access == Access.EVERYONE) {
+          temporary.toFile().setReadable(true, false);
+        }
+        Files.move(temporary, file, ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
+    } catch (IOException e) {
+      throw failure("write", file, e);
+    }
+  }
+
+  static KeysException failure(String verb, Path file, IOException cause) {
+    String why =
+        switch (cause) {
+          case NoSuchFileException _ -> "it does not exist";
+          case AccessDeniedException _ -> "permission denied";
+          default -> cause.getMessage();
+        };
+    return new KeysException("cannot " + verb + " " + file + ": " + why, cause);
+  }
+}

@@ -1,0 +1,117 @@
+package org.lattice.trust.folder;
+
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Path;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.lattice.trust.folder.TextFiles.Access;
+
+/** Changes whom a folder trusts. It needs no private key. */
+public record TrustEditor(KeysFolder folder) {
+
+  /** Reads the root certificate that another operator sent. */
+  public static X509Certificate readRoot(Path file) throws KeysException {
+    X509Certificate root = Pem.readOne(file).certificate();
+    if (root.getBasicConstraints() < 0) {
+      throw new KeysException(file + " is not a root certificate; ask for their root.pem");
+    }
+    return root;
+  }
+
+  /** Returns whether any of them was new. */
+  public boolean trust(List<TrustedRoot> roots) throws KeysException {
+    for (TrustedRoot root : roots) {
+      KeysFolder.checkDomain(root.name());
+    }
+    try (var _ = new FolderLock(folder)) {
+      Set<TrustedRoot> trusted = new LinkedHashSet<>(folder.trusted());
+      boolean changed = trusted.addAll(roots);
+      writeTrusted(trusted);
+      return changed;
+    }
+  }
+
+  /** Removes the roots that are listed; their revocation lists stay, in case they come back. */
+  public void distrust(Collection<TrustedRoot> roots) throws KeysException {
+    try (var _ = new FolderLock(folder)) {
+      writeTrusted(folder.trusted().stream().filter(root -> !roots.contains(root)).toList());
+    }
+  }
+
+  /** Returns whether anything changed. */
+  public boolean setBlocked(String domain, boolean block) throws KeysException {
+    if (KeysFolder.checkDomain(domain).equals(folder.domain()) && block) {
+      throw new KeysException("a domain cannot block itself");
+    }
+    try (var _ = new FolderLock(folder)) {
+      Set<String> blocked = folder.blocked();
+      boolean changed = block ? blocked.add(domain) : blocked.remove(domain);
+      writeBlocked(blocked);
+      return changed;
+    }
+  }
+
+  /**
+   * Takes from the file each list that a trusted root signed and that adds to what we hold, and
+   * returns those. An old list can never undo a revocation.
+   */
+  public List<RevocationList> importRevocations(Path file) throws KeysException {
+    try (var _ = new FolderLock(folder)) {
+      List<X509Certificate> roots = folder.allRoots();
+      List<RevocationList> offered = new ArrayList<>();
+      for (Pem.Block block : Pem.read(file)) {
+        RevocationList.check(block, roots).ifPresent(offered::add);
+      }
+      if (offered.isEmpty()) {
+        throw new KeysException(file + " holds no revocation list from a trusted root");
+      }
+      return keep(offered);
+    }
+  }
+
+  /** Stores the lists that add something, and drops those they replace. Call it under the lock. */
+  List<RevocationList> keep(List<RevocationList> offered) throws KeysException {
+    List<RevocationList> held = folder.revocationLists();
+    List<X509CRL> stored = new ArrayList<>();
+    for (Pem.Block block : Pem.read(folder.revokedFile())) {
+      stored.add(block.revocationList());
+    }
+    List<RevocationList> taken = new ArrayList<>();
+    for (RevocationList list : offered) {
+      List<RevocationList> rivals =
+          held.stream().filter(other -> other.root().equals(list.root())).toList();
+      if (rivals.stream().noneMatch(other -> other.includes(list))) {
+        rivals.stream().filter(list::includes).forEach(other -> stored.remove(other.list()));
+        stored.add(list.list());
+        taken.add(list);
+      }
+    }
+    writeRevoked(stored);
+    return taken;
+  }
+
+  void writeTrusted(Collection<TrustedRoot> roots) throws KeysException {
+    String blocks = roots.stream().map(TrustedRoot::toPem).collect(joining());
+    write(folder.trustedFile(), "Trusted roots, each under the name it may certify.", blocks);
+  }
+
+  void writeRevoked(List<X509CRL> lists) throws KeysException {
+    write(
+        folder.revokedFile(), "Revocation lists.", lists.stream().map(Pem::of).collect(joining()));
+  }
+
+  void writeBlocked(Set<String> domains) throws KeysException {
+    String lines = domains.stream().map(domain -> domain + "\n").collect(joining());
+    write(folder.blockedFile(), "Blocked domains, one a line.", lines);
+  }
+
+  private static void write(Path file, String comment, String body) throws KeysException {
+    TextFiles.write(file, "# " + comment + "\n" + body, Access.EVERYONE);
+  }
+}

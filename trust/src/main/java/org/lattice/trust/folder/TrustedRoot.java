@@ -1,0 +1,36 @@
+package org.lattice.trust.folder;
+
+import java.security.cert.X509Certificate;
+import org.lattice.document.Names;
+
+/** A root, and the one name that it may certify. A root for several names is listed for each. */
+public record TrustedRoot(Kind kind, String name, X509Certificate certificate) {
+  /** A root trusted for a domain cannot certify a relay, nor the other way round. */
+  public enum Kind {
+    DOMAIN("Domain: "),
+    RELAY("Relay: ");
+
+    private final String heading;
+
+    Kind(String heading) {
+      this.heading = heading;
+    }
+  }
+
+  static TrustedRoot of(Pem.Block block) throws KeysException {
+    for (Kind kind : Kind.values()) {
+      if (block.heading().startsWith(kind.heading)) {
+        String name = block.heading().substring(kind.heading.length());
+        if (Names.isDomain(name)) {
+          return new TrustedRoot(kind, name, block.certificate());
+        }
+      }
+    }
+    throw new KeysException(
+        block.place() + ": the line before a root must be \"Domain: NAME\" or \"Relay: NAME\"");
+  }
+
+  String toPem() {
+    return kind.heading + name + "\n" + Pem.of(certificate);
+  }
+}
