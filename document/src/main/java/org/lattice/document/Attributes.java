@@ -130,6 +130,11 @@ public final class Attributes {
     return weight;
   }
 
+  /** The keys and values in UTF-8. */
+  int textBytes() {
+    return weight - Limits.ATTRIBUTE_WEIGHT * size();
+  }
+
   private void copyPair(int index, List<String> target) {
     target.add(key(index));
     target.add(value(index));

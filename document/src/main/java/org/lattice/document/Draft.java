@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  */
 final class Draft {
+  private static final int LEAST_STEP_BYTES = 4;
+
   private final Conversation conversation;
   private final Delta delta;
   private final long timeMillis;
@@ -30,6 +32,7 @@ final class Draft {
   private Attributes attributes;
   private Totals totals;
   private long touchedItems;
+  private long leastEntryBytes;
 
   /** Null once the author has left. */
   private @Nullable Role authorRole;
@@ -143,7 +146,7 @@ final class Draft {
       throw new Refusal(
           Refusal.DOES_NOT_FIT, "An edit runs past the end of message " + edit.message() + ".");
     }
-    checkSize(edit, items);
+    checkSize(result, items);
     boolean isLast = rebased.size() + 1 == delta.ops().size();
     if (!isLast) {
       apply(result, forks.computeIfAbsent(edit.message(), _ -> items.fork()));
@@ -156,6 +159,7 @@ final class Draft {
     long mostGrowth = 0;
     for (Step step : edit.steps()) {
       long count = step.count();
+      leastEntryBytes += LEAST_STEP_BYTES;
       switch (step) {
         case Step.Insert insert -> {
           inserted += count;
@@ -165,12 +169,15 @@ final class Draft {
         case Step.Format format -> {
           touchedItems += count;
           mostGrowth += count * format.attributes().weight();
+          leastEntryBytes += format.attributes().textBytes();
         }
       }
     }
     checkLimit(items.size() + inserted, Limits.MESSAGE_ITEMS, "characters in a message");
     checkLimit(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
     checkGrowth(mostGrowth);
+    // Entry.of has the exact check; this one saves encoding an enormous entry to find out.
+    Entry.checkSize(leastEntryBytes);
   }
 
   private void checkGrowth(long bytes) throws Refusal {

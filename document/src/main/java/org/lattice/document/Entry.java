@@ -48,10 +48,14 @@ public final class Entry {
       }
     }
     DocumentProto.Entry entry = out.build();
-    if (entry.getSerializedSize() > Limits.ENTRY_BYTES) {
+    checkSize(entry.getSerializedSize());
+    return new Entry(delta, List.copyOf(rebased), timeMillis, entry.toByteString());
+  }
+
+  static void checkSize(long bytes) throws Refusal {
+    if (bytes > Limits.ENTRY_BYTES) {
       throw new Refusal(Refusal.TOO_LARGE, "The edit overlaps too many concurrent changes.");
     }
-    return new Entry(delta, List.copyOf(rebased), timeMillis, entry.toByteString());
   }
 
   public Delta delta() {

@@ -1,0 +1,180 @@
+package org.lattice.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.lattice.document.Host.ALICE;
+import static org.lattice.document.Host.BOB;
+import static org.lattice.document.Host.edit;
+import static org.lattice.document.Host.insert;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.lattice.document.proto.DocumentProto;
+
+/** Bytes in and out. */
+final class EncodingTest {
+  private static void assertMalformed(String why, ByteString delta) {
+    assertThatExceptionOfType(MalformedException.class)
+        .as(why)
+        .isThrownBy(() -> Delta.parse(delta));
+  }
+
+  private static Host randomHistory() throws Exception {
+    Host host = Host.withText("hello");
+    RandomEdits edits = new RandomEdits(new Random(1), 10);
+    List<Editor> editors = List.of(host.open(ALICE), host.open(BOB));
+    for (int i = 0; i < 100; i++) {
+      Editor editor = editors.get(i % 2);
+      editor.send(edits.act(editor.local));
+      editor.sync();
+    }
+    return host;
+  }
+
+  @Test
+  void malformedDeltasAreRejected() throws Exception {
+    assertThat(Delta.parse(MalformedDeltas.withText("f09f9880")).ops())
+        .containsExactly(edit(insert(0, "😀")));
+    MalformedDeltas.all().forEach(EncodingTest::assertMalformed);
+  }
+
+  @Test
+  void aPasteIsAcceptedUpToTheLimit() throws Exception {
+    DocumentProto.Insert.Builder insert = DocumentProto.Insert.newBuilder();
+    int overhead = MalformedDeltas.with(insert.setText("x".repeat(200_000))).size() - 200_000;
+    String most = "x".repeat(Limits.DELTA_BYTES - overhead);
+
+    assertThat(Delta.parse(MalformedDeltas.with(insert.setText(most))).ops())
+        .containsExactly(edit(insert(0, most)));
+    assertMalformed("one byte more", MalformedDeltas.with(insert.setText(most + "x")));
+    assertMalformed(
+        "a long attribute",
+        MalformedDeltas.withAttributes("link", "x".repeat(Limits.ATTRIBUTE_VALUE_BYTES + 1)));
+  }
+
+  @Test
+  void anEntryLeavesOutARebaseThatChangedNothing() throws Exception {
+    Entry entry = Host.withText("hello").history.getLast();
+    DocumentProto.Entry.Builder decoded = DocumentProto.Entry.parseFrom(entry.bytes()).toBuilder();
+    assertThat(decoded.getRebasedList()).isEmpty();
+
+    ByteString spelledOut =
+        decoded.addRebased(Ops.encode(entry.ops().getFirst())).build().toByteString();
+    assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> Entry.parse(spelledOut));
+  }
+
+  @Test
+  void theHistoryHashChainsFromTheId() throws Exception {
+    Host host = randomHistory();
+    byte[] hash = Hashing.sha256().hashString("lattice-conversation-1:" + Host.ID, UTF_8).asBytes();
+    for (Entry entry : host.history) {
+      hash =
+          Hashing.sha256()
+              .newHasher()
+              .putBytes(hash)
+              .putBytes(entry.bytes().toByteArray())
+              .hash()
+              .asBytes();
+    }
+    assertThat(host.conversation.hash().toByteArray()).isEqualTo(hash);
+  }
+
+  /** A mutant is malformed, refused without a trace, or applied; nothing else may be thrown. */
+  @Test
+  void mutatedEntriesNeverBreakAConversation() throws Exception {
+    Random random = new Random(2);
+    Conversation follower = Conversation.empty(Host.ID);
+    int malformed = 0;
+    int refused = 0;
+    int applied = 0;
+    for (Entry entry : randomHistory().history) {
+      // Loading drops columns that say nothing, so compare with the form that a load leaves.
+      follower = Conversation.load(follower.save());
+      ByteString before = follower.save();
+      for (int i = 0; i < 1_000; i++) {
+        ByteString bytes = mutate(entry.bytes(), random);
+        try {
+          Entry mutant = Entry.parse(bytes);
+          assertThat(mutant.bytes()).isEqualTo(bytes);
+          follower.order(mutant.delta(), mutant.timeMillis());
+          assertThat(LocalConversation.load(BOB, follower.content()).content())
+              .isEqualTo(follower.content());
+          follower = Conversation.load(before);
+          applied++;
+        } catch (MalformedException _) {
+          malformed++;
+        } catch (Refusal _) {
+          assertThat(follower.save()).isEqualTo(before);
+          refused++;
+        }
+      }
+      follower.replay(entry);
+    }
+    assertThat(List.of(malformed, refused, applied)).allMatch(count -> count > 1_000);
+  }
+
+  @Test
+  void mutatedSnapshotsLoadOrAreMalformed() throws Exception {
+    Random random = new Random(3);
+    ByteString content = randomHistory().conversation.content();
+    int malformed = 0;
+    for (int i = 0; i < 5_000; i++) {
+      try {
+        LocalConversation.load(BOB, mutate(content, random)).content();
+      } catch (MalformedException _) {
+        malformed++;
+      }
+    }
+    assertThat(malformed).isBetween(1, 4_999);
+  }
+
+  @Test
+  void aSavedConversationLoadsAsItWas() throws Exception {
+    Conversation original = randomHistory().conversation;
+    Conversation loaded = Conversation.load(original.save());
+    assertThat(loaded)
+        .returns(original.id(), Conversation::id)
+        .returns(original.version(), Conversation::version)
+        .returns(original.hash(), Conversation::hash)
+        .returns(original.timeMillis(), Conversation::timeMillis)
+        .returns(original.domains(), Conversation::domains)
+        .returns(original.content(), Conversation::content)
+        .returns(original.totals, conversation -> conversation.totals);
+  }
+
+  @Test
+  void aDamagedOrNewerSavedConversationIsNamedAsSuch() throws Exception {
+    ByteString saved = randomHistory().conversation.save();
+    for (int i = 0; i < saved.size(); i++) {
+      byte[] damaged = saved.toByteArray();
+      damaged[i] ^= 2;
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Conversation.load(ByteString.copyFrom(damaged)))
+          .withMessageContaining(i == 0 ? "unknown format 3" : "damaged");
+      ByteString cut = saved.substring(0, i);
+      assertThatIllegalArgumentException().isThrownBy(() -> Conversation.load(cut));
+    }
+  }
+
+  private static ByteString mutate(ByteString bytes, Random random) {
+    int at = random.nextInt(bytes.size());
+    byte[] replacement =
+        switch (random.nextInt(4)) {
+          case 0 -> new byte[0];
+          case 1 -> new byte[] {(byte) random.nextInt(), bytes.byteAt(at)};
+          case 2 -> new byte[] {(byte) random.nextInt()};
+          default -> new byte[] {(byte) (bytes.byteAt(at) ^ (1 << random.nextInt(8)))};
+        };
+    ByteString mutant =
+        bytes
+            .substring(0, at)
+            .concat(ByteString.copyFrom(replacement))
+            .concat(bytes.substring(at + 1));
+    return random.nextInt(4) == 0 ? mutate(mutant, random) : mutant;
+  }
+}

@@ -1,0 +1,250 @@
+package org.lattice.document.benchmark;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.lattice.document.benchmark.Typing.AUTHOR;
+import static org.lattice.document.benchmark.Typing.MESSAGE;
+
+import com.google.protobuf.ByteString;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Entry;
+import org.lattice.document.LocalConversation;
+import org.lattice.document.Op;
+import org.lattice.document.Step;
+import org.lattice.document.Transform;
+
+/** Prints the figures in docs/documents.md. Each time is a median of the thread's CPU time. */
+public final class DocumentBenchmark {
+  private static final int RUNS = 9;
+
+  /** Results go here so that the compiler cannot drop the work. */
+  static volatile Object sink = "";
+
+  private DocumentBenchmark() {}
+
+  public static void main(String[] args) throws Exception {
+    keystrokes();
+    hot(200);
+    hot(2_000);
+    backlogs(40_000);
+    backlogs(400_000);
+    for (int edits : new int[] {1, 100, 2_000}) {
+      staleDelta(40_000, edits);
+    }
+    clients();
+    large();
+    heap();
+  }
+
+  /** Many small conversations, each with a typist a few versions ahead of its acknowledgements. */
+  private static void keystrokes() throws Exception {
+    Typing typing = new Typing();
+    Typing.Writer writer = typing.new Writer();
+    for (int i = 0; i < 500; i++) {
+      typing.order(writer.keystroke(Math.max(1, typing.version() - 2), 500 + i));
+    }
+    List<ByteString> bytes = typing.history.stream().map(Entry::bytes).toList();
+    List<ByteString> all = Collections.nCopies(200, bytes).stream().flatMap(List::stream).toList();
+    time("Entry.parse", all.size(), () -> () -> parse(all));
+    time(
+        "Entry.hashAfter",
+        all.size(),
+        () -> {
+          List<Entry> entries = parse(all);
+          return () -> {
+            ByteString hash = Conversation.firstHash(Typing.ID);
+            for (Entry entry : entries) {
+              hash = entry.hashAfter(hash);
+            }
+            return hash;
+          };
+        });
+    for (boolean asHost : new boolean[] {false, true}) {
+      time(
+          asHost ? "order, small conversation" : "replay, small conversation",
+          all.size(),
+          () -> {
+            List<Entry> entries = parse(all);
+            return () -> {
+              for (int i = 0; i < entries.size(); i += bytes.size()) {
+                Conversation empty = Conversation.empty(Typing.ID);
+                sink = apply(empty, entries.subList(i, i + bytes.size()), asHost);
+              }
+              return entries;
+            };
+          });
+    }
+  }
+
+  /** 300 writers, each at its own place in one message. */
+  private static void hot(int behind) throws Exception {
+    Typing typing = new Typing().typeAtRandom(100_000);
+    ByteString saved = typing.conversation.save();
+    int start = typing.version();
+    List<Typing.Writer> writers = Stream.generate(() -> typing.new Writer()).limit(300).toList();
+    for (int i = 0; i < 50_000; i++) {
+      int base = typing.version() - behind;
+      int writer = typing.random.nextInt(writers.size());
+      typing.order(writers.get(writer).keystroke(base, Typing.lengthAt(base) / 300 * writer));
+    }
+    timeReplay("replay, 300 writers " + behind + " behind", saved, typing, start);
+  }
+
+  private static void backlogs(int behind) throws Exception {
+    Typing typing = new Typing().typeAtRandom(2 * behind);
+    ByteString saved = typing.conversation.save();
+    int start = typing.version();
+    List<Typing.Writer> writers = Stream.generate(() -> typing.new Writer()).limit(20).toList();
+    for (int i = 0; i < 20 * 1_400; i++) {
+      int position = typing.random.nextInt(Typing.lengthAt(behind));
+      typing.order(writers.get(i % 20).keystroke(behind, position));
+    }
+    timeReplay("replay, 20 backlogs of 1,400, " + behind + " behind", saved, typing, start);
+  }
+
+  private static void timeReplay(String name, ByteString saved, Typing typing, int start)
+      throws Exception {
+    List<ByteString> bytes = typing.history.stream().skip(start).map(Entry::bytes).toList();
+    time(
+        name,
+        bytes.size(),
+        () -> {
+          Conversation conversation = Conversation.load(saved);
+          List<Entry> entries = parse(bytes);
+          return () -> apply(conversation, entries, false);
+        });
+  }
+
+  private static void staleDelta(int behind, int edits) throws Exception {
+    Typing typing = new Typing().typeAtRandom(2 * behind);
+    List<Step> steps =
+        Collections.nCopies(edits, Typing.insert(Typing.lengthAt(behind) / edits, "k"));
+    Delta delta = typing.new Writer().delta(behind, new Op.Edit(MESSAGE, steps));
+    ByteString saved = typing.conversation.save();
+    List<Entry> missed = typing.history.subList(behind, typing.version());
+    Callable<List<Op>> pairwise =
+        () -> {
+          List<Op> ops = delta.ops();
+          for (Entry entry : missed) {
+            ops = Transform.transform(entry.ops(), ops).later();
+          }
+          return ops;
+        };
+    checkState(pairwise.call().equals(Conversation.load(saved).order(delta, 0).ops()));
+    String name = edits + " edits " + behind + " behind: ";
+    time(name + "pairwise rebase", 1, () -> pairwise);
+    time(
+        name + "order",
+        1,
+        () -> {
+          Conversation conversation = Conversation.load(saved);
+          return () -> conversation.order(delta, 0);
+        });
+  }
+
+  private static void clients() throws Exception {
+    Typing typing = new Typing().typeAtRandom(200_000);
+    ByteString content = typing.conversation.content();
+    int start = typing.version();
+    List<Entry> later = typing.typeAtRandom(40_000).history.subList(start, typing.version());
+    for (int[] shape : new int[][] {{1, 0}, {1, 5}, {1, 1_400}, {30, 5}}) {
+      time(
+          "applyRemote, " + shape[0] + " clients with " + shape[1] + " unsaved",
+          shape[0] * later.size(),
+          () -> {
+            List<LocalConversation> clients = new ArrayList<>();
+            while (clients.size() < shape[0]) {
+              clients.add(LocalConversation.load(AUTHOR, content));
+              for (int i = 0; i < shape[1]; i++) {
+                clients.getLast().insert(MESSAGE, typing.random.nextInt(200_000), "k");
+              }
+            }
+            return () -> {
+              for (Entry entry : later) {
+                clients.forEach(client -> client.applyRemote(AUTHOR, 0, entry.ops()));
+              }
+              return clients;
+            };
+          });
+    }
+  }
+
+  private static void large() throws Exception {
+    Conversation conversation = new Typing().typeAtRandom(1_000_000).conversation;
+    ByteString saved = conversation.save();
+    time("1,000,000 versions: save " + saved.size() + " bytes", 1, () -> conversation::save);
+    time("1,000,000 versions: load", 1, () -> () -> Conversation.load(saved));
+    time("1,000,000 versions: content", 1, () -> Conversation.load(saved)::content);
+    heapOf("1,000,000 versions", 5, () -> Conversation.load(saved), conversation.weight());
+  }
+
+  private static void heap() throws Exception {
+    for (int keystrokes : new int[] {0, 100}) {
+      Conversation conversation = new Typing().typeAtRandom(keystrokes).conversation;
+      ByteString saved = conversation.save();
+      String name = "1,000 characters and " + keystrokes + " scattered keystrokes";
+      heapOf(name, 20_000, () -> Conversation.load(saved), conversation.weight());
+      ByteString content = conversation.content();
+      heapOf(name + ", client", 20_000, () -> LocalConversation.load(AUTHOR, content), 0);
+    }
+  }
+
+  private static List<Entry> parse(List<ByteString> bytes) throws Exception {
+    List<Entry> entries = new ArrayList<>(bytes.size());
+    for (ByteString entry : bytes) {
+      entries.add(Entry.parse(entry));
+    }
+    return entries;
+  }
+
+  private static Conversation apply(Conversation conversation, List<Entry> entries, boolean asHost)
+      throws Exception {
+    for (Entry entry : entries) {
+      if (asHost) {
+        conversation.order(entry.delta(), entry.timeMillis());
+      } else {
+        conversation.replay(entry);
+      }
+    }
+    return conversation;
+  }
+
+  /** Times the work that {@code prepare} returns. */
+  private static void time(String name, int operations, Callable<Callable<?>> prepare)
+      throws Exception {
+    long[] nanos = new long[RUNS];
+    for (int run = 0; run < RUNS; run++) {
+      Callable<?> work = prepare.call();
+      long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      sink = work.call();
+      nanos[run] = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+    }
+    Arrays.sort(nanos);
+    System.out.printf("%-62s %,14.2f us%n", name, nanos[RUNS / 2] / 1e3 / operations);
+  }
+
+  private static void heapOf(String name, int copies, Callable<?> create, long weight)
+      throws Exception {
+    sink = "";
+    List<Object> kept = new ArrayList<>(copies);
+    long before = usedHeap();
+    while (kept.size() < copies) {
+      kept.add(create.call());
+    }
+    long each = (usedHeap() - before) / copies;
+    sink = kept;
+    System.out.printf("%-62s %,14d B%s%n", name, each, weight > 0 ? ", weight " + weight : "");
+  }
+
+  private static long usedHeap() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
