@@ -1,5 +1,6 @@
 package org.lattice.relay;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,10 +12,13 @@ import org.lattice.document.Names;
 import org.lattice.network.Security;
 import org.lattice.network.config.ConfigException;
 import org.lattice.network.config.ConfigFile;
+import org.lattice.trust.folder.FederationFolders;
+import org.lattice.trust.folder.TlsKeys;
+import org.lattice.trust.pki.Subject;
 
 /** The settings of one relay process. docs/relay.md describes the file. */
 public record RelayConfig(
-    Shards shards, Placement placement, FaultPolicy faults, Security security) {
+    Shards shards, Placement placement, FaultPolicy faults, Protection protection) {
 
   /**
    * The relay's shards.
@@ -36,6 +40,13 @@ public record RelayConfig(
   /** Whether faults may be injected, and the folder in which they outlast a restart. */
   public record FaultPolicy(boolean allow, @Nullable Path rememberIn) {}
 
+  /** The keys behind {@code security}, if it is TLS, are kept so that they can be reloaded. */
+  public record Protection(Security security, @Nullable TlsKeys keys) {}
+
+  public Security security() {
+    return protection.security();
+  }
+
   public static RelayConfig read(Path path) throws ConfigException {
     ConfigFile file = ConfigFile.read(path);
     Shards shards = readShards(file);
@@ -44,7 +55,7 @@ public record RelayConfig(
             shards,
             readPlacement(file, shards.addresses().size()),
             readFaults(file.table("faults")),
-            Security.loopbackOnly());
+            readProtection(file));
     file.finish();
     return config;
   }
@@ -76,6 +87,22 @@ public record RelayConfig(
       }
     }
     return new Placement(shards, pinned);
+  }
+
+  private static Protection readProtection(ConfigFile file) throws ConfigException {
+    if (!file.has("keys")) {
+      return new Protection(Security.loopbackOnly(), null);
+    }
+    try {
+      TlsKeys keys =
+          TlsKeys.open(file.path("keys"), file.string("key_name", FederationFolders.RELAY_NAME));
+      if (keys.subject().role() != Subject.Role.RELAY) {
+        throw file.error("keys", "holds a node's certificate, not a relay's");
+      }
+      return new Protection(Security.tls(keys.keyManager(), keys.relayPeers()), keys);
+    } catch (IOException e) {
+      throw file.error("keys", "cannot be used: " + e.getMessage());
+    }
   }
 
   private static FaultPolicy readFaults(ConfigFile table) throws ConfigException {
