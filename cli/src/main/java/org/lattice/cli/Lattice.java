@@ -18,7 +18,10 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {})
+    subcommands = {
+      UpCommand.class,
+      RelayCommand.class,
+    })
 public final class Lattice {
   private Lattice() {}
 

@@ -2,33 +2,128 @@ package org.lattice.node;
 
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
 import org.lattice.network.config.ConfigException;
 import org.lattice.network.config.ConfigFile;
 
-/** A node's configuration file. */
+/** A node's configuration file. docs/configuration.md describes it. */
 public record NodeConfig(
-    String domain, int index, Path data, Path adminSecret, List<Member> nodes) {
+    String domain,
+    int index,
+    List<Member> nodes,
+    InetSocketAddress relay,
+    Paths paths,
+    Listening listening,
+    boolean faultInjection) {
+
   /** A node as its clients and its siblings reach it. */
   public record Member(URI url, InetSocketAddress address) {}
 
+  /** Where the node's files are. */
+  public record Paths(Path data, Path keys, Path adminSecret) {}
+
+  /**
+   * This node's own sockets.
+   *
+   * @param tls false only on loopback
+   * @param certificate what clients are shown; null for the one from the domain's own root
+   */
+  public record Listening(
+      InetSocketAddress clients,
+      InetSocketAddress siblings,
+      boolean tls,
+      @Nullable Certificate certificate) {}
+
+  /** PEM files from an authority that browsers trust. */
+  public record Certificate(Path chain, Path key) {}
+
   public static NodeConfig read(Path path) throws ConfigException {
     ConfigFile file = ConfigFile.read(path);
-    List<Member> nodes = new ArrayList<>();
-    for (ConfigFile node : file.tables("nodes")) {
-      nodes.add(new Member(URI.create(node.string("url")), node.address("address")));
+    String domain = file.string("domain");
+    if (!Names.isDomain(domain)) {
+      throw file.error("domain", "must be a DNS name in lower case, such as \"example.org\"");
     }
-    return new NodeConfig(
-        file.string("domain"),
-        file.integer("node", 0, nodes.size() - 1),
-        file.path("data"),
-        file.path("admin_secret", "admin.secret"),
-        nodes);
+    boolean tls = file.bool("tls", true);
+    List<Member> nodes = readMembers(file, tls);
+    int index = file.integer("node", 0, nodes.size() - 1);
+    NodeConfig config =
+        new NodeConfig(
+            domain,
+            index,
+            nodes,
+            file.address("relay"),
+            new Paths(
+                file.path("data"),
+                file.path("keys", "keys"),
+                file.path("admin_secret", "admin.secret")),
+            readListening(file.table("listen"), nodes.get(index), tls),
+            file.bool("fault_injection", false));
+    file.finish();
+    return config;
   }
 
   public Member self() {
     return nodes.get(index);
+  }
+
+  public List<URI> urls() {
+    return nodes.stream().map(Member::url).toList();
+  }
+
+  private static List<Member> readMembers(ConfigFile file, boolean tls) throws ConfigException {
+    List<Member> nodes = new ArrayList<>();
+    for (ConfigFile table : file.tables("nodes")) {
+      Member node = new Member(readUrl(table, tls), table.address("address"));
+      if (nodes.stream().anyMatch(other -> other.url().equals(node.url()))) {
+        throw table.error("url", "is the same as an earlier node's");
+      }
+      if (nodes.stream().anyMatch(other -> other.address().equals(node.address()))) {
+        throw table.error("address", "is the same as an earlier node's");
+      }
+      nodes.add(node);
+    }
+    if (nodes.size() != 1 && nodes.size() != 3) {
+      throw file.error("nodes", "must list three nodes, or one for a trial, not " + nodes.size());
+    }
+    return List.copyOf(nodes);
+  }
+
+  private static URI readUrl(ConfigFile table, boolean tls) throws ConfigException {
+    String scheme = tls ? "https" : "http";
+    try {
+      URI url = new URI(table.string("url").replaceFirst("/$", ""));
+      boolean bare = url.toString().equals(scheme + "://" + url.getRawAuthority());
+      if (bare && url.getHost() != null && url.getUserInfo() == null && url.getPort() <= 65_535) {
+        return url;
+      }
+    } catch (URISyntaxException e) {
+      // Answered below.
+    }
+    throw table.error(
+        "url", "must look like \"%s://host:port\" when tls is %s".formatted(scheme, tls));
+  }
+
+  private static Listening readListening(ConfigFile table, Member self, boolean tls)
+      throws ConfigException {
+    int port = self.url().getPort() >= 0 ? self.url().getPort() : tls ? 443 : 80;
+    Certificate certificate = null;
+    if (table.has("certificate") || table.has("key")) {
+      if (!tls) {
+        throw table.error("certificate", "has no use when tls is false");
+      }
+      certificate = new Certificate(table.path("certificate"), table.path("key"));
+    }
+    return new Listening(
+        table.has("clients")
+            ? table.address("clients")
+            : InetSocketAddress.createUnresolved(self.url().getHost(), port),
+        table.has("siblings") ? table.address("siblings") : self.address(),
+        tls,
+        certificate);
   }
 }

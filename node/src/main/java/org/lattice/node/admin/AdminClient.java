@@ -19,12 +19,14 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin.Checked;
 import org.lattice.node.admin.Admin.Head;
 import org.lattice.node.admin.Admin.History;
 import org.lattice.node.admin.Admin.NewAccount;
 import org.lattice.node.admin.Admin.Range;
+import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Json;
 import tools.jackson.core.JacksonException;
 
@@ -35,8 +37,7 @@ import tools.jackson.core.JacksonException;
 public final class AdminClient {
   private static final Duration QUICK = Duration.ofSeconds(5);
   private static final Duration PATIENT = Duration.ofMinutes(10);
-  private static final HttpClient PLAIN =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(QUICK).build();
+  private static final HttpClient PLAIN = builder().build();
 
   private final HttpClient http;
   private final URI url;
@@ -50,8 +51,14 @@ public final class AdminClient {
 
   /** Reaches any node of the domain that a configuration describes. */
   public static AdminClient of(NodeConfig config, int node) throws IOException {
-    String secret = Files.readString(config.adminSecret()).strip();
-    return new AdminClient(PLAIN, config.nodes().get(node).url(), secret);
+    String secret = Files.readString(config.paths().adminSecret()).strip();
+    HttpClient http =
+        config.listening().tls() ? builder().sslContext(ClientTls.forJdk(config)).build() : PLAIN;
+    return new AdminClient(http, config.nodes().get(node).url(), secret);
+  }
+
+  private static HttpClient.Builder builder() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(QUICK);
   }
 
   /** Whether the node answers, and serves clients. */
@@ -162,7 +169,7 @@ public final class AdminClient {
       throw new InterruptedIOException();
     }
     if (response.statusCode() >= 300) {
-      String message = parse(response.body(), Problem.class).message();
+      String message = parse(response.body(), HttpException.Problem.class).message();
       throw new RefusedException(response.statusCode(), url + ": " + message);
     }
     return response.body();
@@ -179,8 +186,6 @@ public final class AdminClient {
   private static String encode(String value) {
     return URLEncoder.encode(value, UTF_8);
   }
-
-  private record Problem(String message) {}
 
   /** The node answered with an error. Status 503 means that trying again may work. */
   public static final class RefusedException extends IOException {

@@ -1,18 +1,38 @@
 package org.lattice.node.launch;
 
+import static java.util.stream.Collectors.joining;
+import static org.lattice.network.config.ConfigFile.quote;
+
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.lattice.node.Secrets;
+import org.lattice.trust.folder.FederationFolders;
 
 /**
- * A folder with the configuration and keys of every process in a {@link Layout}. Paths in it are
- * relative, so a domain's subfolder, or the relay's, can be copied to its machines.
+ * A folder with the configuration and keys of every process in a {@link Layout}, for a federation
+ * that has one operator: a demo, a test or a benchmark. Paths in it are relative, so it can be
+ * copied to each machine.
  */
 public record Deployment(Path dir) {
   /** Writes the configuration afresh. Keys and data that are already there are kept. */
   public static Deployment write(Layout layout, Path dir) throws IOException {
-    Files.createDirectories(dir);
-    return new Deployment(dir);
+    Deployment deployment = new Deployment(dir);
+    List<String> names = layout.domains().stream().map(Layout.Domain::name).toList();
+    FederationFolders.generate(dir.resolve("keys"), names, layout.nodeHosts());
+    for (int shard = 0; shard < layout.relay().size(); shard++) {
+      save(deployment.shardConfig(shard), shardText(layout, shard));
+    }
+    for (int domain = 0; domain < names.size(); domain++) {
+      for (int node = 0; node < layout.domains().get(domain).nodes().size(); node++) {
+        save(deployment.nodeConfig(names.get(domain), node), nodeText(layout, domain, node));
+      }
+      Secrets.readOrCreate(
+          dir.resolve(names.get(domain)).resolve("admin.secret"), Secrets.UNGUESSABLE_LENGTH);
+    }
+    return deployment;
   }
 
   public Path nodeConfig(String domain, int node) {
@@ -21,5 +41,65 @@ public record Deployment(Path dir) {
 
   public Path shardConfig(int shard) {
     return dir.resolve("relay").resolve("shard" + shard + ".toml");
+  }
+
+  private static String nodeText(Layout layout, int domainIndex, int index) {
+    Layout.Domain domain = layout.domains().get(domainIndex);
+    Layout.Shard shard = layout.relay().get(layout.shardOf(domainIndex));
+    StringBuilder text =
+        new StringBuilder(
+            """
+            domain = %s
+            node = %s
+            data = "data%s"
+            keys = %s
+            relay = %s
+            tls = %s
+            fault_injection = %s
+            """
+                .formatted(
+                    quote(domain.name()),
+                    index,
+                    index,
+                    quote("../keys/" + domain.name()),
+                    quote(HostAndPort.fromParts(shard.host(), shard.port())),
+                    layout.tls(),
+                    layout.faultInjection()));
+    String scheme = layout.tls() ? "https://" : "http://";
+    for (Layout.Node node : domain.nodes()) {
+      text.append("\n[[nodes]]\nurl = ")
+          .append(quote(scheme + HostAndPort.fromParts(node.host(), node.clientPort())))
+          .append("\naddress = ")
+          .append(quote(HostAndPort.fromParts(node.host(), node.siblingPort())))
+          .append('\n');
+    }
+    return text.toString();
+  }
+
+  private static String shardText(Layout layout, int index) {
+    String shards =
+        layout.relay().stream()
+            .map(shard -> quote(HostAndPort.fromParts(shard.host(), shard.port())))
+            .collect(joining(", "));
+    StringBuilder text = new StringBuilder("shards = [" + shards + "]\nrun = [" + index + "]\n");
+    if (layout.tls()) {
+      text.append("keys = \"../keys/relay\"\n");
+    }
+    if (layout.faultInjection()) {
+      text.append("\n[faults]\nallow = true\nremember_in = \"faults\"\n");
+    }
+    text.append("\n[placement]\n");
+    for (int domain = 0; domain < layout.domains().size(); domain++) {
+      text.append(quote(layout.domains().get(domain).name()))
+          .append(" = ")
+          .append(layout.shardOf(domain))
+          .append('\n');
+    }
+    return text.toString();
+  }
+
+  private static void save(Path file, String text) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, "# Written by Lattice's launcher, each time it starts.\n" + text);
   }
 }

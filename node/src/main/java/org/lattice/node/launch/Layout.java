@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Where each process of a federation listens.
@@ -62,6 +63,20 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
 
   public Layout withFaultInjection() {
     return new Layout(domains, relay, true);
+  }
+
+  /** Plain text is for a federation that is all on 127.0.0.1. */
+  public boolean tls() {
+    return !Stream.concat(nodeHosts().stream(), relay.stream().map(Shard::host))
+        .allMatch(LOOPBACK::equals);
+  }
+
+  List<String> nodeHosts() {
+    return domains.stream().flatMap(d -> d.nodes().stream()).map(Node::host).distinct().toList();
+  }
+
+  int shardOf(int domain) {
+    return domain % relay.size();
   }
 
   /** The first of {@code count} consecutive free ports. */

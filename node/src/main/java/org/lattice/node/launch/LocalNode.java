@@ -36,7 +36,7 @@ public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient a
   }
 
   public Path dataDir() {
-    return config.data();
+    return config.paths().data();
   }
 
   /** Waits until the node serves clients, for which its siblings must be running too. */

@@ -83,6 +83,11 @@ public final class ManagedProcess implements AutoCloseable {
     return started().pid();
   }
 
+  /** Runs a task, on another thread, when the present life ends. */
+  public synchronized void whenEnded(Runnable task) {
+    var _ = started().onExit().thenRun(task);
+  }
+
   /** SIGKILL. Returns once the process is gone. */
   public synchronized void kill() {
     if (isRunning()) {

@@ -1,0 +1,165 @@
+package org.lattice.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.lattice.node.Secrets;
+import org.lattice.node.admin.Admin.NewAccount;
+import org.lattice.node.http.Json;
+import org.lattice.node.launch.Layout;
+import org.lattice.node.launch.LocalDomain;
+import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.ManagedProcess;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "up", description = "Run a federation with demo accounts on this machine.")
+final class UpCommand implements Callable<Integer> {
+  private static final List<String> DOMAINS =
+      Stream.of(
+              """
+              alpha beta gamma delta epsilon zeta eta theta iota kappa lambda mu
+              nu xi omicron pi rho sigma tau upsilon phi chi psi omega\
+              """
+                  .split("\\s"))
+          .map(letter -> letter + ".test")
+          .toList();
+  private static final List<String> USERS = List.of("alice", "bob", "carol");
+  private static final int NODES = 3;
+
+  /** A browser keeps sign-ins and unsent typing by port, so a restart should use the same ones. */
+  private static final int USUAL_BASE_PORT = 8400;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--domains", paramLabel = "N", description = "How many (default: 3).")
+  private int domains = 3;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "For configuration, keys, data and logs (default: .lattice).")
+  private Path dir = Path.of(".lattice");
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first of 6N+1 ports (default: 8400 if free, or else any free ones).")
+  private int basePort;
+
+  /** An entry of federation.json, which tells scripts and tests what is running. */
+  private record Described(
+      String name, List<URI> urls, List<User> users, List<Long> pids, List<String> configs) {}
+
+  private record User(String name, String password) {}
+
+  private record Description(List<Described> domains, List<Long> relayPids) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (domains < 1 || domains > DOMAINS.size()) {
+      throw new ParameterException(
+          spec.commandLine(), "--domains must be from 1 to " + DOMAINS.size());
+    }
+    Files.createDirectories(dir);
+    try (FileChannel lock =
+        FileChannel.open(
+            dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException("Another federation is running in " + dir + "; choose a new --dir");
+      }
+      Files.deleteIfExists(dir.resolve("federation.json"));
+      out().printf("Starting a relay and %d nodes in %s%n", domains * NODES, dir.toAbsolutePath());
+      try (LocalFederation federation = LocalFederation.start(layout(), dir)) {
+        serve(federation);
+      }
+    }
+    return 0;
+  }
+
+  private Layout layout() throws IOException {
+    List<String> names = DOMAINS.subList(0, domains);
+    if (basePort != 0) {
+      return Layout.loopback(names, NODES, 1, basePort);
+    }
+    try {
+      return Layout.loopback(names, NODES, 1, USUAL_BASE_PORT);
+    } catch (IOException taken) {
+      return Layout.loopback(names, NODES, 1, 0);
+    }
+  }
+
+  private void serve(LocalFederation federation) throws IOException, InterruptedException {
+    String password = Secrets.readOrCreate(dir.resolve("demo.password"), 12);
+    List<User> users = USERS.stream().map(name -> new User(name, password)).toList();
+    for (LocalDomain domain : federation.domains()) {
+      domain
+          .admin()
+          .putAccounts(USERS.stream().map(name -> new NewAccount(name, password, null)).toList());
+    }
+    describe(federation, users);
+
+    CountDownLatch stopping = new CountDownLatch(1);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  stopping.countDown();
+                  federation.close();
+                  out().println("Stopped. The data stays in " + dir.toAbsolutePath());
+                  Runtime.getRuntime().halt(0); // A signal is the normal way to end this command.
+                }));
+    for (ManagedProcess process : federation.processes()) {
+      process.whenEnded(
+          () -> {
+            if (stopping.getCount() > 0) {
+              out().println("A process has ended; see " + process.log());
+            }
+          });
+    }
+
+    for (LocalDomain domain : federation.domains()) {
+      out().printf("%n%s  %s%n", domain.name(), domain.urls().getFirst());
+      for (User user : users) {
+        out().printf("  %-20s password %s%n", user.name() + "@" + domain.name(), user.password());
+      }
+    }
+    out().printf("%nReady. Open two of these addresses and sign in. Ctrl-C stops everything.%n");
+    stopping.await();
+  }
+
+  private void describe(LocalFederation federation, List<User> users) throws IOException {
+    List<Described> described =
+        federation.domains().stream()
+            .map(
+                domain ->
+                    new Described(
+                        domain.name(),
+                        domain.urls(),
+                        users,
+                        domain.nodes().stream().map(node -> node.process().pid()).toList(),
+                        domain.nodes().stream().map(n -> n.process().config().toString()).toList()))
+            .toList();
+    List<Long> relayPids = federation.relay().stream().map(ManagedProcess::pid).toList();
+    Secrets.write(
+        dir.resolve("federation.json"),
+        Json.MAPPER
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsString(new Description(described, relayPids)));
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,127 @@
+package org.lattice.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.network.Security;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.folder.FederationFolders;
+import org.lattice.trust.folder.FileKeyring;
+import org.lattice.trust.folder.TlsKeys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's keys and certificates, which follow changes to their files without a restart. */
+final class NodeKeys {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeKeys.class);
+  private static final long RELOAD_SECONDS = 5;
+
+  private final NodeConfig config;
+  private final FileKeyring keyring;
+  private final @Nullable TlsKeys tls;
+
+  private volatile @Nullable SslContext forClients;
+  private volatile @Nullable String problem;
+  private List<FileTime> certificateTimes = List.of();
+
+  NodeKeys(NodeConfig config) throws IOException {
+    this.config = config;
+    keyring = FileKeyring.open(config.paths().keys());
+    if (!keyring.domain().equals(config.domain())) {
+      throw new IOException(
+          "%s holds the keys of %s, not %s"
+              .formatted(config.paths().keys(), keyring.domain(), config.domain()));
+    }
+    tls =
+        config.listening().tls()
+            ? TlsKeys.open(config.paths().keys(), FederationFolders.nodeName(config.index()))
+            : null;
+    if (tls != null && config.listening().certificate() == null) {
+      forClients = build(SslContextBuilder.forServer(tls.keyManager()));
+    }
+    reloadCertificate();
+  }
+
+  Keyring keyring() {
+    return keyring;
+  }
+
+  Security siblings() throws IOException {
+    return tls == null ? Security.loopbackOnly() : Security.tls(tls.keyManager(), tls.siblings());
+  }
+
+  Security relay() throws IOException {
+    return tls == null ? Security.loopbackOnly() : Security.tls(tls.keyManager(), tls.relay());
+  }
+
+  /** Null for plain text. */
+  @Nullable Supplier<SslContext> clients() {
+    return tls == null ? null : () -> Objects.requireNonNull(forClients);
+  }
+
+  /** Why the files as they are now cannot be used. */
+  @Nullable String problem() {
+    return problem;
+  }
+
+  void followChanges() {
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("keys").daemon().factory())
+            .scheduleWithFixedDelay(this::reload, RELOAD_SECONDS, RELOAD_SECONDS, SECONDS);
+  }
+
+  private void reload() {
+    try {
+      boolean changed = keyring.reload();
+      changed |= tls != null && tls.reload();
+      changed |= reloadCertificate();
+      if (changed) {
+        LOG.info("Loaded changed keys or certificates");
+      }
+      problem = null;
+    } catch (IOException | RuntimeException e) {
+      String cause = String.valueOf(e.getMessage());
+      if (!cause.equals(problem)) {
+        LOG.warn("Keeping the keys that were loaded before: {}", cause);
+      }
+      problem = cause;
+    }
+  }
+
+  private boolean reloadCertificate() throws IOException {
+    NodeConfig.Certificate files = config.listening().certificate();
+    if (files == null) {
+      return false;
+    }
+    List<FileTime> times =
+        List.of(Files.getLastModifiedTime(files.chain()), Files.getLastModifiedTime(files.key()));
+    if (times.equals(certificateTimes)) {
+      return false;
+    }
+    try {
+      forClients = build(SslContextBuilder.forServer(files.chain().toFile(), files.key().toFile()));
+    } catch (IllegalArgumentException | IOException e) {
+      throw new IOException(
+          "%s and %s are not a certificate chain and its key: %s"
+              .formatted(files.chain(), files.key(), e.getMessage()),
+          e);
+    }
+    certificateTimes = times;
+    return true;
+  }
+
+  private static SslContext build(SslContextBuilder builder) throws IOException {
+    return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3", "TLSv1.2").build();
+  }
+}

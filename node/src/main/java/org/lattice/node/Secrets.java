@@ -1,0 +1,36 @@
+package org.lattice.node;
+
+import com.google.common.io.BaseEncoding;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+
+/** Random secrets, and the files that hold them. */
+public final class Secrets {
+  public static final int UNGUESSABLE_LENGTH = 40;
+
+  private Secrets() {}
+
+  /** Lower-case letters and digits, five bits each. */
+  public static String generate(int length) {
+    byte[] bytes = new byte[length];
+    new SecureRandom().nextBytes(bytes);
+    return BaseEncoding.base32().lowerCase().encode(bytes).substring(0, length);
+  }
+
+  public static String readOrCreate(Path file, int length) throws IOException {
+    if (!Files.exists(file)) {
+      write(file, generate(length));
+    }
+    return Files.readString(file).strip();
+  }
+
+  /** The file appears whole, and only its owner can read it. */
+  public static void write(Path file, String text) throws IOException {
+    Path temporary = Files.createTempFile(file.toAbsolutePath().getParent(), ".new", "");
+    Files.writeString(temporary, text + "\n");
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}
