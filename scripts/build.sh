@@ -66,3 +66,21 @@ build_web() {
   unless_unchanged web/dist "$(fingerprint web ./*/src/main/protobuf)" \
     npm --prefix web run --silent build
 }
+
+# make_package FOLDER: an archive of the current build, with its links followed.
+make_package() {
+  local name stage
+  name=$(basename "$built"/current/lib/lattice-cli-*.jar .jar)
+  name=${name/-cli/}
+  stage=$built/package/$name
+  rm -rf "$stage"
+  mkdir -p "$stage/licenses" "$1"
+  cp -RL "$built/current/." "$root"/{LICENSE,NOTICE,docs,packaging/.} "$stage"
+  # The web app is one bundle, which must carry its libraries' licences with it.
+  npm --prefix "$root/web" ls --omit=dev --all --parseable | tail -n +2 | while read -r library; do
+    find "$library" -maxdepth 1 -iname 'licen[cs]e*' -exec cp {} "$stage/licenses/npm-${library##*/}.txt" \;
+  done
+  tar --create --gzip --owner=0 --group=0 --sort=name --file "$1/$name.tar.gz" -C "$stage/.." "$name"
+  rm -r "$stage"
+  echo "$1/$name.tar.gz"
+}

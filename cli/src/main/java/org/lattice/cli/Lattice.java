@@ -30,7 +30,15 @@ public final class Lattice {
   }
 
   public static CommandLine commandLine() {
-    return new CommandLine(new Lattice()).setExecutionExceptionHandler(Lattice::explain);
+    CommandLine line = new CommandLine(new Lattice());
+    // Not in the annotation, from which every subcommand would inherit it.
+    line.getCommandSpec()
+        .usageMessage()
+        .footer(
+            "In a source checkout, also:",
+            "  test      Run every test and check.",
+            "  package   Build an archive to install on servers.");
+    return line.setExecutionExceptionHandler(Lattice::explain);
   }
 
   /** An operator's mistake or a machine's trouble gets one line. Only a bug gets a stack trace. */
