@@ -5,6 +5,8 @@ import java.util.random.RandomGenerator;
 /**
  * The one thread that a process's protocol logic runs on, and its only source of time and chance.
  * Logic written against it runs unchanged on sockets and in a seeded simulation.
+ *
+ * <p>A {@link StorageException} ends only the task that throws it. Any other stops the process.
  */
 public interface Loop {
   /** Monotonic time, from an arbitrary origin. */

@@ -12,5 +12,8 @@ public interface Siblings {
   /** Called on the loop. */
   interface Receiver {
     void receive(int node, byte[] message);
+
+    /** The connection to a node closed, so it has probably died. Only a hint, and may be missed. */
+    default void disconnected(int node) {}
   }
 }

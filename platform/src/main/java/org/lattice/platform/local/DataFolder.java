@@ -1,0 +1,61 @@
+package org.lattice.platform.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.lattice.platform.Storage;
+
+/** A node's data: {@code log/}, {@code store/} and a lock that keeps other processes out. */
+public final class DataFolder implements AutoCloseable {
+  private final FileChannel lock;
+  private final ThreadWorker urgent;
+  private final ThreadWorker background;
+  private final Storage storage;
+
+  private DataFolder(Path folder, FileChannel lock, Executor loop) {
+    this.lock = lock;
+    urgent = new ThreadWorker("log-writer", loop);
+    background = new ThreadWorker("storage", loop);
+    storage =
+        new Storage(
+            new FileDisk(folder.resolve("log")),
+            new RocksStore(folder.resolve("store")),
+            urgent,
+            background);
+  }
+
+  /**
+   * Opens a folder, creating it if need be.
+   *
+   * @param loop takes tasks for the node's loop from any thread
+   */
+  public static DataFolder open(Path folder, Executor loop) throws IOException {
+    Files.createDirectories(folder.resolve("log"));
+    Files.createDirectories(folder.resolve("store"));
+    FileDisk.syncFolder(folder);
+    FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException(folder + " is in use by another process");
+    }
+    return new DataFolder(folder, lock, loop);
+  }
+
+  public Storage storage() {
+    return storage;
+  }
+
+  /** Blocks. The loop must have stopped using the storage. */
+  @Override
+  public void close() throws IOException {
+    urgent.close();
+    background.close();
+    storage.store().close();
+    lock.close();
+  }
+}

@@ -1,0 +1,122 @@
+package org.lattice.platform.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.lattice.platform.Disk;
+import org.lattice.platform.StorageException;
+
+/** A folder that exists already. */
+final class FileDisk implements Disk {
+  private final Path folder;
+
+  FileDisk(Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public List<String> list() {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (IOException e) {
+      throw failure("list", folder, e);
+    }
+  }
+
+  @Override
+  public File open(String name) {
+    Path path = folder.resolve(name);
+    try {
+      FileChannel.open(path, CREATE, WRITE).close();
+      syncFolder(folder);
+      return new OpenFile(path, FileChannel.open(path, READ, WRITE));
+    } catch (IOException e) {
+      throw failure("open", path, e);
+    }
+  }
+
+  @Override
+  public void delete(String name) {
+    Path path = folder.resolve(name);
+    try {
+      Files.deleteIfExists(path);
+      syncFolder(folder);
+    } catch (IOException e) {
+      throw failure("delete", path, e);
+    }
+  }
+
+  static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static StorageException failure(String verb, Path path, IOException cause) {
+    return StorageException.unavailable(
+        "cannot " + verb + " " + path + ": " + cause.getMessage(), cause);
+  }
+
+  private record OpenFile(Path path, FileChannel channel) implements File {
+    @Override
+    public long size() {
+      try {
+        return channel.size();
+      } catch (IOException e) {
+        throw failure("measure", path, e);
+      }
+    }
+
+    @Override
+    public ByteBuffer read(long position, int length) {
+      ByteBuffer bytes = ByteBuffer.allocate(length);
+      try {
+        int count = 0;
+        while (bytes.hasRemaining() && count >= 0) {
+          count = channel.read(bytes, position + bytes.position());
+        }
+        return bytes.flip();
+      } catch (IOException e) {
+        throw failure("read", path, e);
+      }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer bytes) {
+      try {
+        long next = position;
+        while (bytes.hasRemaining()) {
+          next += channel.write(bytes, next);
+        }
+      } catch (IOException e) {
+        throw failure("write", path, e);
+      }
+    }
+
+    @Override
+    public void sync() {
+      try {
+        channel.force(false);
+      } catch (IOException e) {
+        throw failure("sync", path, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        channel.close();
+      } catch (IOException e) {
+        throw failure("close", path, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package org.lattice.platform.local;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.DurableStore;
+import org.lattice.platform.StorageException;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/** A store in RocksDB, which checksums every block. */
+final class RocksStore implements DurableStore {
+  private final Path folder;
+
+  /** Closing frees native memory, so it waits for every call in progress. */
+  private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+
+  private final Set<RocksView> views = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable StorageException> failure = new AtomicReference<>();
+  private volatile Consumer<StorageException> listener = _ -> {};
+  private @Nullable Database database;
+
+  private record Database(RocksDB rocks, RocksOptions options) {}
+
+  private interface Call<T extends @Nullable Object> {
+    T on(Database database) throws RocksDBException;
+  }
+
+  RocksStore(Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public void open() {
+    RocksOptions options = new RocksOptions();
+    lifetime.writeLock().lock();
+    try {
+      database = new Database(RocksDB.open(options.database, folder.toString()), options);
+      failure.set(null);
+    } catch (RocksDBException e) {
+      options.close();
+      throw translate(e);
+    } finally {
+      lifetime.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lifetime.writeLock().lock();
+    try {
+      if (database != null) {
+        views.forEach(RocksView::close);
+        database.rocks.close();
+        database.options.close();
+        database = null;
+      }
+    } finally {
+      lifetime.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void erase() {
+    close();
+    try {
+      MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      FileDisk.syncFolder(folder);
+    } catch (IOException e) {
+      throw StorageException.unavailable("cannot erase " + folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void onFailure(Consumer<StorageException> listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>call(db -> db.rocks.get(key));
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    call(
+        db -> {
+          // The bound keeps RocksDB from walking through deleted rows beyond the range.
+          try (Slice end = new Slice(to);
+              ReadOptions options = new ReadOptions().setIterateUpperBound(end)) {
+            return visit(db, options, from, visitor);
+          }
+        });
+  }
+
+  private static boolean visit(Database db, ReadOptions options, byte[] from, Visitor visitor)
+      throws RocksDBException {
+    try (RocksIterator rows = db.rocks.newIterator(options)) {
+      for (rows.seek(from); rows.isValid(); rows.next()) {
+        if (!visitor.visit(rows.key(), rows.value())) {
+          return false;
+        }
+      }
+      rows.status();
+      return true;
+    }
+  }
+
+  @Override
+  public void write(Batch batch) {
+    call(
+        db -> {
+          try (WriteBatch changes = new WriteBatch()) {
+            for (int i = 0; i < batch.size(); i++) {
+              byte[] value = batch.value(i);
+              if (value == null) {
+                changes.delete(batch.key(i));
+              } else {
+                changes.put(batch.key(i), value);
+              }
+            }
+            db.rocks.write(db.options.write, changes);
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void flush() {
+    call(
+        db -> {
+          try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+            db.rocks.flush(options);
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public View view() {
+    return call(
+        db -> {
+          RocksView view = new RocksView(db);
+          views.add(view);
+          return view;
+        });
+  }
+
+  private <T extends @Nullable Object> T call(Call<T> call) {
+    lifetime.readLock().lock();
+    try {
+      StorageException earlier = failure.get();
+      if (earlier != null) {
+        throw earlier;
+      }
+      if (database == null) {
+        throw StorageException.unavailable("the store is closed", null);
+      }
+      return call.on(database);
+    } catch (RocksDBException e) {
+      StorageException translated = translate(e);
+      if (failure.compareAndSet(null, translated)) {
+        listener.accept(translated);
+      }
+      throw translated;
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  private StorageException translate(RocksDBException e) {
+    String message = "the store in " + folder + ": " + e.getMessage();
+    Status status = e.getStatus();
+    // RocksDB reports a missing file as a plain I/O error.
+    boolean damaged =
+        (status != null && status.getCode() == Status.Code.Corruption)
+            || message.contains("No such file");
+    return damaged
+        ? StorageException.damaged(message, e)
+        : StorageException.unavailable(message, e);
+  }
+
+  private final class RocksView implements View {
+    private final RocksDB rocks;
+    private final Snapshot snapshot;
+
+    RocksView(Database db) {
+      rocks = db.rocks;
+      snapshot = rocks.getSnapshot();
+    }
+
+    @Override
+    public void scan(byte[] from, Visitor visitor) {
+      call(
+          db -> {
+            synchronized (this) {
+              if (!views.contains(this)) {
+                throw StorageException.unavailable("the view of the store is closed", null);
+              }
+              try (ReadOptions options = RocksOptions.bulkRead().setSnapshot(snapshot)) {
+                return visit(db, options, from, visitor);
+              }
+            }
+          });
+    }
+
+    @Override
+    public long estimatedBytes() {
+      return call(
+          db ->
+              db.rocks.getLongProperty("rocksdb.cur-size-all-mem-tables")
+                  + db.rocks.getPropertiesOfAllTables().values().stream()
+                      .mapToLong(table -> table.getRawKeySize() + table.getRawValueSize())
+                      .sum());
+    }
+
+    @Override
+    public void close() {
+      lifetime.readLock().lock();
+      try {
+        synchronized (this) {
+          if (views.remove(this)) {
+            rocks.releaseSnapshot(snapshot);
+          }
+        }
+      } finally {
+        lifetime.readLock().unlock();
+      }
+    }
+  }
+}

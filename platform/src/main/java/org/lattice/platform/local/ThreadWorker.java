@@ -1,0 +1,52 @@
+package org.lattice.platform.local;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.lattice.platform.Worker;
+
+/** A worker with a thread of its own. Once closed, it ignores new jobs. */
+final class ThreadWorker implements Worker, AutoCloseable {
+  private final ExecutorService thread;
+  private final Executor loop;
+
+  ThreadWorker(String name, Executor loop) {
+    this.loop = loop;
+    this.thread =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  @Override
+  public void submit(Runnable job, Runnable done, Consumer<RuntimeException> failed) {
+    thread.execute(
+        () -> {
+          Runnable outcome = done;
+          try {
+            job.run();
+          } catch (RuntimeException e) {
+            outcome = () -> failed.accept(e);
+          } catch (Error e) {
+            outcome = () -> failed.accept(new IllegalStateException(e));
+          }
+          if (!thread.isShutdown()) {
+            loop.execute(outcome);
+          }
+        });
+  }
+
+  /** Waits for the jobs already submitted. */
+  @Override
+  public void close() {
+    thread.close();
+  }
+}

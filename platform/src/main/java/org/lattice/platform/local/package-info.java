@@ -1,0 +1,2 @@
+/** Storage in a folder of the local file system. */
+package org.lattice.platform.local;

@@ -1,0 +1,143 @@
+package org.lattice.platform.simulated;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.lattice.platform.Disk;
+import org.lattice.platform.StorageException;
+
+/** Files in memory, each with what was written and what has reached the disk. */
+public final class MemoryDisk implements Disk {
+  private final Map<String, MemoryFile> files = new TreeMap<>();
+  private boolean full;
+
+  @Override
+  public List<String> list() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public File open(String name) {
+    if (full && !files.containsKey(name)) {
+      throw noSpace(name);
+    }
+    return files.computeIfAbsent(name, MemoryFile::new);
+  }
+
+  @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+
+  /** While full, as on a copy-on-write file system, a write stops half way and fails. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** Keeps none, all or a random subset of the sectors that were not synced. */
+  public void losePower(RandomGenerator random) {
+    double kept = random.nextInt(3) / 2.0;
+    for (MemoryFile file : files.values()) {
+      file.unsynced.stream().filter(_ -> random.nextDouble() < kept).forEach(file::persist);
+      file.unsynced.clear();
+      file.written = file.durable.clone();
+    }
+  }
+
+  /** Flips one bit of a byte that is not zero, if there is any. */
+  public void damage(RandomGenerator random) {
+    List<MemoryFile> all = List.copyOf(files.values());
+    for (int attempt = 0; attempt < 1000 && !all.isEmpty(); attempt++) {
+      MemoryFile file = all.get(random.nextInt(all.size()));
+      if (file.durable.length > 0) {
+        int position = random.nextInt(file.durable.length);
+        if (file.durable[position] != 0) {
+          int bit = 1 << random.nextInt(8);
+          file.durable[position] = (byte) (file.durable[position] ^ bit);
+          file.written[position] = (byte) (file.written[position] ^ bit);
+          return;
+        }
+      }
+    }
+  }
+
+  /** What a program would get by copying the files now. */
+  public MemoryDisk copy() {
+    MemoryDisk copy = new MemoryDisk();
+    files.forEach(
+        (name, file) -> {
+          File target = copy.open(name);
+          target.write(0, ByteBuffer.wrap(file.written));
+          target.sync();
+        });
+    return copy;
+  }
+
+  private static StorageException noSpace(String name) {
+    return StorageException.unavailable("cannot write " + name + ": No space left on device", null);
+  }
+
+  private final class MemoryFile implements File {
+    final String name;
+    final BitSet unsynced = new BitSet();
+    byte[] written = new byte[0];
+    byte[] durable = new byte[0];
+
+    MemoryFile(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public long size() {
+      return written.length;
+    }
+
+    @Override
+    public ByteBuffer read(long position, int length) {
+      int from = (int) Math.min(position, written.length);
+      int to = (int) Math.min(position + length, written.length);
+      return ByteBuffer.wrap(Arrays.copyOfRange(written, from, to));
+    }
+
+    @Override
+    public void write(long position, ByteBuffer bytes) {
+      int from = Math.toIntExact(position);
+      int to = from + bytes.remaining();
+      if (full) {
+        to = (from + to) / 2 / SECTOR_BYTES * SECTOR_BYTES;
+      }
+      if (to > from) {
+        if (to > written.length) {
+          written = Arrays.copyOf(written, to);
+        }
+        bytes.get(written, from, to - from);
+        unsynced.set(from / SECTOR_BYTES, (to - 1) / SECTOR_BYTES + 1);
+      }
+      if (full) {
+        throw noSpace(name);
+      }
+    }
+
+    @Override
+    public void sync() {
+      unsynced.stream().forEach(this::persist);
+      unsynced.clear();
+    }
+
+    void persist(int sector) {
+      int from = sector * SECTOR_BYTES;
+      int to = Math.min(from + SECTOR_BYTES, written.length);
+      if (to > durable.length) {
+        durable = Arrays.copyOf(durable, written.length);
+      }
+      System.arraycopy(written, from, durable, from, to - from);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,214 @@
+package org.lattice.platform.simulated;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.DurableStore;
+import org.lattice.platform.StorageException;
+
+/** A store in memory that can crash, fill up and rot. */
+public final class MemoryStore implements DurableStore {
+  /** Stands for a value whose checksum fails. */
+  private static final byte[] DAMAGED = new byte[0];
+
+  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** For each batch since the last flush, the values that it replaced. */
+  private final List<Batch> undo = new ArrayList<>();
+
+  private Consumer<StorageException> listener = _ -> {};
+  private @Nullable StorageException failure;
+  private boolean open;
+  private int openings;
+  private boolean full;
+
+  /** An empty store that is ready for use without a log. */
+  public static MemoryStore opened() {
+    MemoryStore store = new MemoryStore();
+    store.open();
+    return store;
+  }
+
+  @Override
+  public void open() {
+    open = true;
+    openings++;
+    failure = null;
+  }
+
+  @Override
+  public void close() {
+    if (full || failure != null) {
+      rollBackTo(0);
+    }
+    undo.clear();
+    open = false;
+  }
+
+  @Override
+  public void erase() {
+    close();
+    rows.clear();
+  }
+
+  @Override
+  public void onFailure(Consumer<StorageException> listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    checkUsable();
+    byte[] value = rows.get(key);
+    return value == null ? null : intact(value);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    checkUsable();
+    visit(
+        rows,
+        from,
+        (key, value) -> Arrays.compareUnsigned(key, to) < 0 && visitor.visit(key, value));
+  }
+
+  /** Looks each row up afresh, so that the visitor may write. */
+  private void visit(NavigableMap<byte[], byte[]> source, byte[] from, Visitor visitor) {
+    var row = source.ceilingEntry(from);
+    while (row != null && visitor.visit(row.getKey().clone(), intact(row.getValue()))) {
+      row = source.higherEntry(row.getKey());
+    }
+  }
+
+  @Override
+  public void write(Batch batch) {
+    checkWritable();
+    Batch replaced = new Batch();
+    for (int i = 0; i < batch.size(); i++) {
+      byte[] key = batch.key(i).clone();
+      byte[] value = batch.value(i);
+      byte[] old = value == null ? rows.remove(key) : rows.put(key, value.clone());
+      if (old == null) {
+        replaced.delete(key);
+      } else {
+        replaced.put(key, old);
+      }
+    }
+    undo.add(replaced);
+  }
+
+  @Override
+  public void flush() {
+    checkWritable();
+    undo.clear();
+  }
+
+  @Override
+  public View view() {
+    checkUsable();
+    NavigableMap<byte[], byte[]> frozen = new TreeMap<>(rows);
+    int opening = openings;
+    return new View() {
+      @Override
+      public void scan(byte[] from, Visitor visitor) {
+        checkUsable();
+        if (opening != openings) {
+          throw StorageException.unavailable("the view of the store is closed", null);
+        }
+        visit(frozen, from, visitor);
+      }
+
+      @Override
+      public long estimatedBytes() {
+        return frozen.entrySet().stream()
+            .mapToLong(row -> row.getKey().length + (long) row.getValue().length)
+            .sum();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** The process died: some suffix of the unflushed batches is lost, often all of them. */
+  public void crash(RandomGenerator random) {
+    rollBackTo(random.nextBoolean() ? 0 : random.nextInt(undo.size() + 1));
+    undo.clear();
+    open = false;
+    listener = _ -> {};
+  }
+
+  /** Makes one row, if there is any, fail when it is next read. */
+  public void damage(RandomGenerator random) {
+    if (!rows.isEmpty()) {
+      rows.put(List.copyOf(rows.keySet()).get(random.nextInt(rows.size())), DAMAGED);
+    }
+  }
+
+  /** Whether a damaged row is still there, found or not. */
+  public boolean isDamaged() {
+    return rows.containsValue(DAMAGED);
+  }
+
+  /** What a program would get by copying the files now: a closed store, as if it had crashed. */
+  public MemoryStore copy(RandomGenerator random) {
+    MemoryStore copy = new MemoryStore();
+    copy.rows.putAll(rows);
+    copy.undo.addAll(undo);
+    copy.crash(random);
+    return copy;
+  }
+
+  private void rollBackTo(int batchesKept) {
+    while (undo.size() > batchesKept) {
+      Batch replaced = undo.removeLast();
+      for (int i = replaced.size() - 1; i >= 0; i--) {
+        byte[] old = replaced.value(i);
+        if (old == null) {
+          rows.remove(replaced.key(i));
+        } else {
+          rows.put(replaced.key(i), old);
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // DAMAGED differs from an empty value by identity alone.
+  private byte[] intact(byte[] value) {
+    if (value == DAMAGED) {
+      throw fail(StorageException.damaged("the store: block checksum mismatch", null));
+    }
+    return value.clone();
+  }
+
+  private void checkUsable() {
+    if (failure != null) {
+      throw failure;
+    }
+    if (!open) {
+      throw StorageException.unavailable("the store is closed", null);
+    }
+  }
+
+  private void checkWritable() {
+    checkUsable();
+    if (full) {
+      throw fail(StorageException.unavailable("the store: No space left on device", null));
+    }
+  }
+
+  private StorageException fail(StorageException cause) {
+    failure = cause;
+    listener.accept(cause);
+    return cause;
+  }
+}

@@ -1,0 +1,145 @@
+package org.lattice.platform.simulated;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Siblings;
+
+/** The network inside one domain. Until told otherwise it is in order, lossless and quick. */
+public final class SimulatedNetwork {
+  private final Scheduler scheduler;
+  private final int nodeCount;
+  private final Map<Address, Port> ports = new HashMap<>();
+  private final boolean[][] cut;
+  private final long[][] lastArrivalNanos;
+  private long minDelayNanos = 50_000;
+  private long maxDelayNanos = 300_000;
+  private double loss;
+  private double strays;
+  private long maxStrayNanos = 1;
+  private long messagesSent;
+
+  private record Address(int node, int channel) {}
+
+  public SimulatedNetwork(Scheduler scheduler, int nodeCount) {
+    this.scheduler = scheduler;
+    this.nodeCount = nodeCount;
+    cut = new boolean[nodeCount][nodeCount];
+    lastArrivalNanos = new long[nodeCount][nodeCount];
+  }
+
+  /** Connects a process as a node, in place of any earlier one. Channels do not hear each other. */
+  public Siblings attach(int node, int channel, SimulatedProcess process) {
+    Port port = new Port(new Address(node, channel), process);
+    ports.put(port.address, port);
+    process.onKill(
+        () -> {
+          for (int other = 0; other < nodeCount; other++) {
+            if (other != node) {
+              port.carry(other, receiver -> receiver.disconnected(node));
+            }
+          }
+        });
+    return port;
+  }
+
+  public void setDelay(Duration min, Duration max) {
+    minDelayNanos = min.toNanos();
+    maxDelayNanos = max.toNanos();
+  }
+
+  public void setLoss(double probability) {
+    loss = probability;
+  }
+
+  /** Makes some messages arrive late and out of order, half of them as second copies. */
+  public void setStrays(double probability, Duration maxDelay) {
+    strays = probability;
+    maxStrayNanos = Math.max(1, maxDelay.toNanos());
+  }
+
+  /** Loses what one node sends to another. */
+  public void cut(int from, int to) {
+    cut[from][to] = true;
+  }
+
+  /** Cuts a node off from the others, both ways. */
+  public void isolate(int node) {
+    for (int other = 0; other < nodeCount; other++) {
+      cut(node, other);
+      cut(other, node);
+    }
+  }
+
+  /** Ends every cut. */
+  public void heal() {
+    for (boolean[] row : cut) {
+      Arrays.fill(row, false);
+    }
+  }
+
+  public long messagesSent() {
+    return messagesSent;
+  }
+
+  private boolean chance(double probability) {
+    return probability > 0 && scheduler.random().nextDouble() < probability;
+  }
+
+  private final class Port implements Siblings {
+    final Address address;
+    final SimulatedProcess process;
+    @Nullable Receiver receiver;
+
+    Port(Address address, SimulatedProcess process) {
+      this.address = address;
+      this.process = process;
+    }
+
+    @Override
+    public void send(int node, byte[] message) {
+      if (process.isAlive()) {
+        messagesSent++;
+        carry(node, target -> target.receive(address.node, message));
+      }
+    }
+
+    @Override
+    public void listen(Receiver receiver) {
+      this.receiver = receiver;
+    }
+
+    void carry(int to, Consumer<Receiver> arrival) {
+      int from = address.node;
+      if (cut[from][to] || chance(loss)) {
+        return;
+      }
+      Runnable delivery = () -> deliver(new Address(to, address.channel), arrival);
+      if (chance(strays)) {
+        scheduler.schedule(scheduler.random().nextLong(maxStrayNanos), delivery);
+        if (chance(0.5)) {
+          return;
+        }
+      }
+      long now = scheduler.nanos();
+      long delay = scheduler.random().nextLong(minDelayNanos, maxDelayNanos + 1);
+      lastArrivalNanos[from][to] = Math.max(lastArrivalNanos[from][to], now + delay);
+      scheduler.schedule(lastArrivalNanos[from][to] - now, delivery);
+    }
+  }
+
+  private void deliver(Address to, Consumer<Siblings.Receiver> arrival) {
+    Port port = ports.get(to);
+    if (port != null) {
+      port.process.execute(
+          () -> {
+            if (port.receiver != null) {
+              arrival.accept(port.receiver);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package org.lattice.platform.simulated;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.lattice.platform.Loop;
+import org.lattice.platform.StorageException;
+
+/** One life of a process: its loop, and the faults that can befall it. A restart is a new one. */
+public final class SimulatedProcess implements Loop {
+  /** The wall clock when a simulation begins: 2030-01-01T00:00Z. */
+  public static final long START_WALL_MILLIS = 1_893_456_000_000L;
+
+  private final Scheduler scheduler;
+  private final String name;
+  private final RandomGenerator random;
+  private final long originNanos;
+  private final Queue<Task> overdue = new ArrayDeque<>();
+  private final List<Runnable> killListeners = new ArrayList<>();
+  private long wallOffsetMillis;
+  private boolean alive = true;
+  private boolean paused;
+
+  SimulatedProcess(Scheduler scheduler, String name, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.name = name;
+    this.random = random;
+    originNanos = random.nextLong(-(1L << 50), 1L << 50);
+  }
+
+  @Override
+  public long nanos() {
+    return originNanos + scheduler.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return START_WALL_MILLIS + scheduler.nanos() / 1_000_000 + wallOffsetMillis;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable body) {
+    Task task = new Task(body);
+    Timer event = scheduler.schedule(delayNanos, () -> due(task));
+    return () -> {
+      task.cancelled = true;
+      event.cancel();
+    };
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Time goes on, and tasks wait. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    if (paused) {
+      paused = false;
+      scheduler.schedule(0, this::runOverdue);
+    }
+  }
+
+  /** Ends the process as a signal does: its peers see its connections close. */
+  public void kill() {
+    if (alive) {
+      vanish();
+      killListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Ends the process as a power loss does: nobody is told. */
+  public void vanish() {
+    alive = false;
+    overdue.clear();
+  }
+
+  public void onKill(Runnable listener) {
+    killListeners.add(listener);
+  }
+
+  public void jumpWallClock(long byMillis) {
+    wallOffsetMillis += byMillis;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private void due(Task task) {
+    if (!alive) {
+      return;
+    }
+    if (paused || !overdue.isEmpty()) {
+      overdue.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** Runs one task an event, so that invariants are checked between them. */
+  private void runOverdue() {
+    if (!paused && !overdue.isEmpty()) {
+      scheduler.schedule(0, this::runOverdue);
+      overdue.remove().run();
+    }
+  }
+
+  private static final class Task {
+    final Runnable body;
+    boolean cancelled;
+
+    Task(Runnable body) {
+      this.body = body;
+    }
+
+    void run() {
+      try {
+        if (!cancelled) {
+          body.run();
+        }
+      } catch (StorageException _) {
+        // As on a real loop, this ends only the task: the store has told the log.
+      }
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package org.lattice.platform.simulated;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.lattice.platform.Disk;
+import org.lattice.platform.Storage;
+import org.lattice.platform.Worker;
+
+/** A node's disk and store, which outlive its processes. A new one is an empty disk. */
+public final class SimulatedStorage {
+  private final Scheduler scheduler;
+  private final MemoryDisk disk;
+  private final MemoryStore store;
+  private long maxJobNanos = 600_000;
+
+  /** While a worker's job runs, the files that it has asked to sync. */
+  private final List<Disk.File> syncing = new ArrayList<>();
+
+  private boolean inUrgentJob;
+
+  public SimulatedStorage(Scheduler scheduler) {
+    this(scheduler, new MemoryDisk(), new MemoryStore());
+  }
+
+  private SimulatedStorage(Scheduler scheduler, MemoryDisk disk, MemoryStore store) {
+    this.scheduler = scheduler;
+    this.disk = disk;
+    this.store = store;
+  }
+
+  /** Gives the storage to a new process. The store forgets what the last one had not flushed. */
+  public Storage mount(SimulatedProcess process) {
+    store.crash(scheduler.random());
+    return new Storage(
+        new SlowDisk(), store, new SlowWorker(process, true), new SlowWorker(process, false));
+  }
+
+  /** Loses or tears unsynced writes. End the process first. */
+  public void losePower() {
+    disk.losePower(scheduler.random());
+  }
+
+  public void setFull(boolean full) {
+    disk.setFull(full);
+    store.setFull(full);
+  }
+
+  /** The longest that a log write takes. Background jobs take up to ten times as long. */
+  public void setLatency(Duration max) {
+    maxJobNanos = max.toNanos();
+  }
+
+  /** A copy, to be mounted later as an old disk. */
+  public SimulatedStorage copy() {
+    return new SimulatedStorage(scheduler, disk.copy(), store.copy(scheduler.random()));
+  }
+
+  public MemoryDisk disk() {
+    return disk;
+  }
+
+  public MemoryStore store() {
+    return store;
+  }
+
+  /**
+   * A job runs at one instant, but an urgent job's syncs take effect only at a later one. A power
+   * loss in between tears its writes.
+   */
+  private final class SlowWorker implements Worker {
+    private final SimulatedProcess process;
+    private final boolean urgent;
+    private long freeAtNanos;
+
+    SlowWorker(SimulatedProcess process, boolean urgent) {
+      this.process = process;
+      this.urgent = urgent;
+    }
+
+    @Override
+    public void submit(Runnable job, Runnable done, Consumer<RuntimeException> failed) {
+      long now = scheduler.nanos();
+      long nanos = scheduler.random().nextLong(maxJobNanos * (urgent ? 1 : 10) + 1);
+      long startNanos = Math.max(now, freeAtNanos) + nanos / 4;
+      freeAtNanos = Math.max(now, freeAtNanos) + nanos + 1;
+      Run run = new Run(job, done, failed);
+      process.schedule(startNanos - now, () -> run.start(urgent));
+      process.schedule(freeAtNanos - 1 - now, run::finish);
+    }
+  }
+
+  private final class Run {
+    private final Runnable job;
+    private final Consumer<RuntimeException> failed;
+    private Runnable outcome;
+    private List<Disk.File> toSync = List.of();
+
+    Run(Runnable job, Runnable done, Consumer<RuntimeException> failed) {
+      this.job = job;
+      this.outcome = done;
+      this.failed = failed;
+    }
+
+    void start(boolean urgent) {
+      inUrgentJob = urgent;
+      try {
+        job.run();
+      } catch (RuntimeException e) {
+        outcome = () -> failed.accept(e);
+      } finally {
+        inUrgentJob = false;
+        toSync = List.copyOf(syncing);
+        syncing.clear();
+      }
+    }
+
+    void finish() {
+      toSync.forEach(Disk.File::sync);
+      outcome.run();
+    }
+  }
+
+  private final class SlowDisk implements Disk {
+    @Override
+    public List<String> list() {
+      return disk.list();
+    }
+
+    @Override
+    public File open(String name) {
+      return new SlowFile(disk.open(name));
+    }
+
+    @Override
+    public void delete(String name) {
+      disk.delete(name);
+    }
+  }
+
+  private final class SlowFile implements Disk.File {
+    private final Disk.File file;
+
+    SlowFile(Disk.File file) {
+      this.file = file;
+    }
+
+    @Override
+    public long size() {
+      return file.size();
+    }
+
+    @Override
+    public ByteBuffer read(long position, int length) {
+      return file.read(position, length);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer bytes) {
+      file.write(position, bytes);
+    }
+
+    @Override
+    public void sync() {
+      if (inUrgentJob) {
+        syncing.add(file);
+      } else {
+        file.sync();
+      }
+    }
+
+    @Override
+    public void close() {
+      file.close();
+    }
+  }
+}
