@@ -82,8 +82,13 @@ public final class Client {
 
   /** Opens a conversation. It can be read and edited from {@link ConversationListener#loaded}. */
   public OpenConversation open(String id, ConversationListener listener) {
+    return open(id, 0, listener);
+  }
+
+  /** Opens a conversation at a version no older than one that the caller knows of. */
+  public OpenConversation open(String id, long leastVersion, ConversationListener listener) {
     OpenConversation conversation = add(id, listener);
-    conversation.subscribe();
+    conversation.startLoading(leastVersion);
     return conversation;
   }
 
@@ -99,7 +104,6 @@ public final class Client {
     checkArgument(id.startsWith(domain + "/"), "a new conversation's id must start %s/", domain);
     OpenConversation conversation = add(id, listener);
     conversation.startEmpty();
-    conversation.subscribe();
     conversation.edit(editor -> contents.accept(editor.setParticipant(address(), Role.OWNER)));
     return conversation;
   }

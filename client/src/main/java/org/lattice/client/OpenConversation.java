@@ -72,6 +72,10 @@ public final class OpenConversation {
     return state == State.EDITABLE;
   }
 
+  public boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
   /** For reading and anchors. Changes must go through {@link #edit}, or they are never sent. */
   public LocalConversation document() {
     if (document == null) {
@@ -161,6 +165,13 @@ public final class OpenConversation {
     document = LocalConversation.empty(client.address());
     hash = Conversation.firstHash(id);
     state = State.EDITABLE;
+    subscribe();
+  }
+
+  void startLoading(long leastVersion) {
+    this.leastVersion = leastVersion;
+    state = State.LOADING;
+    subscribe();
   }
 
   void subscribe() {
@@ -182,12 +193,8 @@ public final class OpenConversation {
   void writerRefused(Writer refused) {
     if (refused == writer) {
       dropPresence();
-      state = State.LOADING;
-      leastVersion = Math.max(version, writer.savedVersion());
-      writer = newWriter(client, id, listener);
-      confirmedNumber = 0;
       unsubscribe();
-      subscribe();
+      startLoading(Math.max(version, refused.savedVersion()));
     }
   }
 
@@ -224,6 +231,10 @@ public final class OpenConversation {
       document = LocalConversation.load(client.address(), snapshot.getContent());
     } catch (MalformedException e) {
       throw new ProtocolViolation(id + ": " + e.getMessage());
+    }
+    if (writer.isRefused()) {
+      writer = newWriter(client, id, listener);
+      confirmedNumber = 0;
     }
     version = snapshot.getVersion();
     hash = snapshot.getHash();

@@ -54,6 +54,7 @@ final class Writer {
   private long nextToSend;
   private long heldNumber;
   private long savedVersion;
+  private boolean refused;
   private Loop.@Nullable Timer deferral;
 
   Writer(Client client, String conversation, WriterId id, WriterListener listener) {
@@ -80,8 +81,15 @@ final class Writer {
     return savedVersion;
   }
 
+  boolean isRefused() {
+    return refused;
+  }
+
   SaveState state() {
-    if (draft.isEmpty() && pending.isEmpty()) {
+    if (refused) {
+      return SaveState.ON_DEVICE;
+    }
+    if (isDone()) {
       return SaveState.SAVED;
     }
     return draft.isEmpty() && heldNumber >= pending.lastKey()
@@ -89,7 +97,11 @@ final class Writer {
         : SaveState.ON_DEVICE;
   }
 
-  /** Only for a writer that is not {@link SaveState#SAVED}. */
+  private boolean isDone() {
+    return draft.isEmpty() && pending.isEmpty();
+  }
+
+  /** Only for a writer that still awaits an answer. */
   Unsaved unsaved() {
     draft.seal();
     return new Unsaved(conversation, deltas(pending));
@@ -176,17 +188,18 @@ final class Writer {
   }
 
   /** Gives up the refused deltas. Earlier ones stay until their own answers come. */
-  private void refused(Refused refused) {
+  private void refused(Refused refusal) {
     draft.seal();
-    Map<Long, Pending> tail = pending.tailMap(refused.getNumber(), true);
+    Map<Long, Pending> tail = pending.tailMap(refusal.getNumber(), true);
     List<Delta> lost = deltas(tail);
     if (lost.isEmpty()) {
       return;
     }
     tail.clear();
+    refused = true;
     retireIfDone();
     client.writerRefused(this);
-    listener.refused(new Unsaved(conversation, lost), refused.getCode(), refused.getReason());
+    listener.refused(new Unsaved(conversation, lost), refusal.getCode(), refusal.getReason());
   }
 
   private void deferred(Deferred deferred) {
@@ -206,7 +219,7 @@ final class Writer {
   }
 
   private void retireIfDone() {
-    if (state() == SaveState.SAVED) {
+    if (isDone()) {
       endDeferral();
       client.retire(this);
     }

@@ -11,6 +11,9 @@ public interface WriterListener {
   /** The delta is in the history for good. Called once for each delta. */
   default void saved(Delta delta, long version, ByteString hash) {}
 
-  /** These deltas will never be applied. {@link Unsaved#text} is what the user typed in them. */
+  /**
+   * These deltas will never be applied. {@link Unsaved#text} is all that was typed in them. An open
+   * conversation's document still shows them, in place, until it is loaded again.
+   */
   default void refused(Unsaved edits, String code, String reason) {}
 }

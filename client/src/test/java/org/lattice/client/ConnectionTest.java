@@ -1,0 +1,166 @@
+package org.lattice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.client.FakeServer.message;
+import static org.lattice.client.World.NODES;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.World.User;
+import org.lattice.document.Op;
+import org.lattice.document.Ops;
+import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.protocol.proto.ClientProto.Update;
+import org.lattice.protocol.proto.ClientProto.Welcome;
+
+class ConnectionTest {
+  private final World world = new World(1);
+  private final User ann = world.ann;
+  private final User bob = world.bob;
+
+  @Test
+  void triesTheOtherNodesAtOnceAndResumesWithoutASnapshot() {
+    world.dead.add(NODES.get(1));
+    bob.wire.cut();
+    ann.append("a");
+    world.pass(45);
+    assertThat(bob.dialled).containsExactly("n0", "n1", "n2");
+    assertThat(bob.events)
+        .containsExactly("disconnected: cut", "disconnected: refused", "ann@a.test 2 at 2");
+  }
+
+  @Test
+  void passesOverAPausedNode() {
+    world.paused.add(NODES.get(1));
+    bob.wire.cut();
+    bob.append("a");
+    world.pass(1400);
+    assertThat(bob.client.isConnected()).isFalse();
+    world.assertEveryoneSees("a");
+  }
+
+  @Test
+  void givesSlowNodesLongerEachRound() {
+    world.paused.addAll(NODES);
+    bob.wire.cut();
+    world.pass(3 * 1500 + 3 * 3000 + 3 * 6000 - 1000);
+    assertThat(bob.dialled).hasSize(1 + 9);
+  }
+
+  @Test
+  void retriesSparselyInALongOutageAndReturnsSoonAfter() {
+    world.dead.addAll(NODES);
+    bob.wire.cut();
+    bob.append("a");
+    world.pass(600_000);
+    assertThat(bob.dialled.size()).isBetween(200, 300);
+    world.dead.clear();
+    world.pass(3300);
+    world.assertEveryoneSees("a");
+  }
+
+  @Test
+  void backsOffFromNodesThatWelcomeAndThenSayGoodbye() {
+    for (int i = 0; i < 200; i++) {
+      if (bob.client.isConnected()) {
+        bob.wire.session.send(message().setGoodbye(Goodbye.getDefaultInstance()));
+      }
+      world.pass(25);
+    }
+    assertThat(bob.dialled.size()).isBetween(4, 25);
+  }
+
+  @Test
+  void leavesASilentNodeButNotOneThatIsStillSending() {
+    world.server.silenceMillis = 1000;
+    bob.wire.cut();
+    for (int i = 0; i < 10; i++) {
+      world.pass(600);
+      if (i % 2 == 0) {
+        bob.wire.receiver.received(ByteString.EMPTY);
+      } else {
+        bob.wire.receiver.progressed();
+      }
+    }
+    assertThat(bob.dialled).hasSize(2);
+    world.pass(1001);
+    assertThat(bob.events).endsWith("disconnected: the node fell silent");
+  }
+
+  @Test
+  void learnsOfOtherNodesButNeverChangesScheme() {
+    Welcome.Builder welcome =
+        Welcome.newBuilder().addAllNodes(List.of("http://n1/", "http://n3", "https://n4", "::"));
+    bob.wire.session.send(message().setWelcome(welcome));
+    world.settle();
+    for (int i = 0; i < 4; i++) {
+      bob.wire.cut();
+      world.settle();
+    }
+    assertThat(bob.dialled).containsExactly("n0", "n1", "n2", "n3", "n0");
+  }
+
+  @Test
+  void staysOfflineWithItsEditsUntilItHasAGoodToken() {
+    bob.client.connect("revoked");
+    bob.append("a");
+    world.pass(60_000);
+    assertThat(bob.events).containsExactly("rejected UNAUTHORIZED");
+    assertThat(bob.dialled).hasSize(2);
+    bob.client.connect("bob");
+    world.assertEveryoneSees("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void neverShowsAnUpdateThatRepeatsOrSkips(long version) {
+    bob.wire.session.send(message().setUpdate(update(version, new Op.SetAttribute("title", "?"))));
+    ann.append("a");
+    world.assertEveryoneSees("a");
+    assertThat(bob.events.getFirst()).contains("broke the protocol");
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+  }
+
+  @Test
+  void closesAConversationWhoseUpdateDoesNotFit() {
+    bob.wire.session.send(message().setUpdate(update(2, new Op.DeleteMessage(99))));
+    world.settle();
+    assertThat(bob.events).containsExactly("closed DIVERGED");
+    assertThat(bob.conversation.version()).isEqualTo(1);
+  }
+
+  @Test
+  void leavesANodeThatSendsAMalformedFrame() {
+    bob.wire.receiver.received(ByteString.copyFromUtf8("<html>"));
+    bob.append("a");
+    world.assertEveryoneSees("a");
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+  }
+
+  @Test
+  void aNewConnectionStartsLiveAndWatchesTheInboxAgain() {
+    Status.Builder stopped =
+        Status.newBuilder().setConversation(FakeServer.ID).setState(Status.State.STOPPED);
+    bob.wire.session.send(message().setStatus(stopped));
+    bob.client.watchInbox();
+    world.settle();
+    assertThat(bob.conversation.status().getState()).isEqualTo(Status.State.STOPPED);
+    bob.wire.cut();
+    world.settle();
+    assertThat(bob.conversation.status().getState()).isEqualTo(Status.State.LIVE);
+    assertThat(bob.events)
+        .containsExactly("inbox a.test/plan", "disconnected: cut", "inbox a.test/plan");
+  }
+
+  private static Update.Builder update(long version, Op op) {
+    return Update.newBuilder()
+        .setConversation(FakeServer.ID)
+        .setVersion(version)
+        .addChanges(Change.newBuilder().setAuthor("ann@a.test").addOps(Ops.encode(op)));
+  }
+}
