@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  */
 final class Draft {
-  private static final int LEAST_STEP_BYTES = 4;
-
   private final Conversation conversation;
   private final Delta delta;
   private final long timeMillis;
@@ -29,10 +27,9 @@ final class Draft {
   private final RoleChanges roles;
   private final Map<Long, Message> added = new HashMap<>();
   private final Map<Long, ItemTree> forks = new HashMap<>();
+  private final Budget budget = new Budget();
   private Attributes attributes;
   private Totals totals;
-  private long touchedItems;
-  private long leastEntryBytes;
 
   /** Null once the author has left. */
   private @Nullable Role authorRole;
@@ -90,8 +87,8 @@ final class Draft {
     if (delta.baseVersion() < writer.base) {
       throw new Refusal(Refusal.BAD_BASE, "The delta's base is older than its writer's last one.");
     }
-    checkLimit(conversation.version() + 1, Limits.VERSIONS, "versions of a conversation");
-    checkLimit(writer.index + 1L, Limits.WRITERS, "writers in a conversation");
+    Budget.check(conversation.version() + 1, Limits.VERSIONS, "versions of a conversation");
+    Budget.check(writer.index + 1L, Limits.WRITERS, "writers in a conversation");
   }
 
   private Op stage(Op op) throws Refusal {
@@ -112,7 +109,7 @@ final class Draft {
       case Op.RemoveParticipant remove -> stageRole(authorRole, remove.address(), null);
       case Op.SetAttribute set -> {
         attributes = attributes.with(Attributes.of(set.key(), set.value()));
-        checkLimit(attributes.size(), Limits.ATTRIBUTES, "attributes of a conversation");
+        Budget.check(attributes.size(), Limits.ATTRIBUTES, "attributes of a conversation");
       }
     }
     return op;
@@ -131,9 +128,9 @@ final class Draft {
         new Message(
             new MessageInfo(add.id(), add.parent(), delta.writer().author(), timeMillis, false));
     message.depth = add.parent() == 0 ? 1 : message(add.parent()).depth + 1;
-    checkLimit(message.depth, Limits.REPLY_DEPTH, "levels of replies");
-    checkLimit(totals.messages() + 1L, Limits.MESSAGES, "messages in a conversation");
-    checkGrowth(Limits.MESSAGE_WEIGHT);
+    Budget.check(message.depth, Limits.REPLY_DEPTH, "levels of replies");
+    Budget.check(totals.messages() + 1L, Limits.MESSAGES, "messages in a conversation");
+    Budget.checkGrowth(totals, Limits.MESSAGE_WEIGHT);
     totals = totals.plusMessage();
     added.put(add.id(), message);
   }
@@ -146,48 +143,12 @@ final class Draft {
       throw new Refusal(
           Refusal.DOES_NOT_FIT, "An edit runs past the end of message " + edit.message() + ".");
     }
-    checkSize(result, items);
+    budget.charge(result, items, totals);
     boolean isLast = rebased.size() + 1 == delta.ops().size();
     if (!isLast) {
       apply(result, forks.computeIfAbsent(edit.message(), _ -> items.fork()));
     }
     return result;
-  }
-
-  private void checkSize(Op.Edit edit, ItemTree items) throws Refusal {
-    long inserted = 0;
-    long mostGrowth = 0;
-    for (Step step : edit.steps()) {
-      long count = step.count();
-      leastEntryBytes += LEAST_STEP_BYTES;
-      switch (step) {
-        case Step.Insert insert -> {
-          inserted += count;
-          mostGrowth += count * (Limits.ITEM_WEIGHT + insert.attributes().weight());
-        }
-        case Step.Delete _ -> touchedItems += count;
-        case Step.Format format -> {
-          touchedItems += count;
-          mostGrowth += count * format.attributes().weight();
-          leastEntryBytes += format.attributes().textBytes();
-        }
-      }
-    }
-    checkLimit(items.size() + inserted, Limits.MESSAGE_ITEMS, "characters in a message");
-    checkLimit(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
-    checkGrowth(mostGrowth);
-    // Entry.of has the exact check; this one saves encoding an enormous entry to find out.
-    Entry.checkSize(leastEntryBytes);
-  }
-
-  private void checkGrowth(long bytes) throws Refusal {
-    checkLimit(totals.bytes() + bytes, Limits.CONVERSATION_BYTES, "bytes in a conversation");
-  }
-
-  static void checkLimit(long value, long limit, String what) throws Refusal {
-    if (value > limit) {
-      throw new Refusal(Refusal.TOO_LARGE, "There may be at most " + limit + " " + what + ".");
-    }
   }
 
   void commit() {

@@ -60,6 +60,30 @@ final class ItemTree {
     return attributeWeight;
   }
 
+  /** The weight of the attributes of the items {@code from} up to {@code to}. */
+  long attributeWeight(int from, int to) {
+    return attributeWeight == 0 ? 0 : attributeWeight(root, from, to);
+  }
+
+  private static long attributeWeight(Node node, int from, int to) {
+    long weight = 0;
+    switch (node) {
+      case Leaf leaf -> {
+        for (int i = Math.max(from, 0); i < Math.min(to, leaf.size); i++) {
+          weight += leaf.attributes(i).weight();
+        }
+      }
+      case Branch branch -> {
+        for (int i = 0, start = 0; start < Math.min(to, branch.size); start += branch.size(i++)) {
+          if (from < start + branch.size(i)) {
+            weight += attributeWeight(branch.child(i), from - start, to - start);
+          }
+        }
+      }
+    }
+    return weight;
+  }
+
   /**
    * Turns an edit that counts a view's items into one that counts all of them, in at most one pass.
    * Returns null if it runs past the view's end.
@@ -90,13 +114,14 @@ final class ItemTree {
   }
 
   private int rebaseInsert(Step step, int from, View view, Side side, List<Step> out) {
-    int at = locate(view, from, step.keep());
-    if (at == View.NOT_FOUND) {
-      return at;
-    }
-    if (side == Side.RIGHT) {
-      int afterNext = locate(view, at, 1);
-      at = afterNext == View.NOT_FOUND ? root.size : afterNext - 1;
+    int afterNext = side == Side.RIGHT ? locate(view, from, step.keep() + 1) : View.NOT_FOUND;
+    int at = afterNext - 1;
+    if (afterNext == View.NOT_FOUND) {
+      int afterLeft = locate(view, from, step.keep());
+      if (afterLeft == View.NOT_FOUND) {
+        return afterLeft;
+      }
+      at = side == Side.LEFT ? afterLeft : root.size;
     }
     out.add(step.moved(at - from, step.count()));
     return at;

@@ -33,7 +33,6 @@ final class Leaf extends Node {
 
   private int[] writers = NO_INTS;
   private int onlyWriter;
-  private @Nullable RecentInserts recent;
 
   /** Null, as an element too, stands for no attributes. */
   private @Nullable Attributes @Nullable [] attributes;
@@ -76,10 +75,7 @@ final class Leaf extends Node {
     if (isUniform()) {
       return view.sees(newest, onlyWriter) ? size - from : 0;
     }
-    if (from == 0 && recent != null && recent.covers(view)) {
-      return size - recent.countUnseen(view);
-    }
-    // View.sees without branches, which would be unpredictable here.
+    // The inner loop of a rebase: View.sees without branches, which would be unpredictable.
     int base = view.base();
     int writer = view.writer();
     int unseen = 0;
@@ -129,11 +125,6 @@ final class Leaf extends Node {
       onlyWriter = stamp.writer();
     } else if (isUniform() && (stamp.version() != newest || stamp.writer() != onlyWriter)) {
       addStampColumns();
-    }
-    // A client stamps other people's items 0, which every view sees.
-    if (!isUniform() && stamp.version() > 0) {
-      recent = recent == null ? new RecentInserts(newest) : recent;
-      recent.add(stamp, count);
     }
     shift(position, count);
     size += count;
@@ -212,7 +203,6 @@ final class Leaf extends Node {
   private void become(Leaf source, int from, int to) {
     takeColumns(source, from, to - from);
     size = to - from;
-    recent = null;
     onlyWriter = source.onlyWriter;
     newest = size == 0 ? 0 : source.newest;
     summarize();

@@ -17,6 +17,12 @@ public final class Limits {
   /** The items that one delta deletes or formats, summed over its steps. */
   public static final int TOUCHED_ITEMS = 8_000_000;
 
+  /**
+   * The attributes that one delta's formats merge: for each item, the weight of its own and of the
+   * format's. With {@link #TOUCHED_ITEMS}, this bounds the time that a delta can take.
+   */
+  public static final long MERGED_ATTRIBUTE_BYTES = 256L << 20;
+
   /** The items of one message, deleted ones included. */
   public static final int MESSAGE_ITEMS = 4_000_000;
 

@@ -40,7 +40,7 @@ final class RoleChanges {
     if (owners == 0 && count > 0) {
       throw new Refusal(Refusal.LAST_OWNER, "Make someone else an owner first.");
     }
-    Draft.checkLimit(count, Limits.PARTICIPANTS, "participants in a conversation");
+    Budget.check(count, Limits.PARTICIPANTS, "participants in a conversation");
     changed.put(address, Optional.ofNullable(role));
   }
 

@@ -240,6 +240,18 @@ final class ChecksTest {
   }
 
   @Test
+  void oneDeltaMayNotKeepReformattingHeavyItems() throws Exception {
+    host = Host.withText("x".repeat(30_000));
+    Attributes link = Attributes.of("link", "y".repeat(Limits.ATTRIBUTE_VALUE_BYTES));
+    host.submit(BOB, edit(new Step.Format(10_000, 15_000, link)));
+    Op boldLinked = edit(new Step.Format(10_000, 15_000, Attributes.of("bold", "1")));
+    Op boldPlain = edit(new Step.Format(0, 10_000, Attributes.of("bold", "1")));
+
+    assertRefused(Refusal.TOO_LARGE, BOB, boldLinked, boldLinked, boldLinked);
+    host.submit(BOB, boldLinked, boldLinked, boldPlain, boldPlain);
+  }
+
+  @Test
   void aRebaseMayNotGrowPastTheEntryLimit() throws Exception {
     host = Host.withText("x".repeat(200));
     host.submit(

@@ -23,6 +23,8 @@ import org.lattice.document.Transform;
 /** Prints the figures in docs/documents.md. Each time is a median of the thread's CPU time. */
 public final class DocumentBenchmark {
   private static final int RUNS = 9;
+  private static final List<String> PARTS =
+      List.of("keystrokes", "hot", "backlogs", "pairwise", "clients", "sizes");
 
   /** Results go here so that the compiler cannot drop the work. */
   static volatile Object sink = "";
@@ -30,17 +32,30 @@ public final class DocumentBenchmark {
   private DocumentBenchmark() {}
 
   public static void main(String[] args) throws Exception {
-    keystrokes();
-    hot(200);
-    hot(2_000);
-    backlogs(40_000);
-    backlogs(400_000);
-    for (int edits : new int[] {1, 100, 2_000}) {
-      staleDelta(40_000, edits);
+    for (String part : args.length == 0 ? PARTS : List.of(args)) {
+      switch (part) {
+        case "keystrokes" -> keystrokes();
+        case "hot" -> {
+          hot(200);
+          hot(2_000);
+        }
+        case "backlogs" -> {
+          backlogs(40_000);
+          backlogs(400_000);
+        }
+        case "pairwise" -> {
+          for (int edits : new int[] {1, 100, 2_000}) {
+            staleDelta(40_000, edits);
+          }
+        }
+        case "clients" -> clients();
+        case "sizes" -> {
+          large();
+          heap();
+        }
+        default -> throw new IllegalArgumentException("choose among " + PARTS);
+      }
     }
-    clients();
-    large();
-    heap();
   }
 
   /** Many small conversations, each with a typist a few versions ahead of its acknowledgements. */
@@ -89,10 +104,17 @@ public final class DocumentBenchmark {
     ByteString saved = typing.conversation.save();
     int start = typing.version();
     List<Typing.Writer> writers = Stream.generate(() -> typing.new Writer()).limit(300).toList();
-    for (int i = 0; i < 50_000; i++) {
-      int base = typing.version() - behind;
-      int writer = typing.random.nextInt(writers.size());
-      typing.order(writers.get(writer).keystroke(base, Typing.lengthAt(base) / 300 * writer));
+    int gap = Typing.lengthAt(start - behind) / writers.size();
+    int[] turns = typing.random.ints(50_000, 0, writers.size()).toArray();
+    int[] typed = new int[writers.size()];
+    int[] typedAtBase = new int[writers.size()];
+    for (int i = 0; i < turns.length; i++) {
+      if (i > behind) {
+        typedAtBase[turns[i - behind - 1]]++;
+      }
+      int writer = turns[i];
+      int cursor = gap * writer + Arrays.stream(typedAtBase, 0, writer).sum() + typed[writer]++;
+      typing.order(writers.get(writer).keystroke(typing.version() - behind, cursor));
     }
     timeReplay("replay, 300 writers " + behind + " behind", saved, typing, start);
   }

@@ -1,0 +1,51 @@
+package org.lattice.document;
+
+/** Holds one delta's edits to the {@link Limits} on memory and work, before they are applied. */
+final class Budget {
+  private static final int LEAST_STEP_BYTES = 4;
+
+  private long touchedItems;
+  private long mergedAttributeBytes;
+  private long leastEntryBytes;
+
+  /** Counts a rebased edit that is about to be applied to {@code items}. */
+  void charge(Op.Edit edit, ItemTree items, Totals totals) throws Refusal {
+    long inserted = 0;
+    long mostGrowth = 0;
+    int at = 0;
+    for (Step step : edit.steps()) {
+      int count = step.count();
+      at += step.keep();
+      leastEntryBytes += LEAST_STEP_BYTES;
+      if (step instanceof Step.Insert insert) {
+        inserted += count;
+        mostGrowth += (long) count * (Limits.ITEM_WEIGHT + insert.attributes().weight());
+        continue;
+      }
+      if (step instanceof Step.Format format) {
+        long added = (long) count * format.attributes().weight();
+        mostGrowth += added;
+        mergedAttributeBytes += added + items.attributeWeight(at, at + count);
+        leastEntryBytes += format.attributes().textBytes();
+      }
+      touchedItems += count;
+      at += count;
+    }
+    check(items.size() + inserted, Limits.MESSAGE_ITEMS, "characters in a message");
+    check(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
+    check(mergedAttributeBytes, Limits.MERGED_ATTRIBUTE_BYTES, "bytes formatted by one delta");
+    checkGrowth(totals, mostGrowth);
+    // Entry.of has the exact check; this one saves encoding an enormous entry to find out.
+    Entry.checkSize(leastEntryBytes);
+  }
+
+  static void checkGrowth(Totals totals, long bytes) throws Refusal {
+    check(totals.bytes() + bytes, Limits.CONVERSATION_BYTES, "bytes in a conversation");
+  }
+
+  static void check(long value, long limit, String what) throws Refusal {
+    if (value > limit) {
+      throw new Refusal(Refusal.TOO_LARGE, "There may be at most " + limit + " " + what + ".");
+    }
+  }
+}
