@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import org.lattice.load.replay.ReplayCommand;
+import org.lattice.load.BenchCommand;
+import org.lattice.load.BenchException;
 import org.lattice.network.config.ConfigException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,7 +21,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {UpCommand.class, RelayCommand.class, ReplayCommand.class})
+    subcommands = {UpCommand.class, RelayCommand.class, BenchCommand.class, ReplayCommand.class})
 public final class Lattice {
   private Lattice() {}
 
@@ -49,6 +51,7 @@ public final class Lattice {
           case AccessDeniedException e -> e.getFile() + ": permission denied";
           case IOException e -> e.getMessage();
           case ConfigException e -> e.getMessage();
+          case BenchException e -> e.getMessage();
           case null, default -> throw thrown;
         };
     command.getErr().println("lattice: " + message);

@@ -22,6 +22,7 @@ public final class ManagedProcess implements AutoCloseable {
   private final Path config;
   private final Path log;
   private final List<String> jvmOptions;
+  private final boolean server;
 
   private @Nullable Process process;
   private boolean paused;
@@ -29,8 +30,9 @@ public final class ManagedProcess implements AutoCloseable {
   private long cpuNanos;
   private long peakRssBytes;
 
-  private ManagedProcess(String mainClass, Path config, List<String> jvmOptions) {
+  private ManagedProcess(String mainClass, Path config, List<String> jvmOptions, boolean server) {
     this.mainClass = mainClass;
+    this.server = server;
     this.config = config.toAbsolutePath();
     this.log = Path.of(this.config.toString().replaceFirst("(\\.toml)?$", ".log"));
     this.jvmOptions = List.copyOf(jvmOptions);
@@ -38,11 +40,16 @@ public final class ManagedProcess implements AutoCloseable {
 
   /** Not yet started. The options come after the standard ones and so override them. */
   public static ManagedProcess node(Path config, List<String> jvmOptions) {
-    return new ManagedProcess("org.lattice.node.NodeMain", config, jvmOptions);
+    return new ManagedProcess("org.lattice.node.NodeMain", config, jvmOptions, true);
   }
 
   public static ManagedProcess relay(Path config, List<String> jvmOptions) {
-    return new ManagedProcess("org.lattice.relay.RelayMain", config, jvmOptions);
+    return new ManagedProcess("org.lattice.relay.RelayMain", config, jvmOptions, true);
+  }
+
+  /** Not a server, so it gets the given JVM options and no others. */
+  public static ManagedProcess tool(Class<?> main, Path config, List<String> jvmOptions) {
+    return new ManagedProcess(main.getName(), config, jvmOptions, false);
   }
 
   public Path config() {
@@ -146,6 +153,14 @@ public final class ManagedProcess implements AutoCloseable {
   private List<String> command() throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(server ? serverOptions() : jvmOptions);
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), mainClass, config.toString()));
+    return command;
+  }
+
+  private List<String> serverOptions() throws IOException {
+    List<String> command = new ArrayList<>();
     Resources.readLines(Resources.getResource(ManagedProcess.class, "server.options"), UTF_8)
         .stream()
         .filter(line -> line.startsWith("-"))
@@ -159,8 +174,6 @@ public final class ManagedProcess implements AutoCloseable {
     if (web != null) {
       command.add("-Dlattice.web=" + web);
     }
-    command.addAll(
-        List.of("-cp", System.getProperty("java.class.path"), mainClass, config.toString()));
     return command;
   }
 

@@ -1,0 +1,119 @@
+package org.lattice.load;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.lattice.load.fleet.Inventory;
+import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.machine.Machine;
+import org.lattice.load.machine.MachineOptions;
+import org.lattice.load.plan.Plan;
+import org.lattice.load.report.Merge;
+import org.lattice.load.report.Report;
+import org.lattice.load.scenario.Scenario;
+import org.lattice.load.scenario.ScenarioReader;
+import org.lattice.load.worker.Filling;
+import org.lattice.node.launch.Layout;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code lattice bench}: the three subcommands in turn, with this machine as the inventory. */
+@Command(
+    name = "bench",
+    description = "Plays a scenario on a federation of its own, and checks every promise.",
+    subcommands = {PrepareCommand.class, MachineCommand.class, MergeCommand.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class BenchCommand implements Callable<Integer> {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final int DOMAINS_PER_SHARD = 16;
+
+  /** What a worker keeps open besides its clients' sockets. */
+  private static final int SPARE_FILES = 800;
+
+  @Spec CommandSpec spec;
+  @Mixin ScenarioOptions scenarioOptions;
+  @Mixin MachineOptions machineOptions;
+  @Mixin ReportOptions reportOptions;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SCENARIO.json",
+      description = "See scenarios/FORMAT.md.")
+  @Nullable Path scenarioFile;
+
+  @Option(
+      names = "--logs",
+      paramLabel = "DIR",
+      description = "Keep the processes' logs here. Otherwise they are kept only on failure.")
+  @Nullable Path logsDir;
+
+  @Option(
+      names = "--relay-shards",
+      paramLabel = "N",
+      description = "Default: one for every " + DOMAINS_PER_SHARD + " domains.")
+  int shards;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (scenarioFile == null) {
+      throw new ParameterException(spec.commandLine(), "Name a scenario file");
+    }
+    String text = Files.readString(scenarioFile);
+    Inventory inventory =
+        inventoryFor(new Plan(ScenarioReader.read(text, scenarioOptions.overrides())));
+    reportOptions.check();
+    try (var _ = new StopOnSignal()) {
+      return play(text, inventory);
+    }
+  }
+
+  private int play(String scenario, Inventory inventory) throws IOException, InterruptedException {
+    PrintWriter err = spec.commandLine().getErr();
+    Path scratch = Files.createTempDirectory("lattice-bench-");
+    Path logs = logsDir != null ? logsDir.toAbsolutePath() : Path.of(scratch + "-logs");
+    boolean keepLogs = true;
+    Report report;
+    try {
+      int basePort = Layout.freeRange(inventory.portCount());
+      RunFolder run =
+          RunFolder.prepare(
+              scratch.resolve("run"), scenario, scenarioOptions.overrides(), inventory, basePort);
+      new Machine(run, LOOPBACK, scratch.resolve("work"), logs, machineOptions).play(err::println);
+      report = Merge.of(run, List.of(logs));
+      keepLogs = !report.passed() || logsDir != null || machineOptions.profiles();
+    } finally {
+      Folders.delete(scratch);
+      if (!keepLogs) {
+        Folders.delete(logs);
+      } else if (Files.exists(logs)) {
+        err.println("the logs are in " + logs);
+      }
+    }
+    return reportOptions.publish(report, spec.commandLine().getOut());
+  }
+
+  /** As few workers as the limit on a process's open files allows. */
+  private Inventory inventoryFor(Plan plan) {
+    Scenario.Domains domains = plan.scenario().domains();
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long room = Math.max(100, system.getMaxFileDescriptorCount() - SPARE_FILES);
+    long sockets =
+        plan.clients().size() + (long) domains.count() * (Filling.AT_ONCE + 8 * domains.nodes());
+    return Inventory.onOneMachine(
+        LOOPBACK,
+        domains.count() * domains.nodes(),
+        shards > 0 ? shards : Math.ceilDiv(domains.count(), DOMAINS_PER_SHARD),
+        (int) Math.ceilDiv(sockets, room));
+  }
+}

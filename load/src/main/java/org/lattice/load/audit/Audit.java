@@ -1,0 +1,157 @@
+package org.lattice.load.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lattice.load.Parallel;
+import org.lattice.load.audit.Observation.Kind;
+import org.lattice.load.plan.ConversationPlan;
+import org.lattice.load.plan.Plan;
+import org.lattice.load.plan.Share;
+import org.lattice.load.progress.Timeline;
+import org.lattice.load.recording.HistoryRecorder;
+
+/**
+ * One worker's check of a finished run. For a few buckets of conversations at a time, it downloads
+ * the hosts' histories and holds its own clients' observations against them. For its share of the
+ * buckets it also compares every member domain's copy.
+ */
+public final class Audit {
+  private static final int BUCKETS_AT_ONCE = 8;
+
+  /** The run that is checked, as one worker saw it. The logs are sealed. */
+  public record Subject(Plan plan, Timeline timeline, Share share, List<ObservationLog> logs) {}
+
+  private final Subject subject;
+  private final Servers servers;
+  private final @Nullable HistoryRecorder recorder;
+  private final Outages outages;
+  private final Findings findings = new Findings();
+  private final Deliveries deliveries;
+
+  private Audit(Subject subject, Servers servers, @Nullable HistoryRecorder recorder) {
+    this.subject = subject;
+    this.servers = servers;
+    this.recorder = recorder;
+    outages = new Outages(subject.plan().scenario(), subject.timeline());
+    deliveries = newDeliveries();
+  }
+
+  public static Audit run(Subject subject, Servers servers, @Nullable HistoryRecorder recorder)
+      throws IOException, InterruptedException {
+    var audit = new Audit(subject, servers, recorder);
+    var next = new AtomicInteger();
+    Parallel.forEach(IntStream.range(0, BUCKETS_AT_ONCE).boxed().toList(), _ -> audit.drain(next));
+    return audit;
+  }
+
+  /** The conversations whose copies a worker compares. */
+  public static List<ConversationPlan> compared(Plan plan, Share share) {
+    return plan.conversations().stream()
+        .filter(conversation -> share.compares(ObservationLog.bucketOf(conversation.index())))
+        .toList();
+  }
+
+  public Findings findings() {
+    return findings;
+  }
+
+  public Deliveries deliveries() {
+    return deliveries;
+  }
+
+  private void drain(AtomicInteger next) throws IOException, InterruptedException {
+    Deliveries own = newDeliveries();
+    for (int bucket = next.getAndIncrement();
+        bucket < ObservationLog.BUCKETS;
+        bucket = next.getAndIncrement()) {
+      Collection<History> histories = downloadHistories(bucket);
+      checkObservations(bucket, histories, own);
+      if (subject.share().compares(bucket)) {
+        compareCopies(histories);
+      }
+    }
+    synchronized (deliveries) {
+      deliveries.add(own);
+    }
+  }
+
+  private Collection<History> downloadHistories(int bucket)
+      throws IOException, InterruptedException {
+    List<ConversationPlan> plans = subject.plan().conversations();
+    boolean compares = subject.share().compares(bucket);
+    // Many workers may replay one history. Only one reports on it.
+    Findings reportTo = compares ? findings : new Findings();
+    Int2ObjectMap<History> histories = new Int2ObjectOpenHashMap<>();
+    if (compares) {
+      for (int index = bucket; index < plans.size(); index += ObservationLog.BUCKETS) {
+        histories.put(index, new History(plans.get(index), reportTo));
+      }
+    }
+    read(
+        bucket,
+        seen -> {
+          History history =
+              histories.computeIfAbsent(
+                  seen.conversation(), (int index) -> new History(plans.get(index), reportTo));
+          if (seen.kind() == Kind.SNAPSHOT || seen.kind() == Kind.FINAL) {
+            history.wantContentAt(seen.version());
+          }
+        });
+    ListMultimap<Integer, Download.Reader> byHost = ArrayListMultimap.create();
+    histories.values().forEach(history -> byHost.put(history.plan().host(), history));
+    download(byHost);
+    return histories.values();
+  }
+
+  private void checkObservations(int bucket, Collection<History> histories, Deliveries samples)
+      throws IOException {
+    Int2ObjectMap<ConversationAudit> audits = new Int2ObjectOpenHashMap<>();
+    for (History history : histories) {
+      audits.put(
+          history.plan().index(),
+          new ConversationAudit(subject, history, findings, outages, samples));
+    }
+    read(bucket, seen -> requireNonNull(audits.get(seen.conversation())).check(seen));
+    audits.values().forEach(ConversationAudit::end);
+  }
+
+  private void compareCopies(Collection<History> histories)
+      throws IOException, InterruptedException {
+    ListMultimap<Integer, Download.Reader> byDomain = ArrayListMultimap.create();
+    for (History history : histories) {
+      for (int domain : history.members()) {
+        byDomain.put(domain, new CopyCheck(history, domain, findings, recorder));
+      }
+    }
+    download(byDomain);
+  }
+
+  private void download(ListMultimap<Integer, Download.Reader> byDomain)
+      throws IOException, InterruptedException {
+    Parallel.forEach(
+        new ArrayList<>(byDomain.keySet()),
+        domain -> Download.run(servers, domain, byDomain.get(domain)));
+  }
+
+  private void read(int bucket, Consumer<Observation> reader) throws IOException {
+    for (ObservationLog log : subject.logs()) {
+      log.read(bucket, reader);
+    }
+  }
+
+  private Deliveries newDeliveries() {
+    return new Deliveries(subject.timeline(), subject.plan().scenario().groups().size());
+  }
+}

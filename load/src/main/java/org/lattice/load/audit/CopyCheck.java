@@ -1,0 +1,96 @@
+package org.lattice.load.audit;
+
+import static org.lattice.load.audit.Observation.shorten;
+import static org.lattice.load.measure.Promise.NO_FALSE_ACK;
+import static org.lattice.load.measure.Promise.ONE_ORDER;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.load.audit.Servers.Copy;
+import org.lattice.load.plan.Naming;
+import org.lattice.load.recording.HistoryRecorder;
+
+/** Holds one domain's final history and document against the host's history, byte for byte. */
+final class CopyCheck implements Download.Reader {
+  private final History history;
+  private final String domain;
+  private final Findings findings;
+  private final @Nullable HistoryRecorder recorder;
+  private byte[] hash;
+  private long version;
+  private long claimedVersion;
+
+  CopyCheck(History history, int domain, Findings findings, @Nullable HistoryRecorder recorder) {
+    this.history = history;
+    this.domain = Naming.domain(domain);
+    this.findings = findings;
+    this.recorder = recorder;
+    hash = Conversation.firstHash(history.conversation()).toByteArray();
+  }
+
+  @Override
+  public String conversation() {
+    return history.conversation();
+  }
+
+  @Override
+  public void begin(Copy copy) {
+    claimedVersion = copy.version();
+    if (recorder != null) {
+      recorder.head(domain, conversation(), copy.version(), copy.hash(), copy.contentHash());
+    }
+    if (findings.fails(NO_FALSE_ACK, copy.version() >= history.version())) {
+      findings.broken(
+          NO_FALSE_ACK,
+          conversation(),
+          "%s never caught up: it holds %d of %d versions",
+          domain,
+          copy.version(),
+          history.version());
+    } else if (findings.fails(
+        ONE_ORDER,
+        history.hasHash(copy.version(), shorten(copy.hash()))
+            && history.hasContent(history.version(), shorten(copy.contentHash())))) {
+      findings.broken(
+          ONE_ORDER,
+          conversation(),
+          "the hash or document of %s at version %d is not what the host's history gives",
+          domain,
+          copy.version());
+    }
+  }
+
+  @Override
+  public void entries(long afterVersion, List<ByteString> entries) {
+    if (recorder != null && !entries.isEmpty()) {
+      recorder.entries(domain, conversation(), afterVersion, entries);
+    }
+    for (ByteString entry : entries) {
+      hash =
+          Hashing.sha256()
+              .newHasher()
+              .putBytes(hash)
+              .putBytes(entry.asReadOnlyByteBuffer())
+              .hash()
+              .asBytes();
+    }
+    version += entries.size();
+  }
+
+  @Override
+  public void end() {
+    boolean same = history.hasHash(version, shorten(ByteString.copyFrom(hash)));
+    if (findings.fails(ONE_ORDER, same && version == claimedVersion)) {
+      findings.broken(
+          ONE_ORDER,
+          conversation(),
+          "the %d entries that %s stores are not the host's first %d",
+          version,
+          domain,
+          claimedVersion);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.lattice.load.audit;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import org.lattice.load.plan.Action;
+import org.lattice.load.plan.Actions;
+import org.lattice.load.plan.ClientPlan;
+import org.lattice.load.plan.Plan;
+import org.lattice.load.progress.Timeline;
+import org.lattice.load.scenario.Scenario.Group;
+
+/**
+ * Takes one conversation's delivery samples. A typist's nth action in the history is the nth that
+ * its schedule puts in this conversation, so nothing need be known from the typist's machine.
+ */
+final class Sampler {
+  /** A worker that hears late of a phase's beginning may type on for a moment. */
+  private static final long OVERRUN_MICROS = 10_000_000;
+
+  /** A client that has wanted the conversation since a time. */
+  record Viewer(ClientPlan client, long sinceMicros) {}
+
+  private record Typist(ClientPlan client, LongArrayFIFOQueue schedule, long stopMicros) {}
+
+  private final Deliveries deliveries;
+
+  /** For each version, how many typists' actions the history holds up to it. */
+  private final IntArrayList actionsUpTo = IntArrayList.of(0);
+
+  // By action: first those in the history, in its order, then those that never got there.
+  private final LongArrayList scheduledMicros = new LongArrayList();
+  private final IntArrayList rows = new IntArrayList();
+  private final IntArrayList domains = new IntArrayList();
+
+  Sampler(Plan plan, Timeline timeline, History history, Deliveries deliveries) {
+    this.deliveries = deliveries;
+    Map<String, Typist> typists = new HashMap<>();
+    for (ClientPlan client : plan.clientsOf(history.plan())) {
+      if (plan.groupOf(client).typing().types()) {
+        typists.put(client.address(), typist(plan, timeline, client, history.plan().index()));
+      }
+    }
+    for (int version = 1; version <= history.version(); version++) {
+      Typist typist = typists.get(history.authorAt(version));
+      for (int i = 0; i < history.actionsAt(version); i++) {
+        // More actions than were scheduled break a promise, which is checked elsewhere.
+        if (typist != null && !typist.schedule().isEmpty()) {
+          takeNext(typist);
+        }
+      }
+      actionsUpTo.add(rows.size());
+    }
+    for (Typist typist : typists.values()) {
+      while (!typist.schedule().isEmpty() && typist.schedule().firstLong() < typist.stopMicros()) {
+        takeNext(typist);
+      }
+    }
+  }
+
+  private static Typist typist(Plan plan, Timeline timeline, ClientPlan client, int conversation) {
+    Group group = plan.groupOf(client);
+    long start = timeline.beginMicros(group.start());
+    long stop = timeline.beginMicros(group.stop());
+    int slot = client.conversations().indexOf(conversation);
+    var schedule = new LongArrayFIFOQueue();
+    Actions actions = plan.actionsOf(client);
+    for (Action action = actions.next();
+        start + action.offsetMicros() < stop + OVERRUN_MICROS;
+        action = actions.next()) {
+      if (action.slot() == slot) {
+        schedule.enqueue(start + action.offsetMicros());
+      }
+    }
+    return new Typist(client, schedule, stop);
+  }
+
+  private void takeNext(Typist typist) {
+    long micros = typist.schedule().dequeueLong();
+    scheduledMicros.add(micros);
+    rows.add(deliveries.row(micros, typist.client().group()));
+    domains.add(typist.client().domain());
+  }
+
+  /** The viewer's document went from one version to a later one. */
+  void shown(Viewer viewer, int fromVersion, int toVersion, long micros) {
+    for (int i = upTo(fromVersion), end = upTo(toVersion); i < end; i++) {
+      if (counts(i, viewer)) {
+        deliveries.arrived(
+            rows.getInt(i), viewer.client().group(), scheduledMicros.getLong(i), micros);
+      }
+    }
+  }
+
+  /** The viewer got no further than this version. */
+  void ended(Viewer viewer, int version) {
+    for (int i = upTo(version); i < rows.size(); i++) {
+      if (counts(i, viewer)) {
+        deliveries.missing(rows.getInt(i), viewer.client().group(), scheduledMicros.getLong(i));
+      }
+    }
+  }
+
+  private int upTo(int version) {
+    return actionsUpTo.getInt(Math.min(version, actionsUpTo.size() - 1));
+  }
+
+  private boolean counts(int action, Viewer viewer) {
+    return domains.getInt(action) != viewer.client().domain()
+        && scheduledMicros.getLong(action) >= viewer.sinceMicros();
+  }
+}

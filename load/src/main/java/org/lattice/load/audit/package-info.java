@@ -1,0 +1,2 @@
+/** Checks the promises and takes the delivery samples, from what clients saw and servers hold. */
+package org.lattice.load.audit;

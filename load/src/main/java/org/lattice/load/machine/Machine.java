@@ -1,0 +1,108 @@
+package org.lattice.load.machine;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.lattice.load.BenchException;
+import org.lattice.load.Folders;
+import org.lattice.load.Parallel;
+import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.progress.Board;
+import org.lattice.load.progress.Progress;
+import org.lattice.load.progress.Script;
+import org.lattice.load.progress.Timeline;
+import org.lattice.network.config.ConfigException;
+
+/**
+ * Plays one machine's share of a run. However that ends, it leaves no process and no data, only
+ * results and logs.
+ *
+ * @param work a folder for data, deleted afterwards
+ * @param out a folder for results and logs
+ */
+public record Machine(RunFolder run, String host, Path work, Path out, MachineOptions options) {
+  private static final Duration CLOCK_EVERY = Duration.ofSeconds(1);
+  private static final Duration WATCH_EVERY = Duration.ofMillis(250);
+
+  public void play(Consumer<String> log) throws IOException, InterruptedException {
+    if (!run.inventory().machines().contains(host)) {
+      throw new BenchException(host + " is not in the run's inventory");
+    }
+    Folders.createEmpty(out);
+    if (options.recordDir != null) {
+      options.recordDir = Folders.createEmpty(options.recordDir);
+    }
+    Folders.createEmpty(work);
+    try (Closer closer = Closer.create()) {
+      closer.register(() -> Folders.delete(work));
+      var processes = new Processes(this);
+      closer.register(() -> stop(processes));
+      if (host.equals(run.board().getHostString())) {
+        closer.register(new Board(boardListenAddress(), run.id(), run.parts()));
+      }
+      for (Child worker : processes.workers) {
+        worker.start();
+      }
+      String part = RunFolder.machinePart(host);
+      follow(
+          closer.register(Progress.join(run.board(), run.id(), part, CLOCK_EVERY)), processes, log);
+    } catch (ConfigException e) {
+      throw new BenchException("" + e.getMessage(), e);
+    }
+  }
+
+  private void follow(Progress progress, Processes processes, Consumer<String> log)
+      throws IOException, InterruptedException {
+    var timeline = new Timeline(run.scenario().phases().size());
+    var script = new Script(run.scenario(), progress, timeline, log);
+    Thread watchdog = Thread.startVirtualThread(() -> watch(processes, progress));
+    try {
+      script.play(new Supervisor(this, processes, progress.clock()));
+    } finally {
+      watchdog.interrupt();
+    }
+  }
+
+  private static void watch(Processes processes, Progress progress) {
+    try {
+      while (true) {
+        for (Child child : processes.all()) {
+          child.check();
+        }
+        Thread.sleep(WATCH_EVERY);
+      }
+    } catch (IOException e) {
+      progress.fail(String.valueOf(e.getMessage()));
+    } catch (InterruptedException _) {
+      // The run is over.
+    }
+  }
+
+  private void stop(Processes processes) throws IOException {
+    processes.shards.forEach(shard -> shard.control().close());
+    try {
+      if (!options.nodeFlags.isEmpty()) {
+        Parallel.forEach(processes.nodes, node -> node.child().stop());
+      }
+    } catch (InterruptedException _) {
+      // Then they are killed at once.
+    }
+    processes.all().parallelStream().forEach(Child::kill);
+    for (Child child : processes.all()) {
+      if (Files.exists(child.process().log())) {
+        Files.move(child.process().log(), out.resolve(child.name() + ".log"));
+      }
+    }
+  }
+
+  private InetSocketAddress boardListenAddress() throws IOException {
+    InetAddress address = InetAddress.getByName(host);
+    return new InetSocketAddress(
+        address.isLoopbackAddress() ? address : null, run.board().getPort());
+  }
+}

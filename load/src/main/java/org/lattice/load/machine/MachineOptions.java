@@ -1,0 +1,38 @@
+package org.lattice.load.machine;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of a run that each machine takes for itself. */
+public final class MachineOptions {
+  @Option(
+      names = "--record",
+      paramLabel = "DIR",
+      description = "Keep what every client sent and received, and the final histories.")
+  @Nullable Path recordDir;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "REGEX",
+      description =
+          "Make flight recordings, from warm-up to the last phase, of the processes whose names"
+              + " (d0-node1, shard-0, worker-0) hold a match. They are kept with the logs.")
+  @Nullable Pattern profile;
+
+  @Option(
+      names = "--node-jvm",
+      paramLabel = "FLAG",
+      description = "A further JVM flag for nodes, in which {name} stands for each one's name.")
+  List<String> nodeFlags = new ArrayList<>();
+
+  @Option(names = "--worker-jvm", paramLabel = "FLAG", description = "The same for load workers.")
+  List<String> workerFlags = new ArrayList<>();
+
+  public boolean profiles() {
+    return profile != null;
+  }
+}

@@ -1,0 +1,107 @@
+package org.lattice.load.machine;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import org.lattice.load.Folders;
+import org.lattice.load.scenario.Fault;
+import org.lattice.node.admin.NodeStatus;
+import org.lattice.node.launch.LocalNode;
+
+/** A node on this machine, and what can be done to it. */
+final class Node {
+  private final int domain;
+  private final LocalNode local;
+  private final Child child;
+  private final Path oldDisk;
+  private boolean cut;
+
+  Node(int domain, LocalNode local) {
+    this.domain = domain;
+    this.local = local;
+    child = new Child(name(domain, local.index()), local.process());
+    oldDisk = Path.of(local.dataDir() + ".old");
+  }
+
+  static String name(int domain, int index) {
+    return "d" + domain + "-node" + index;
+  }
+
+  int domain() {
+    return domain;
+  }
+
+  LocalNode local() {
+    return local;
+  }
+
+  Child child() {
+    return child;
+  }
+
+  /** The term in which it believes that it leads, 0 if it does not; empty if it is not running. */
+  OptionalLong leadingTerm() {
+    if (!child.isAwake()) {
+      return OptionalLong.empty();
+    }
+    try {
+      NodeStatus status = local.admin().status();
+      return OptionalLong.of(status.leading() ? status.term() : 0);
+    } catch (IOException stillStarting) {
+      return OptionalLong.of(0);
+    }
+  }
+
+  void copyDisk() throws IOException {
+    local.process().pause();
+    Folders.copy(local.dataDir(), oldDisk);
+    local.process().resume();
+  }
+
+  /** Returns false if the node is in no state to be hit. */
+  boolean hit(Fault.Blow blow) throws IOException {
+    if (blow == Fault.Blow.KILL ? !local.process().isRunning() : !child.isAwake()) {
+      return false;
+    }
+    switch (blow) {
+      case KILL -> {
+        child.kill();
+        cut = false;
+      }
+      case PAUSE -> local.process().pause();
+      case CUT -> {
+        local.admin().cut();
+        cut = true;
+      }
+    }
+    return true;
+  }
+
+  /** Returns false if there was nothing to heal. */
+  boolean heal() throws IOException {
+    boolean hurt = cut || local.process().isPaused();
+    if (local.process().isPaused()) {
+      local.process().resume();
+    }
+    if (cut) {
+      local.admin().heal();
+      cut = false;
+    }
+    return hurt;
+  }
+
+  /** Returns false if the node had not been killed. */
+  boolean restart(Fault.Disk disk) throws IOException {
+    if (local.process().isRunning()) {
+      return false;
+    }
+    if (disk != Fault.Disk.SAME) {
+      Folders.delete(local.dataDir());
+    }
+    if (disk == Fault.Disk.OLD) {
+      Folders.copy(oldDisk, local.dataDir());
+    }
+    child.start();
+    return true;
+  }
+}

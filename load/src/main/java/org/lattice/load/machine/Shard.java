@@ -1,0 +1,54 @@
+package org.lattice.load.machine;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.lattice.load.plan.Naming;
+import org.lattice.load.plan.Plan;
+import org.lattice.load.scenario.Scenario;
+import org.lattice.relay.RelayControl;
+import org.lattice.relay.fault.Impairment;
+import org.lattice.relay.fault.LinkDelays;
+
+/** A relay shard on this machine. It remembers its impairment and downed links across a restart. */
+final class Shard {
+  private final Child child;
+  private final RelayControl control;
+  private long bytesOfEarlierLives;
+
+  Shard(Child child, RelayControl control) {
+    this.child = child;
+    this.control = control;
+  }
+
+  Child child() {
+    return child;
+  }
+
+  RelayControl control() {
+    return control;
+  }
+
+  void impair(Scenario scenario) throws IOException {
+    Scenario.Relay relay = scenario.relay();
+    List<String> names =
+        IntStream.range(0, scenario.domains().count()).mapToObj(Naming::domain).toList();
+    control.impair(
+        new Impairment(
+            LinkDelays.of(names, (a, b) -> Plan.linkDelayMs(scenario, a, b)),
+            relay.jitterMs(),
+            new Impairment.Loss(relay.loss(), relay.lossBurstMs()),
+            relay.duplicate(),
+            new Impairment.Reorder(relay.reorder(), relay.reorderMs()),
+            relay.mbitPerSecond()));
+  }
+
+  long acceptedBytes() throws IOException {
+    return bytesOfEarlierLives + control.stats().getAcceptedBytes();
+  }
+
+  void kill() throws IOException {
+    bytesOfEarlierLives = acceptedBytes();
+    child.kill();
+  }
+}

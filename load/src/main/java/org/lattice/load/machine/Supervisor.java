@@ -1,0 +1,109 @@
+package org.lattice.load.machine;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.lattice.load.Parallel;
+import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.measure.MachineResult;
+import org.lattice.load.measure.MachineResult.AppliedFault;
+import org.lattice.load.measure.ResultFile;
+import org.lattice.load.progress.Part;
+import org.lattice.load.progress.RunClock;
+import org.lattice.load.recording.JsonLines;
+import org.lattice.load.scenario.Fault;
+import org.lattice.load.scenario.Scenario;
+
+/** A machine's part in the script: it starts its servers, applies their faults and meters them. */
+final class Supervisor implements Part {
+  private final Machine machine;
+  private final Scenario scenario;
+  private final Processes processes;
+  private final Faults faults;
+  private final Meter meter;
+
+  Supervisor(Machine machine, Processes processes, RunClock clock) {
+    this.machine = machine;
+    this.processes = processes;
+    scenario = machine.run().scenario();
+    faults = new Faults(scenario, processes, clock);
+    meter = new Meter(processes);
+  }
+
+  @Override
+  public void perform(Step step) throws IOException, InterruptedException {
+    switch (step) {
+      case START -> start();
+      case COPY_DISKS -> faults.copyDisks();
+      case IMPAIR -> {
+        Parallel.forEach(processes.shards, shard -> shard.impair(scenario));
+        Parallel.forEach(profiled(), child -> child.startProfile(machine.out()));
+      }
+      case HEAL -> {
+        faults.healAll();
+        Parallel.forEach(profiled(), Child::stopProfile);
+      }
+      case CHECK -> writeResult();
+      default -> {}
+    }
+  }
+
+  @Override
+  public void begin(int phase) throws IOException {
+    meter.mark();
+  }
+
+  @Override
+  public Map<String, Long> observe(Fault.Hit fault) throws IOException, InterruptedException {
+    return faults.observe(fault);
+  }
+
+  @Override
+  public void apply(Fault fault, Map<String, Long> observed)
+      throws IOException, InterruptedException {
+    faults.apply(fault, observed);
+  }
+
+  private void start() throws IOException, InterruptedException {
+    for (Shard shard : processes.shards) {
+      shard.child().start();
+    }
+    for (Node node : processes.nodes) {
+      node.child().start();
+    }
+    for (Node node : processes.nodes) {
+      node.local().awaitReady();
+    }
+  }
+
+  private List<Child> profiled() {
+    Pattern names = machine.options().profile;
+    return processes.all().stream()
+        .filter(child -> names != null && names.matcher(child.name()).find())
+        .toList();
+  }
+
+  private void writeResult() throws IOException {
+    String part = RunFolder.machinePart(machine.host());
+    ResultFile.write(
+        machine.out(),
+        part,
+        new MachineResult(
+            machine.run().id(), meter.uses(machine.work()), meter.relayBytes(), faults.applied()));
+    Path recordDir = machine.options().recordDir;
+    if (recordDir != null) {
+      try (var file = new JsonLines(recordDir.resolve("faults-" + machine.host() + ".jsonl"))) {
+        for (AppliedFault fault : faults.applied()) {
+          file.write(
+              "fault",
+              out ->
+                  out.writeNumberProperty("time_us", fault.timeUs())
+                      .writeStringProperty("fault", fault.fault())
+                      .writeStringProperty("target", fault.target()));
+        }
+      }
+    }
+  }
+}

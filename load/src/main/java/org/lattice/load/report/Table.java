@@ -1,0 +1,117 @@
+package org.lattice.load.report;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lattice.load.measure.MachineResult.Role;
+
+/** A report as text for a terminal. */
+public final class Table {
+  private static final String TIMES_ROW = "  %-42s %11s %8s %8s %8s %8s %8s";
+
+  private final StringBuilder text = new StringBuilder();
+
+  private Table() {}
+
+  public static String of(Report report) {
+    var table = new Table();
+    report.phases().forEach(table::phase);
+    table.summary(report);
+    return table.text.toString();
+  }
+
+  private void phase(Report.Phase phase) {
+    line(
+        "%n%s: %.1f s, %,d actions in %,d deltas, %.1f MB through the relay%s",
+        phase.name(),
+        phase.seconds(),
+        phase.actions(),
+        phase.deltas(),
+        phase.relayBytes() / 1e6,
+        catchUp(phase));
+    line(TIMES_ROW, "", "samples", "missing", "p50 ms", "p99", "p99.9", "max");
+    times("schedule lag", phase.scheduleLag());
+    times("saved", phase.saved());
+    times("open", phase.open());
+    times("delivered", phase.delivered());
+    if (phase.groups().size() > 1) {
+      phase.groups().forEach(g -> times("  " + g.typists() + " > " + g.viewers(), g.delivered()));
+    }
+    use("nodes", phase, Role::isNode);
+    use("leaders", phase, Role.LEADER::equals);
+    use("relay", phase, Role.RELAY::equals);
+    use("load tool", phase, Role.LOAD::equals);
+  }
+
+  private static String catchUp(Report.Phase phase) {
+    if (phase.caughtUp() == null) {
+      return "";
+    }
+    return phase.caughtUp() ? ", caught up in " + phase.caughtUpS() + " s" : ", NOT caught up";
+  }
+
+  private void times(String name, Times times) {
+    if (times.samples() > 0) {
+      line(
+          TIMES_ROW,
+          name,
+          times.samples(),
+          times.missing(),
+          ms(times.p50Ms()),
+          ms(times.p99Ms()),
+          ms(times.p999Ms()),
+          ms(times.maxMs()));
+    }
+  }
+
+  private void use(String name, Report.Phase phase, Predicate<Role> roles) {
+    List<Report.Use> processes =
+        phase.processes().stream().filter(process -> roles.test(process.role())).toList();
+    if (!processes.isEmpty()) {
+      line(
+          "  %-9s %6.2f cores; busiest %s at %.2f; longest JVM pause %.0f ms",
+          name,
+          processes.stream().mapToDouble(Report.Use::cpuS).sum() / phase.seconds(),
+          processes.getFirst().name(),
+          processes.getFirst().cpuS() / phase.seconds(),
+          processes.stream().mapToDouble(Report.Use::longestPauseMs).max().orElse(0));
+    }
+  }
+
+  private void summary(Report report) {
+    line(
+        "%npromises broken/checked: %s",
+        report.promises().entrySet().stream()
+            .map(p -> p.getKey() + " " + p.getValue().broken() + "/" + p.getValue().checked())
+            .collect(Collectors.joining(", ")));
+    line(
+        "converged: %s; largest node %d MiB; %d disconnects; clocks within %.2f ms, drift %.2f ms",
+        report.converged(),
+        report.maxNodeRssMib(),
+        report.disconnects().values().stream().mapToLong(count -> count).sum(),
+        report.clock().uncertaintyMs(),
+        report.clock().driftMs());
+    report.problems().forEach(problem -> line("PROBLEM: %s", problem));
+    line("%s", report.passed() ? "PASSED" : "FAILED");
+    double worstP99 =
+        report.phases().stream()
+            .mapToDouble(p -> requireNonNullElse(p.delivered().p99Ms(), Double.POSITIVE_INFINITY))
+            .max()
+            .orElse(0);
+    line("p99_ms=%.1f actions_per_cpu_s=%.1f", worstP99, report.actionsPerCpuS());
+  }
+
+  private static String ms(@Nullable Double ms) {
+    return ms == null ? "never" : String.format(Locale.ROOT, "%.1f", ms);
+  }
+
+  @FormatMethod
+  private void line(String format, Object... values) {
+    text.append(String.format(Locale.ROOT, format, values)).append('\n');
+  }
+}

@@ -1,0 +1,2 @@
+/** Merges the files that a run left into the report of scenarios/REPORT.md. */
+package org.lattice.load.report;

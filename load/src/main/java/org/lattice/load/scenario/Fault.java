@@ -1,0 +1,46 @@
+package org.lattice.load.scenario;
+
+/** Something done to the federation as a phase begins. */
+public sealed interface Fault {
+  /** A fault of some domains. */
+  sealed interface OfDomains extends Fault {
+    Target target();
+  }
+
+  /** Kills, pauses or cuts off nodes. */
+  record Hit(Blow blow, Target target, Victim victim) implements OfDomains {}
+
+  record LinkDown(Target target, boolean hold) implements OfDomains {}
+
+  record Heal(Target target) implements OfDomains {}
+
+  record Restart(Target target, Disk disk) implements OfDomains {}
+
+  record RelayRestart() implements Fault {}
+
+  enum Blow {
+    KILL,
+    PAUSE,
+    CUT
+  }
+
+  enum Victim {
+    ALL,
+    LEADER,
+    FOLLOWER
+  }
+
+  enum Disk {
+    SAME,
+    EMPTY,
+    OLD
+  }
+
+  /** The domains that a fault hits. */
+  sealed interface Target {}
+
+  record Numbered(Range domains) implements Target {}
+
+  /** The host of a set's conversation 0. */
+  record HostOf(int set) implements Target {}
+}

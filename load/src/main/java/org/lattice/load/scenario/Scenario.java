@@ -1,0 +1,66 @@
+package org.lattice.load.scenario;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workload. Sets, groups and phases refer to each other by their place in these lists.
+ *
+ * @param phases the warm-up, as phase 0, then the file's phases
+ */
+public record Scenario(
+    long seed,
+    double settleSeconds,
+    Domains domains,
+    Relay relay,
+    List<ConversationSet> sets,
+    List<Group> groups,
+    List<Phase> phases) {
+
+  public record Domains(int count, int nodes, int accounts, double skew) {
+    public double weight(int domain) {
+      return StrictMath.pow(domain + 1, -skew);
+    }
+  }
+
+  public record Relay(
+      Range delayMs,
+      double jitterMs,
+      double loss,
+      double lossBurstMs,
+      double duplicate,
+      double reorder,
+      double reorderMs,
+      double mbitPerSecond) {}
+
+  public record ConversationSet(
+      String name,
+      int count,
+      Range servers,
+      Range domains,
+      @Nullable Integer host,
+      double skew,
+      int chars,
+      int history) {}
+
+  /**
+   * Clients that behave alike.
+   *
+   * @param start the phase at whose beginning it starts typing; if 0, it connects before that
+   * @param stop the phase at whose beginning it stops; the number of phases if it types to the end
+   */
+  public record Group(
+      String name,
+      int count,
+      int set,
+      Range domains,
+      int open,
+      int start,
+      int stop,
+      Typing typing) {}
+
+  public record Phase(
+      String name, double seconds, List<Fault> faults, @Nullable Fill fill, boolean catchUp) {}
+
+  public record Fill(int set, int versions) {}
+}

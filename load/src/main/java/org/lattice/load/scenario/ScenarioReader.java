@@ -1,0 +1,210 @@
+package org.lattice.load.scenario;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.lattice.load.BenchException;
+import org.lattice.load.scenario.Fault.Blow;
+import org.lattice.load.scenario.Scenario.ConversationSet;
+import org.lattice.load.scenario.Scenario.Group;
+import org.lattice.load.scenario.Scenario.Phase;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Turns a scenario file into a {@link Scenario}, or says which field is wrong. */
+public final class ScenarioReader {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  private static final String HOST_PREFIX = "host:";
+
+  private enum Verb {
+    KILL,
+    PAUSE,
+    CUT,
+    LINK_DOWN,
+    HEAL,
+    RESTART,
+    RELAY_RESTART
+  }
+
+  private final Overrides overrides;
+  private final Scenario.Domains domains;
+  private final Range allDomains;
+  private final List<String> setNames = new ArrayList<>();
+  private final List<String> groupNames = new ArrayList<>();
+  private final List<String> phaseNames = new ArrayList<>();
+
+  private ScenarioReader(Overrides overrides, Scenario.Domains domains) {
+    this.overrides = overrides;
+    this.domains = domains;
+    this.allDomains = new Range(0, domains.count() - 1);
+  }
+
+  public static Scenario read(String json, Overrides overrides) {
+    if (!(overrides.typists() > 0 && overrides.rate() > 0)) {
+      throw new BenchException("--typists and --rate must be above 0");
+    }
+    try {
+      return Fields.read(
+          JSON.readTree(json),
+          "",
+          top ->
+              new ScenarioReader(overrides, top.object("domains", ScenarioReader::domains))
+                  .scenario(top));
+    } catch (JacksonException e) {
+      throw new BenchException("the scenario is not JSON: " + e.getMessage(), e);
+    }
+  }
+
+  private Scenario scenario(Fields top) {
+    top.text("about");
+    JsonNode seed = top.node("seed");
+    top.require(seed.isInt() || seed.isLong(), "seed", "must be a whole number");
+    List<ConversationSet> sets = top.list("conversations", this::set);
+    var phases = new ArrayList<Phase>();
+    phases.add(new Phase("warm-up", top.number("warmup_s"), List.of(), null, false));
+    phases.addAll(top.list("phases", this::phase));
+    return new Scenario(
+        overrides.seed() != null ? overrides.seed() : seed.longValue(),
+        top.number("settle_s"),
+        domains,
+        top.object("relay", ScenarioReader::relay),
+        sets,
+        top.list("clients", this::group),
+        List.copyOf(phases));
+  }
+
+  private static Scenario.Domains domains(Fields fields) {
+    return new Scenario.Domains(
+        fields.integer("count", 1),
+        fields.integer("nodes", 1),
+        fields.integer("accounts", 1),
+        fields.number("skew"));
+  }
+
+  private static Scenario.Relay relay(Fields fields) {
+    fields.require(fields.number("mbit_s") > 0, "mbit_s", "must be above 0");
+    return new Scenario.Relay(
+        fields.range("delay_ms", new Range(0, Integer.MAX_VALUE - 1)),
+        fields.number("jitter_ms"),
+        fields.probability("loss"),
+        fields.number("loss_burst_ms", 0),
+        fields.probability("duplicate"),
+        fields.has("reorder") ? fields.probability("reorder") : 0,
+        fields.number("reorder_ms", 0),
+        fields.number("mbit_s"));
+  }
+
+  private ConversationSet set(Fields fields) {
+    Range from = domainRange(fields);
+    Integer host = fields.has("host") ? domain(fields, "host").low() : null;
+    int available = from.size() + (host == null || from.contains(host) ? 0 : 1);
+    return new ConversationSet(
+        name(fields, setNames),
+        fields.integer("count", 1),
+        fields.range("servers", new Range(1, available)),
+        from,
+        host,
+        fields.number("skew", 0),
+        fields.integer("chars", 0, 1000),
+        fields.integer("history", 0, 0));
+  }
+
+  private Group group(Fields fields) {
+    Typing typing = typing(fields);
+    int count = fields.integer("count", 0);
+    // Phase 0 is the warm-up, which a file cannot name.
+    int start = fields.has("start") ? 1 + fields.indexIn("start", phaseNames) : 0;
+    int stop = 1 + (fields.has("stop") ? fields.indexIn("stop", phaseNames) : phaseNames.size());
+    fields.require(start <= stop, "stop", "must not come before start");
+    return new Group(
+        name(fields, groupNames),
+        typing.types() ? (int) Math.round(count * overrides.typists()) : count,
+        fields.indexIn("in", setNames),
+        domainRange(fields),
+        fields.integer("open", 1, 1),
+        start,
+        stop,
+        typing);
+  }
+
+  private Typing typing(Fields fields) {
+    List<Double> mix =
+        fields.has("mix") ? fields.object("mix", ScenarioReader::mix) : Typing.DEFAULT_MIX;
+    fields.require(mix.stream().anyMatch(weight -> weight > 0), "mix", "must have some weight");
+    String alphabet = fields.has("alphabet") ? fields.text("alphabet") : Typing.DEFAULT_ALPHABET;
+    fields.require(!alphabet.isEmpty(), "alphabet", "must not be empty");
+    fields.require(fields.number("burst", 1) >= 1, "burst", "must be 1 or more");
+    return new Typing(
+        fields.number("rate", 0) * overrides.rate(),
+        fields.number("burst", 1),
+        fields.number("pause_s", 0),
+        fields.flag("shared"),
+        mix,
+        fields.integer("span", 1, Typing.DEFAULT_SPAN),
+        alphabet);
+  }
+
+  private static List<Double> mix(Fields fields) {
+    return Arrays.stream(ActionKind.values())
+        .map(kind -> fields.number(Fields.key(kind), 0))
+        .toList();
+  }
+
+  private Phase phase(Fields fields) {
+    return new Phase(
+        name(fields, phaseNames),
+        fields.number("seconds"),
+        fields.has("faults") ? fields.list("faults", this::fault) : List.of(),
+        fields.has("fill") ? fields.object("fill", this::fill) : null,
+        fields.flag("catch_up"));
+  }
+
+  private Scenario.Fill fill(Fields fields) {
+    return new Scenario.Fill(fields.indexIn("in", setNames), fields.integer("versions", 0));
+  }
+
+  private Fault fault(Fields fields) {
+    return switch (fields.choice("do", Verb.class)) {
+      case KILL -> hit(Blow.KILL, fields);
+      case PAUSE -> hit(Blow.PAUSE, fields);
+      case CUT -> hit(Blow.CUT, fields);
+      case LINK_DOWN -> new Fault.LinkDown(target(fields), fields.flag("hold"));
+      case HEAL -> new Fault.Heal(target(fields));
+      case RESTART -> new Fault.Restart(target(fields), fields.choice("disk", Fault.Disk.class));
+      case RELAY_RESTART -> new Fault.RelayRestart();
+    };
+  }
+
+  private Fault hit(Blow blow, Fields fields) {
+    return new Fault.Hit(blow, target(fields), fields.choice("node", Fault.Victim.class));
+  }
+
+  private Fault.Target target(Fields fields) {
+    JsonNode node = fields.node("domain");
+    if (!node.isString()) {
+      return new Fault.Numbered(
+          node.isArray() ? fields.range("domain", allDomains) : domain(fields, "domain"));
+    }
+    return new Fault.HostOf(
+        fields.indexIn("domain", setNames.stream().map(set -> HOST_PREFIX + set).toList()));
+  }
+
+  private Range domain(Fields fields, String name) {
+    int domain = fields.integer(name, 0);
+    return fields.within(name, new Range(domain, domain), allDomains);
+  }
+
+  private Range domainRange(Fields fields) {
+    return fields.has("domains") ? fields.range("domains", allDomains) : allDomains;
+  }
+
+  private static String name(Fields fields, List<String> taken) {
+    String name = fields.text("name");
+    fields.require(!taken.contains(name), "name", "repeats \"" + name + "\"");
+    taken.add(name);
+    return name;
+  }
+}

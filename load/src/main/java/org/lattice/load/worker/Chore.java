@@ -1,0 +1,123 @@
+package org.lattice.load.worker;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.atomic.AtomicLong;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.Editor;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
+import org.lattice.client.Unsaved;
+import org.lattice.document.Delta;
+import org.lattice.document.Role;
+import org.lattice.load.plan.Actions;
+import org.lattice.load.plan.Characters;
+import org.lattice.load.plan.ClientPlan;
+import org.lattice.load.plan.ConversationPlan;
+import org.lattice.load.plan.Draws;
+import org.lattice.load.plan.Naming;
+import org.lattice.load.plan.Plan;
+import org.lattice.load.scenario.Typing;
+import org.lattice.protocol.proto.ClientProto.Closed;
+
+/** One creator or one filler at work. It takes each step once the one before is saved. */
+final class Chore implements ConversationListener {
+  sealed interface Order {
+    ConversationPlan conversation();
+  }
+
+  record Create(ConversationPlan conversation, int viewer) implements Order {}
+
+  record Fill(ConversationPlan conversation, int viewer, String phase, int filler, int deltas)
+      implements Order {}
+
+  /** A connection that does chores in turn. {@code left} counts down the steps of them all. */
+  record Desk(Lane lane, Session session, AtomicLong left) {}
+
+  private final Order order;
+  private final Desk desk;
+  private final Plan plan;
+  private final Runnable done;
+  private final OpenConversation conversation;
+  private Runnable step = () -> {};
+  private int stepsLeft;
+
+  private Chore(Order order, Desk desk, Runnable done) {
+    this.order = order;
+    this.desk = desk;
+    this.done = done;
+    plan = desk.lane().stage.plan();
+    stepsLeft = order instanceof Fill fill ? fill.deltas() : 1;
+    conversation =
+        switch (order) {
+          case Create(ConversationPlan planned, int viewer) ->
+              desk.session().create(planned, viewer, this, this::firstContents);
+          case Fill fill ->
+              desk.session().open(fill.conversation(), fill.viewer(), desk.lane().micros(), this);
+        };
+  }
+
+  static void start(Order order, Desk desk, Runnable done) {
+    var _ = new Chore(order, desk, done);
+  }
+
+  private void firstContents(Editor editor) {
+    ConversationPlan planned = order.conversation();
+    planned.members().stream()
+        .skip(1)
+        .forEach(domain -> editor.setParticipant(Naming.address(domain, 0), Role.EDITOR));
+    for (ClientPlan client : plan.clientsOf(planned)) {
+      editor.setParticipant(client.address(), Role.EDITOR);
+    }
+    long message = desk.session().client().newId();
+    var text = new Characters(plan.scenario().seed(), planned.stream(), Typing.DEFAULT_ALPHABET);
+    editor.addMessage(message, 0).insert(message, 0, text.next(planned.set().chars()));
+  }
+
+  @Override
+  public void loaded(OpenConversation loaded) {
+    if (order instanceof Fill fill) {
+      long seed = plan.scenario().seed();
+      String stream = fill.phase() + "/" + fill.conversation().stream() + "/" + fill.filler();
+      Typing typing = Typing.filler(fill.filler() % 2 == 0);
+      var actions = new Actions(typing, Draws.of(seed, stream), 1);
+      var characters = new Characters(seed, stream, typing.alphabet());
+      // The default mix has no guests.
+      var hand =
+          new Pen.Hand(typing.shared(), characters, desk.session().client()::newId, 0, _ -> "");
+      var pen = new Pen(hand, loaded.document());
+      step = () -> loaded.edit(editor -> pen.perform(actions.next(), editor));
+      step.run();
+    }
+  }
+
+  @Override
+  public void saved(Delta delta, long version, ByteString hash) {
+    desk.lane().noteSaved(order.conversation().index(), version);
+    if (conversation.saveState() != SaveState.SAVED) {
+      return; // A long first message takes several deltas.
+    }
+    desk.left().decrementAndGet();
+    if (--stepsLeft > 0) {
+      step.run();
+    } else {
+      desk.session().close(conversation);
+      // Only after the tap has seen this answer.
+      desk.lane().loop.execute(done);
+    }
+  }
+
+  @Override
+  public void refused(Unsaved edits, String code, String reason) {
+    problem("had an edit refused (" + code + "): " + reason);
+  }
+
+  @Override
+  public void closed(Closed.Cause cause) {
+    problem("was shut out: " + cause);
+  }
+
+  private void problem(String what) {
+    step = () -> {};
+    desk.lane().stage.troubles().problem(conversation.id() + ": its creator " + what);
+  }
+}

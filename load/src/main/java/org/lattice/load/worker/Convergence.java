@@ -1,0 +1,133 @@
+package org.lattice.load.worker;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.lattice.load.plan.ConversationPlan;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.admin.AdminClient;
+
+/**
+ * Watches domains come to hold given versions. The watching must not slow what it measures, so it
+ * asks about a few conversations at a time while those lag, and about many once they do not.
+ */
+final class Convergence implements AutoCloseable {
+  private static final int FEW = 32;
+  private static final long POLL_MILLIS = 25;
+  private static final long MAX_POLL_MILLIS = 1000;
+
+  private record Target(String conversation, long version) {}
+
+  private final Stage stage;
+  private final Map<Integer, List<Target>> targets = new HashMap<>();
+  private final List<Thread> watchers = new ArrayList<>();
+  private final AtomicLong left = new AtomicLong();
+  private volatile String lastLag = "";
+
+  Convergence(Stage stage) {
+    this.stage = stage;
+  }
+
+  void expect(ConversationPlan conversation, long version) {
+    var target = new Target(conversation.id(), version);
+    conversation.members().forEach(domain -> targetsOf(domain).add(target));
+  }
+
+  void expectOn(int domain, ConversationPlan conversation, long version) {
+    targetsOf(domain).add(new Target(conversation.id(), version));
+  }
+
+  private List<Target> targetsOf(int domain) {
+    return targets.computeIfAbsent(domain, _ -> new ArrayList<>());
+  }
+
+  /** A domain holds a version once any of its nodes does, which shows that it is committed. */
+  void watchAnyNode() {
+    targets.forEach((domain, wanted) -> watch(domain, stage.federation().nodes(domain), wanted));
+  }
+
+  void watchEveryNode() {
+    targets.forEach(
+        (domain, wanted) ->
+            stage.federation().nodes(domain).forEach(node -> watch(domain, List.of(node), wanted)));
+  }
+
+  /** How many copies are not yet known to be up to date. */
+  long left() {
+    return left.get();
+  }
+
+  String lastLag() {
+    return lastLag;
+  }
+
+  private void watch(int domain, List<AdminClient> nodes, List<Target> wanted) {
+    left.addAndGet(wanted.size());
+    watchers.add(
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                poll(domain, nodes, new ArrayDeque<>(wanted));
+              } catch (InterruptedException _) {
+                // Nobody waits any more.
+              }
+            }));
+  }
+
+  private void poll(int domain, List<AdminClient> nodes, ArrayDeque<Target> queue)
+      throws InterruptedException {
+    // Every worker polls every domain, so each asks less often the more of them there are.
+    long pauseMillis = Math.min(MAX_POLL_MILLIS, POLL_MILLIS * stage.share().workers());
+    int node = ThreadLocalRandom.current().nextInt(nodes.size());
+    int size = FEW;
+    while (!queue.isEmpty()) {
+      List<Target> batch = queue.stream().limit(size).toList();
+      List<Target> lagging = batch;
+      try {
+        lagging = lagging(domain, nodes.get(node), batch);
+      } catch (IOException e) {
+        lastLag = String.valueOf(e.getMessage());
+        node = (node + 1) % nodes.size();
+      }
+      batch.forEach(_ -> queue.remove());
+      queue.addAll(lagging);
+      left.addAndGet(lagging.size() - batch.size());
+      if (2 * lagging.size() < batch.size()) {
+        size = Math.min(4 * size, Admin.MAX_BATCH);
+      } else {
+        size = FEW;
+        Thread.sleep(pauseMillis);
+      }
+    }
+  }
+
+  private List<Target> lagging(int domain, AdminClient node, List<Target> batch)
+      throws IOException {
+    List<Admin.Head> heads = node.heads(Lists.transform(batch, Target::conversation));
+    var lagging = new ArrayList<Target>();
+    for (int i = 0; i < batch.size(); i++) {
+      Target target = batch.get(i);
+      if (heads.get(i).version() < target.version()) {
+        if (lagging.isEmpty()) {
+          lastLag =
+              "a node of domain %d holds version %d of %s, not %d"
+                  .formatted(
+                      domain, heads.get(i).version(), target.conversation(), target.version());
+        }
+        lagging.add(target);
+      }
+    }
+    return lagging;
+  }
+
+  @Override
+  public void close() {
+    watchers.forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,122 @@
+package org.lattice.load.worker;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.lattice.client.Client;
+import org.lattice.client.ClientTransport;
+import org.lattice.client.Credentials;
+import org.lattice.client.net.WebSocketTransport;
+import org.lattice.load.audit.Servers;
+import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.plan.Naming;
+import org.lattice.network.NettyLoop;
+import org.lattice.network.config.ConfigException;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.admin.AdminClient;
+
+/** How a worker reaches each domain: as its clients, and through the admin API. Thread safe. */
+final class Federation implements Servers {
+  private static final int ATTEMPTS = 30;
+  private static final long RETRY_MILLIS = 500;
+
+  private record Domain(List<URI> urls, List<AdminClient> admins) {}
+
+  private interface Call<T> {
+    T on(AdminClient node) throws IOException;
+  }
+
+  private final String secret;
+  private final List<Domain> domains = new ArrayList<>();
+
+  Federation(RunFolder run) throws IOException {
+    secret = run.manifest().secret();
+    for (int domain = 0; domain < run.scenario().domains().count(); domain++) {
+      NodeConfig config;
+      try {
+        config = NodeConfig.read(run.deployment().nodeConfig(Naming.domain(domain), 0));
+      } catch (ConfigException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+      var admins = new ArrayList<AdminClient>();
+      for (int node = 0; node < config.nodes().size(); node++) {
+        admins.add(AdminClient.of(config, node));
+      }
+      domains.add(new Domain(config.nodes().stream().map(NodeConfig.Member::url).toList(), admins));
+    }
+  }
+
+  /** Account k starts at node k mod nodes. */
+  Client.Settings settings(int domain, int account) {
+    var urls = new ArrayList<>(domains.get(domain).urls());
+    Collections.rotate(urls, -(account % urls.size()));
+    return new Client.Settings(
+        new Credentials(Naming.address(domain, account), Naming.token(secret, domain, account)),
+        urls);
+  }
+
+  ClientTransport transport(int domain, NettyLoop loop) {
+    return new WebSocketTransport(loop);
+  }
+
+  List<AdminClient> nodes(int domain) {
+    return domains.get(domain).admins();
+  }
+
+  void createAccounts(int domain, int count) throws IOException {
+    List<Admin.NewAccount> accounts =
+        IntStream.range(0, count)
+            .mapToObj(
+                k -> new Admin.NewAccount(Naming.account(k), null, Naming.token(secret, domain, k)))
+            .toList();
+    onAnyNode(
+        domain,
+        node -> {
+          node.putAccounts(accounts);
+          return true;
+        });
+  }
+
+  @Override
+  public List<Copy> inspect(int domain, List<String> conversations) throws IOException {
+    return onAnyNode(domain, node -> node.inspect(conversations)).stream()
+        .map(checked -> new Copy(checked.version(), checked.hash(), checked.contentHash()))
+        .toList();
+  }
+
+  @Override
+  public List<List<ByteString>> history(int domain, List<Page> pages) throws IOException {
+    List<Admin.Range> ranges =
+        Lists.transform(pages, p -> new Admin.Range(p.conversation(), p.afterVersion(), p.limit()));
+    return Lists.transform(onAnyNode(domain, node -> node.history(ranges)), Admin.History::entries);
+  }
+
+  /** Starts at a random node, which spreads both the work and the checking over all of them. */
+  private <T> T onAnyNode(int domain, Call<T> call) throws IOException {
+    List<AdminClient> nodes = nodes(domain);
+    int first = ThreadLocalRandom.current().nextInt(nodes.size());
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return call.on(nodes.get((first + attempt) % nodes.size()));
+      } catch (IOException e) {
+        if (attempt == ATTEMPTS) {
+          throw e;
+        }
+        WorkerMain.log("trying another node: " + e.getMessage());
+      }
+      try {
+        Thread.sleep(RETRY_MILLIS);
+      } catch (InterruptedException e) {
+        throw new InterruptedIOException();
+      }
+    }
+  }
+}

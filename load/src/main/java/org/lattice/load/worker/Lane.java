@@ -1,0 +1,82 @@
+package org.lattice.load.worker;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lattice.load.audit.ObservationLog;
+import org.lattice.load.measure.Activity;
+import org.lattice.load.measure.Latencies;
+import org.lattice.load.recording.JsonLines;
+import org.lattice.network.NettyLoop;
+
+/**
+ * One thread of a worker, with its clients and its own counts. Lanes share nothing that changes.
+ */
+final class Lane {
+  final Stage stage;
+  final NettyLoop loop;
+  final ObservationLog observations;
+  final @Nullable JsonLines recording;
+  final List<Player> players = new ArrayList<>();
+  final List<Activity> phases;
+  final Latencies firstOpens = new Latencies();
+
+  /** By conversation, the highest version saved since {@link #takeSaved}. */
+  private Int2LongMap saved = new Int2LongOpenHashMap();
+
+  Lane(Stage stage, int index, Path scratch, @Nullable Path recordDir) throws IOException {
+    this.stage = stage;
+    loop = new NettyLoop("lane-" + index, NettyLoop::halt);
+    observations = new ObservationLog(scratch.resolve("observations-" + index));
+    String file = "clients-" + stage.share().index() + "-" + index + ".jsonl";
+    recording = recordDir == null ? null : new JsonLines(recordDir.resolve(file));
+    phases = IntStream.range(0, stage.timeline().phases()).mapToObj(_ -> Activity.empty()).toList();
+  }
+
+  long micros() {
+    return stage.clock().micros();
+  }
+
+  Activity activityAt(long scheduledMicros) {
+    return phases.get(stage.timeline().phaseAt(scheduledMicros));
+  }
+
+  void noteSaved(int conversation, long version) {
+    saved.mergeLong(conversation, version, Math::max);
+  }
+
+  Int2LongMap takeSaved() {
+    Int2LongMap taken = saved;
+    saved = new Int2LongOpenHashMap();
+    return taken;
+  }
+
+  /** From another thread: visits each player on the lane's, and waits for that. */
+  void visit(Consumer<Player> visitor) {
+    loop.call(
+        () -> {
+          players.forEach(visitor);
+          return true;
+        });
+  }
+
+  /** From another thread: ends all activity, after which that thread may read the lane. */
+  void finish() {
+    loop.call(
+        () -> {
+          players.forEach(Player::finish);
+          observations.seal();
+          if (recording != null) {
+            recording.close();
+          }
+          return true;
+        });
+    loop.close();
+  }
+}

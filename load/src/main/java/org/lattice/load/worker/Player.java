@@ -1,0 +1,99 @@
+package org.lattice.load.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.load.plan.Action;
+import org.lattice.load.plan.Actions;
+import org.lattice.load.plan.ClientPlan;
+import org.lattice.load.plan.Naming;
+import org.lattice.load.plan.Plan;
+import org.lattice.load.progress.Timeline;
+import org.lattice.load.scenario.Scenario.Group;
+
+/** One of the scenario's clients. It acts on schedule, whatever its connection is doing. */
+final class Player {
+  final Lane lane;
+  final ClientPlan plan;
+  final Group group;
+  final Session session;
+  final List<View> views = new ArrayList<>(2);
+
+  private Pen.@Nullable Hand hand;
+  private Runnable whenOpen = () -> {};
+
+  /** When its next action is due, if it is typing. */
+  private long nextMicros = Timeline.UNKNOWN;
+
+  Player(Lane lane, ClientPlan plan) {
+    this.lane = lane;
+    this.plan = plan;
+    group = lane.stage.plan().groupOf(plan);
+    session = new Session(lane, plan.domain(), plan.account(), group.name() + "/" + plan.number());
+  }
+
+  /** Runs {@code whenOpen} once all its conversations are readable. */
+  void connect(long sinceMicros, Runnable whenOpen) {
+    this.whenOpen = whenOpen;
+    for (int index : plan.conversations().toArray()) {
+      views.add(new View(this, lane.stage.plan().conversations().get(index), sinceMicros));
+    }
+    session.client().connect();
+  }
+
+  void opened() {
+    if (views.stream().allMatch(View::isOpened)) {
+      whenOpen.run();
+    }
+  }
+
+  void startTyping() {
+    Actions actions = lane.stage.plan().actionsOf(plan);
+    typeFrom(actions.next(), actions);
+  }
+
+  private void typeFrom(Action first, Actions rest) {
+    Timeline timeline = lane.stage.timeline();
+    for (Action action = first; ; action = rest.next()) {
+      long dueMicros = timeline.beginMicros(group.start()) + action.offsetMicros();
+      if (dueMicros >= timeline.beginMicros(group.stop())) {
+        nextMicros = Timeline.UNKNOWN;
+        return;
+      }
+      long lagMicros = lane.micros() - dueMicros;
+      if (lagMicros < 0) {
+        Action next = action;
+        nextMicros = dueMicros;
+        lane.loop.schedule(-lagMicros * 1000, () -> typeFrom(next, rest));
+        return;
+      }
+      lane.activityAt(dueMicros).scheduleLag().record(lagMicros);
+      views.get(action.slot()).act(action, dueMicros);
+    }
+  }
+
+  /** Whether every action scheduled before a time is saved. */
+  boolean savedBefore(long micros) {
+    boolean due = nextMicros < Math.min(micros, lane.stage.timeline().beginMicros(group.stop()));
+    return !due && views.stream().allMatch(view -> view.oldestUnsavedMicros() >= micros);
+  }
+
+  Pen.Hand hand() {
+    if (hand == null) {
+      Plan all = lane.stage.plan();
+      hand =
+          new Pen.Hand(
+              group.typing().shared(),
+              all.charactersOf(plan),
+              session.client()::newId,
+              all.scenario().domains().count(),
+              domain -> Naming.guest(plan, domain));
+    }
+    return hand;
+  }
+
+  void finish() {
+    views.forEach(View::finish);
+    session.client().disconnect();
+  }
+}

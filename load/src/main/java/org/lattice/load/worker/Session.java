@@ -1,0 +1,161 @@
+package org.lattice.load.worker;
+
+import com.google.protobuf.ByteString;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.client.Client;
+import org.lattice.client.ClientListener;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.Editor;
+import org.lattice.client.OpenConversation;
+import org.lattice.document.Delta;
+import org.lattice.document.MalformedException;
+import org.lattice.load.audit.Witness;
+import org.lattice.load.plan.ConversationPlan;
+import org.lattice.load.recording.ClientRecorder;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/** A client of the real library, with a tap on its wire for the audit and the recording. */
+final class Session implements ClientListener {
+  private static final class Tap {
+    final Witness witness;
+
+    /** Until its Open is answered, updates belong to an earlier opening on this connection. */
+    boolean answered;
+
+    Tap(Witness witness) {
+      this.witness = witness;
+    }
+  }
+
+  private final Lane lane;
+  private final Client client;
+  private final @Nullable ClientRecorder recorder;
+  private final Map<String, Tap> taps = new HashMap<>(2);
+
+  /** {@code name} is what the recording calls it. */
+  Session(Lane lane, int domain, int account, String name) {
+    this.lane = lane;
+    Federation federation = lane.stage.federation();
+    client =
+        new Client(
+            lane.loop,
+            federation.transport(domain, lane.loop),
+            federation.settings(domain, account),
+            this);
+    recorder =
+        lane.recording == null
+            ? null
+            : new ClientRecorder(lane.recording, lane::micros, name, client.address());
+  }
+
+  Client client() {
+    return client;
+  }
+
+  /** {@code viewer} is the audit's number for whoever opens it. */
+  OpenConversation open(
+      ConversationPlan plan, int viewer, long sinceMicros, ConversationListener listener) {
+    tap(plan, viewer, sinceMicros);
+    return client.open(plan.id(), listener);
+  }
+
+  OpenConversation create(
+      ConversationPlan plan, int viewer, ConversationListener listener, Consumer<Editor> contents) {
+    tap(plan, viewer, lane.micros());
+    return client.create(plan.id(), listener, contents);
+  }
+
+  void close(OpenConversation conversation) {
+    conversation.close();
+    // The message that is being handled has yet to pass the tap.
+    Tap closed = taps.get(conversation.id());
+    lane.loop.execute(() -> taps.remove(conversation.id(), closed));
+  }
+
+  /** Notes a document as the run ends. */
+  void ended(OpenConversation conversation) {
+    Tap tap = taps.get(conversation.id());
+    ByteString contentHash = conversation.document().contentHash();
+    if (tap != null) {
+      tap.witness.ended(conversation.version(), contentHash);
+    }
+    if (recorder != null) {
+      recorder.document(conversation.id(), conversation.version(), contentHash);
+    }
+  }
+
+  private void tap(ConversationPlan plan, int viewer, long sinceMicros) {
+    var witness = new Witness(lane.observations, plan.index(), viewer);
+    witness.opening(sinceMicros);
+    taps.put(plan.id(), new Tap(witness));
+  }
+
+  @Override
+  public void connected(URI node) {
+    if (recorder != null) {
+      recorder.connected(node.toString());
+    }
+  }
+
+  @Override
+  public void disconnected(String reason) {
+    lane.stage.troubles().disconnected(reason);
+    if (recorder != null) {
+      recorder.disconnected(reason);
+    }
+  }
+
+  @Override
+  public void rejected(Goodbye goodbye) {
+    lane.stage
+        .troubles()
+        .problem(
+            "%s was sent away (%s): %s"
+                .formatted(client.address(), goodbye.getCause(), goodbye.getReason()));
+  }
+
+  @Override
+  public void sent(ClientMessage message) {
+    Tap tap = taps.get(message.getSubmit().getConversation());
+    if (tap != null) {
+      try {
+        tap.witness.sent(lane.micros(), Delta.parse(message.getSubmit().getDelta()));
+      } catch (MalformedException e) {
+        throw new IllegalStateException("the client library sent a malformed delta", e);
+      }
+    }
+    if (recorder != null) {
+      recorder.sent(message);
+    }
+  }
+
+  @Override
+  public void received(ServerMessage message) {
+    Tap tap = taps.get(conversationOf(message));
+    if (tap != null) {
+      tap.answered |= message.hasSnapshot() || message.hasResumed();
+      if (tap.answered || message.hasSaved()) {
+        tap.witness.received(lane.micros(), message);
+      }
+    }
+    if (recorder != null) {
+      recorder.received(message);
+    }
+  }
+
+  private static String conversationOf(ServerMessage message) {
+    return switch (message.getKindCase()) {
+      case UPDATE -> message.getUpdate().getConversation();
+      case SAVED -> message.getSaved().getConversation();
+      case SNAPSHOT -> message.getSnapshot().getConversation();
+      case RESUMED -> message.getResumed().getConversation();
+      default -> "";
+    };
+  }
+}

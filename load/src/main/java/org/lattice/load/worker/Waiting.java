@@ -1,0 +1,40 @@
+package org.lattice.load.worker;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.lattice.load.BenchException;
+
+/** Waits for work that has no deadline, but must keep moving. */
+final class Waiting {
+  static final Duration STALL = Duration.ofMinutes(2);
+
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration LOG_EVERY = Duration.ofSeconds(5);
+
+  private Waiting() {}
+
+  /** Fails if the count stands still for long, or if a client meets a problem. */
+  static void untilNone(String what, LongSupplier count, Troubles troubles)
+      throws InterruptedException {
+    long movedAt = System.nanoTime();
+    long loggedAt = movedAt;
+    long last = -1;
+    for (long left = count.getAsLong(); left > 0; left = count.getAsLong()) {
+      troubles.failOnProblem();
+      long now = System.nanoTime();
+      if (left != last) {
+        last = left;
+        movedAt = now;
+      } else if (now - movedAt > STALL.toNanos()) {
+        throw new BenchException(
+            "no progress for %d s, with %d %s; disconnects so far: %s"
+                .formatted(STALL.toSeconds(), left, what, troubles.disconnects()));
+      }
+      if (now - loggedAt > LOG_EVERY.toNanos()) {
+        loggedAt = now;
+        WorkerMain.log(left + " " + what);
+      }
+      Thread.sleep(POLL);
+    }
+  }
+}

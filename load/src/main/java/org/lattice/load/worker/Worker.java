@@ -1,0 +1,210 @@
+package org.lattice.load.worker;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.lattice.load.Parallel;
+import org.lattice.load.audit.Audit;
+import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.measure.Activity;
+import org.lattice.load.measure.ClockError;
+import org.lattice.load.measure.Latencies;
+import org.lattice.load.measure.ResultFile;
+import org.lattice.load.measure.WorkerResult;
+import org.lattice.load.plan.ClientPlan;
+import org.lattice.load.progress.Part;
+import org.lattice.load.progress.Timeline;
+import org.lattice.load.recording.HistoryRecorder;
+import org.lattice.load.recording.JsonLines;
+import org.lattice.load.scenario.Scenario;
+
+/** A worker's part in the script. */
+final class Worker implements Part {
+  private static final int CONNECTING_PER_LANE = 16;
+
+  private final Stage stage;
+  private final Scenario scenario;
+  private final Timeline timeline;
+  private final WorkerMain.Job job;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final Filling filling;
+  private final Settling settling;
+  private final Map<Integer, Double> caughtUpSeconds = new HashMap<>();
+  private ClockError clockError = ClockError.NONE;
+  private boolean converged;
+
+  Worker(Stage stage, WorkerMain.Job job, Path scratch) throws IOException {
+    this.stage = stage;
+    this.job = job;
+    scenario = stage.plan().scenario();
+    timeline = stage.timeline();
+    for (int i = 0; i < job.threads(); i++) {
+      lanes.add(new Lane(stage, i, scratch, job.recordDir()));
+    }
+    // The plan lists clients domain by domain. Connecting in that order would busy one at a time.
+    List<ClientPlan> clients =
+        new ArrayList<>(stage.plan().clients().stream().filter(stage.share()::plays).toList());
+    Collections.shuffle(clients, new Random(scenario.seed()));
+    for (int i = 0; i < clients.size(); i++) {
+      Lane lane = lanes.get(i % lanes.size());
+      lane.players.add(new Player(lane, clients.get(i)));
+    }
+    filling = new Filling(stage, lanes);
+    settling = new Settling(stage, lanes);
+  }
+
+  @Override
+  public void perform(Step step) throws IOException, InterruptedException {
+    switch (step) {
+      case ACCOUNTS ->
+          Parallel.forEach(
+              IntStream.range(0, scenario.domains().count())
+                  .filter(stage.share()::tends)
+                  .boxed()
+                  .toList(),
+              domain -> stage.federation().createAccounts(domain, stage.plan().accounts(domain)));
+      case CONVERSATIONS -> filling.create();
+      case HISTORY -> {
+        for (int set = 0; set < scenario.sets().size(); set++) {
+          filling.fill("history", set, scenario.sets().get(set).history());
+        }
+      }
+      case CONVERGE -> settling.afterSetUp();
+      case CONNECT -> connect();
+      case HEAL -> clockError = stage.clock().error();
+      case SAVE -> converged = settling.saved(Timeline.UNKNOWN, settleDeadlineMicros());
+      case SETTLE -> converged &= settling.atEnd(settleDeadlineMicros());
+      case CHECK -> check();
+      default -> {}
+    }
+  }
+
+  @Override
+  public void begin(int phase) {
+    for (Lane lane : lanes) {
+      lane.loop.execute(
+          () -> {
+            for (Player player : lane.players) {
+              if (player.group.start() == phase && phase > 0) {
+                player.connect(timeline.beginMicros(phase), () -> {});
+              }
+              if (player.group.start() == phase && player.group.typing().types()) {
+                player.startTyping();
+              }
+            }
+          });
+    }
+  }
+
+  @Override
+  public void work(int index) throws InterruptedException {
+    Scenario.Phase phase = scenario.phases().get(index);
+    long beginMicros = timeline.beginMicros(index);
+    if (phase.catchUp()
+        && settling.catchUp(beginMicros, beginMicros + Math.round(phase.seconds() * 1e6))) {
+      caughtUpSeconds.put(index, (stage.clock().micros() - beginMicros) / 1e6);
+    }
+    if (phase.fill() != null) {
+      filling.fill(phase.name(), phase.fill().set(), phase.fill().versions());
+    }
+  }
+
+  private void connect() throws InterruptedException {
+    var left = new AtomicLong();
+    for (Lane lane : lanes) {
+      List<Player> early = lane.players.stream().filter(p -> p.group.start() == 0).toList();
+      left.addAndGet(early.size());
+      Iterator<Player> queue = early.iterator();
+      for (int i = 0; i < CONNECTING_PER_LANE; i++) {
+        lane.loop.execute(() -> connectNext(queue, left));
+      }
+    }
+    Waiting.untilNone("clients to connect", left::get, stage.troubles());
+  }
+
+  private void connectNext(Iterator<Player> queue, AtomicLong left) {
+    if (queue.hasNext()) {
+      queue
+          .next()
+          .connect(
+              stage.clock().micros(),
+              () -> {
+                left.decrementAndGet();
+                connectNext(queue, left);
+              });
+    }
+  }
+
+  private long settleDeadlineMicros() {
+    return timeline.endMicros() + Math.round(scenario.settleSeconds() * 1e6);
+  }
+
+  private void check() throws IOException, InterruptedException {
+    Parallel.forEach(lanes, Lane::finish);
+    var subject =
+        new Audit.Subject(
+            stage.plan(), timeline, stage.share(), Lists.transform(lanes, l -> l.observations));
+    Path recordDir = job.recordDir();
+    if (recordDir == null) {
+      writeResult(Audit.run(subject, stage.federation(), null));
+      return;
+    }
+    try (var file = new JsonLines(recordDir.resolve("histories-" + job.index() + ".jsonl"))) {
+      writeResult(Audit.run(subject, stage.federation(), new HistoryRecorder(file)));
+    }
+    if (job.index() == 0) {
+      recordPhases(recordDir.resolve("phases.jsonl"));
+    }
+  }
+
+  private void recordPhases(Path path) throws IOException {
+    try (var file = new JsonLines(path)) {
+      for (int phase = 0; phase < timeline.phases(); phase++) {
+        int index = phase;
+        file.write(
+            "phase",
+            out ->
+                out.writeStringProperty("name", scenario.phases().get(index).name())
+                    .writeNumberProperty("time_us", timeline.beginMicros(index))
+                    .writeNumberProperty("end_us", timeline.beginMicros(index + 1)));
+      }
+    }
+  }
+
+  private void writeResult(Audit audit) throws IOException {
+    var phases = new ArrayList<Activity>();
+    for (int phase = 0; phase < timeline.phases(); phase++) {
+      phases.add(Activity.empty());
+      for (Lane lane : lanes) {
+        phases.getLast().add(lane.phases.get(phase));
+      }
+    }
+    var firstOpens = new Latencies();
+    lanes.forEach(lane -> firstOpens.add(lane.firstOpens));
+    ResultFile.write(
+        job.out(),
+        RunFolder.workerPart(job.index()),
+        new WorkerResult(
+            stage.run(),
+            IntStream.rangeClosed(0, timeline.phases()).mapToObj(timeline::beginMicros).toList(),
+            phases,
+            caughtUpSeconds,
+            audit.deliveries().byGroups(),
+            audit.deliveries().bySecond(),
+            firstOpens,
+            audit.findings().verdicts(),
+            converged,
+            stage.troubles().disconnects(),
+            clockError,
+            stage.troubles().problems()));
+  }
+}
