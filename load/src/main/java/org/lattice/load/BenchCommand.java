@@ -32,8 +32,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Plays a scenario on a federation of its own, and checks every promise.",
+    synopsisSubcommandLabel = "[COMMAND]",
     subcommands = {PrepareCommand.class, MachineCommand.class, MergeCommand.class})
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
   private static final String LOOPBACK = "127.0.0.1";
   private static final int DOMAINS_PER_SHARD = 16;

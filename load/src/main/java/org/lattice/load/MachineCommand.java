@@ -14,7 +14,6 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "machine", description = "Plays one machine's share of a prepared run.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class MachineCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin MachineOptions options;

@@ -13,7 +13,6 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "merge", description = "Makes the report from what the machines of a run left.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class MergeCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ReportOptions reportOptions;

@@ -18,7 +18,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "prepare",
     description = "Writes the configuration and keys for a run across machines.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class PrepareCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ScenarioOptions scenarioOptions;

@@ -44,6 +44,7 @@ final class Processes {
     this.machine = machine;
     run = machine.run();
     deployment = new Deployment(machine.work());
+    Files.createSymbolicLink(deployment.keys(), run.deployment().keys());
     Inventory inventory = run.inventory();
     for (int place : placesIn(inventory.nodes())) {
       int perDomain = run.scenario().domains().nodes();

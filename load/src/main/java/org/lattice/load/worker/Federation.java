@@ -2,6 +2,7 @@ package org.lattice.load.worker;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.lattice.client.Client;
 import org.lattice.client.ClientTransport;
 import org.lattice.client.Credentials;
@@ -19,6 +21,7 @@ import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.plan.Naming;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
+import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;
@@ -28,7 +31,7 @@ final class Federation implements Servers {
   private static final int ATTEMPTS = 30;
   private static final long RETRY_MILLIS = 500;
 
-  private record Domain(List<URI> urls, List<AdminClient> admins) {}
+  private record Domain(List<URI> urls, List<AdminClient> admins, @Nullable SslContext tls) {}
 
   private interface Call<T> {
     T on(AdminClient node) throws IOException;
@@ -50,7 +53,11 @@ final class Federation implements Servers {
       for (int node = 0; node < config.nodes().size(); node++) {
         admins.add(AdminClient.of(config, node));
       }
-      domains.add(new Domain(config.nodes().stream().map(NodeConfig.Member::url).toList(), admins));
+      domains.add(
+          new Domain(
+              config.nodes().stream().map(NodeConfig.Member::url).toList(),
+              admins,
+              config.listening().tls() ? ClientTls.forNetty(config) : null));
     }
   }
 
@@ -64,7 +71,8 @@ final class Federation implements Servers {
   }
 
   ClientTransport transport(int domain, NettyLoop loop) {
-    return new WebSocketTransport(loop);
+    SslContext tls = domains.get(domain).tls();
+    return tls == null ? new WebSocketTransport(loop) : new WebSocketTransport(loop, tls);
   }
 
   List<AdminClient> nodes(int domain) {

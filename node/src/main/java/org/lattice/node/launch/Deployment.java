@@ -21,7 +21,7 @@ public record Deployment(Path dir) {
   public static Deployment write(Layout layout, Path dir) throws IOException {
     Deployment deployment = new Deployment(dir);
     List<String> names = layout.domains().stream().map(Layout.Domain::name).toList();
-    FederationFolders.generate(dir.resolve("keys"), names, layout.nodeHosts());
+    FederationFolders.generate(deployment.keys(), names, layout.nodeHosts());
     for (int shard = 0; shard < layout.relay().size(); shard++) {
       save(deployment.shardConfig(shard), shardText(layout, shard));
     }
@@ -33,6 +33,10 @@ public record Deployment(Path dir) {
           dir.resolve(names.get(domain)).resolve("admin.secret"), Secrets.UNGUESSABLE_LENGTH);
     }
     return deployment;
+  }
+
+  public Path keys() {
+    return dir.resolve("keys");
   }
 
   public Path nodeConfig(String domain, int node) {
