@@ -84,7 +84,7 @@ public record Machine(RunFolder run, String host, Path work, Path out, MachineOp
   }
 
   private void stop(Processes processes) throws IOException {
-    processes.shards.forEach(shard -> shard.control().close());
+    processes.shards.forEach(Shard::hangUp);
     try {
       if (!options.nodeFlags.isEmpty()) {
         Parallel.forEach(processes.nodes, node -> node.child().stop());

@@ -76,8 +76,10 @@ final class Processes {
     Path config = copied(deployment.shardConfig(index));
     var child = new Child(name, ManagedProcess.relay(config, flags(name, List.of())));
     RelayConfig relay = RelayConfig.read(config);
-    var control = new RelayControl(relay.shards().addresses().get(index), relay.security());
-    shards.add(new Shard(child, control));
+    shards.add(
+        new Shard(
+            child,
+            () -> new RelayControl(relay.shards().addresses().get(index), relay.security())));
   }
 
   /** Workers that share their machine with nodes leave them half of its cores and memory. */

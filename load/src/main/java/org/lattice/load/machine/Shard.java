@@ -2,7 +2,9 @@ package org.lattice.load.machine;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.lattice.load.plan.Naming;
 import org.lattice.load.plan.Plan;
 import org.lattice.load.scenario.Scenario;
@@ -13,38 +15,50 @@ import org.lattice.relay.fault.LinkDelays;
 /** A relay shard on this machine. It remembers its impairment and downed links across a restart. */
 final class Shard {
   private final Child child;
-  private final RelayControl control;
+  private final Supplier<RelayControl> dial;
+  private @Nullable RelayControl control;
   private long bytesOfEarlierLives;
 
-  Shard(Child child, RelayControl control) {
+  Shard(Child child, Supplier<RelayControl> dial) {
     this.child = child;
-    this.control = control;
+    this.dial = dial;
   }
 
   Child child() {
     return child;
   }
 
-  RelayControl control() {
+  /** Dials on first use, by when the shard is listening. */
+  synchronized RelayControl control() {
+    if (control == null) {
+      control = dial.get();
+    }
     return control;
+  }
+
+  synchronized void hangUp() {
+    if (control != null) {
+      control.close();
+    }
   }
 
   void impair(Scenario scenario) throws IOException {
     Scenario.Relay relay = scenario.relay();
     List<String> names =
         IntStream.range(0, scenario.domains().count()).mapToObj(Naming::domain).toList();
-    control.impair(
-        new Impairment(
-            LinkDelays.of(names, (a, b) -> Plan.linkDelayMs(scenario, a, b)),
-            relay.jitterMs(),
-            new Impairment.Loss(relay.loss(), relay.lossBurstMs()),
-            relay.duplicate(),
-            new Impairment.Reorder(relay.reorder(), relay.reorderMs()),
-            relay.mbitPerSecond()));
+    control()
+        .impair(
+            new Impairment(
+                LinkDelays.of(names, (a, b) -> Plan.linkDelayMs(scenario, a, b)),
+                relay.jitterMs(),
+                new Impairment.Loss(relay.loss(), relay.lossBurstMs()),
+                relay.duplicate(),
+                new Impairment.Reorder(relay.reorder(), relay.reorderMs()),
+                relay.mbitPerSecond()));
   }
 
   long acceptedBytes() throws IOException {
-    return bytesOfEarlierLives + control.stats().getAcceptedBytes();
+    return bytesOfEarlierLives + control().stats().getAcceptedBytes();
   }
 
   void kill() throws IOException {
