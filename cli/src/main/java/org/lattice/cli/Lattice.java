@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import org.lattice.cli.trust.KeysCommand;
+import org.lattice.cli.trust.TrustCommand;
 import org.lattice.load.BenchCommand;
 import org.lattice.load.BenchException;
 import org.lattice.load.replay.ReplayCommand;
@@ -21,7 +23,14 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {UpCommand.class, RelayCommand.class, BenchCommand.class, ReplayCommand.class})
+    subcommands = {
+      UpCommand.class,
+      RelayCommand.class,
+      BenchCommand.class,
+      ReplayCommand.class,
+      KeysCommand.class,
+      TrustCommand.class
+    })
 public final class Lattice {
   private Lattice() {}
 

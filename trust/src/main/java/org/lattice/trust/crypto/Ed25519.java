@@ -1,18 +1,15 @@
 package org.lattice.trust.crypto;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
-import java.security.Provider;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
-import org.bouncycastle.jce.provider.BouncyCastleProvider;
 
 /**
  * Ed25519 signatures. Each key keeps its own initialised {@link Signature}, so that the provider
@@ -21,12 +18,6 @@ import org.bouncycastle.jce.provider.BouncyCastleProvider;
 public final class Ed25519 {
   public static final int SIGNATURE_BYTES = 64;
   public static final int SEED_BYTES = 32;
-
-  /** Corretto's native library is built for Linux on x86-64; elsewhere it does not load. */
-  private static final Provider PROVIDER =
-      AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null
-          ? AmazonCorrettoCryptoProvider.INSTANCE
-          : new BouncyCastleProvider();
 
   private Ed25519() {}
 
@@ -41,7 +32,7 @@ public final class Ed25519 {
 
   private static Signature newSignature() {
     try {
-      return Signature.getInstance("Ed25519", PROVIDER);
+      return Signature.getInstance("Ed25519", Providers.ED25519);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }

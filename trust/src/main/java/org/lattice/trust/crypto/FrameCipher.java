@@ -21,7 +21,7 @@ public final class FrameCipher {
   public FrameCipher(byte[] key) {
     this.key = new SecretKeySpec(key, "AES");
     try {
-      cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher = Cipher.getInstance("AES/GCM/NoPadding", Providers.AES_GCM);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

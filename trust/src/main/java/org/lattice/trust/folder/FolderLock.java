@@ -13,7 +13,7 @@ final class FolderLock implements AutoCloseable {
   private final FileChannel channel;
 
   FolderLock(KeysFolder folder) throws KeysException {
-    folder.root(); // Leaves no lock file in a folder that is not ours.
+    folder.requireFormat(); // Leaves no lock file in a folder that is not ours.
     file = folder.path().resolve(".lock");
     try {
       channel = FileChannel.open(file, CREATE, WRITE);

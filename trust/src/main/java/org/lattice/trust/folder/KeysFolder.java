@@ -74,13 +74,17 @@ public record KeysFolder(Path path) {
   }
 
   public X509Certificate root() throws KeysException {
+    requireFormat();
+    return Pem.readOne(rootFile()).certificate();
+  }
+
+  void requireFormat() throws KeysException {
     if (!exists()) {
       throw new KeysException(path + " is not a keys folder; \"lattice keys init\" makes one");
     }
     if (!TextFiles.read(formatFile()).strip().equals(FORMAT)) {
       throw new KeysException(formatFile() + ": this version reads only \"" + FORMAT + "\"");
     }
-    return Pem.readOne(rootFile()).certificate();
   }
 
   /** The name of the domain, or of the relay, that owns the folder. */
@@ -94,6 +98,7 @@ public record KeysFolder(Path path) {
 
   /** Others' roots. The folder's own is always trusted, and is not listed. */
   public List<TrustedRoot> trusted() throws KeysException {
+    requireFormat();
     List<TrustedRoot> trusted = new ArrayList<>();
     for (Pem.Block block : Pem.read(trustedFile())) {
       trusted.add(TrustedRoot.of(block));

@@ -126,11 +126,7 @@ final class Pem {
       if (chain.isEmpty()) {
         throw new KeysException(key.place() + ": expected a private key, then its certificate");
       }
-      var credential = new Credential(key.keyOf(chain.getFirst()), chain);
-      if (!credential.isPair()) {
-        throw new KeysException(key.place() + ": the private key does not fit its certificate");
-      }
-      credentials.add(credential);
+      credentials.add(new Credential(key.keyOf(chain.getFirst()), chain));
     }
     if (credentials.isEmpty()) {
       throw new KeysException(file + " holds no key");

@@ -31,7 +31,7 @@ public final class TlsKeys {
 
   private TlsKeys(KeysFolder folder, String name, InstantSource clock) throws KeysException {
     this.clock = clock;
-    folder.root(); // The clearest error, if this is no keys folder at all.
+    folder.requireFormat(); // The clearest error, if this is no keys folder at all.
     Path own = folder.tlsFile(name);
     List<Path> files =
         List.of(
@@ -54,6 +54,9 @@ public final class TlsKeys {
 
   private static State read(KeysFolder folder, Path own) throws KeysException {
     Credential credential = Pem.readCredentials(own).getFirst();
+    if (!credential.isPair()) {
+      throw new KeysException(own + ": the private key does not fit its certificate");
+    }
     try {
       Subject subject = Subject.of(credential.certificate());
       if (!subject.domain().equals(folder.domain())

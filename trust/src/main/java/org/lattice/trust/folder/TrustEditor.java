@@ -3,25 +3,41 @@ package org.lattice.trust.folder;
 import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.lattice.trust.folder.TextFiles.Access;
+import org.lattice.trust.pki.Subject;
 
 /** Changes whom a folder trusts. It needs no private key. */
 public record TrustEditor(KeysFolder folder) {
 
-  /** Reads the root certificate that another operator sent. */
-  public static X509Certificate readRoot(Path file) throws KeysException {
+  /** Reads the root certificate that another operator sent for the domain. */
+  public static X509Certificate readRoot(Path file, String domain) throws KeysException {
     X509Certificate root = Pem.readOne(file).certificate();
     if (root.getBasicConstraints() < 0) {
       throw new KeysException(file + " is not a root certificate; ask for their root.pem");
     }
+    if (!ownerOf(root).orElse(domain).equals(KeysFolder.checkDomain(domain))) {
+      throw new KeysException(
+          file + " is the root of " + ownerOf(root).orElseThrow() + ", not of " + domain);
+    }
     return root;
+  }
+
+  /** Empty for a root that was made with other tools. */
+  private static Optional<String> ownerOf(X509Certificate root) {
+    try {
+      return Optional.of(Subject.of(root).domain());
+    } catch (CertificateException e) {
+      return Optional.empty();
+    }
   }
 
   /** Returns whether any of them was new. */

@@ -16,10 +16,16 @@ public final class Certificates {
 
   /** Exactly one certificate in DER. */
   public static X509Certificate parse(byte[] der) throws CertificateException {
-    var certificate =
-        (X509Certificate)
-            CertificateFactory.getInstance("X.509")
-                .generateCertificate(new ByteArrayInputStream(der));
+    X509Certificate certificate;
+    try {
+      certificate =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(der));
+    } catch (RuntimeException e) {
+      // The JDK's parser lets some escape, for instance on an Ed25519 key of no bytes.
+      throw new CertificateException("malformed certificate", e);
+    }
     if (!Arrays.equals(certificate.getEncoded(), der)) {
       throw new CertificateException("not exactly one DER certificate");
     }

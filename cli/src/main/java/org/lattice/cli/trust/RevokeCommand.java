@@ -1,0 +1,96 @@
+package org.lattice.cli.trust;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.trust.folder.Inventory;
+import org.lattice.trust.folder.Inventory.Item;
+import org.lattice.trust.folder.Issuer;
+import org.lattice.trust.folder.KeysException;
+import org.lattice.trust.folder.KeysFolder;
+import org.lattice.trust.pki.Certificates;
+import org.lattice.trust.pki.Subject.Role;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lattice keys revoke}. */
+@Command(
+    name = "revoke",
+    description = "Revoke certificates, for good. A signing key in use is replaced at once.")
+final class RevokeCommand extends IssuingCommand {
+  @Parameters(paramLabel = "SERIAL", description = "As \"lattice keys list\" shows it.")
+  private List<String> serials = new ArrayList<>();
+
+  @Option(
+      names = "--all-signing",
+      description = "Every signing key issued so far: for when signing.pem may have leaked.")
+  private boolean allSigning;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description = {
+        "Such as 2030-01-31T08:00:00Z. Default: now.",
+        "Honest history signed from then on stops verifying too."
+      })
+  private @Nullable Instant since;
+
+  @Override
+  void run(KeysFolder folder) throws KeysException {
+    Instant now = Instant.now();
+    Instant from = requireNonNullElse(since, now);
+    if (from.isAfter(now) || from.isBefore(Instant.EPOCH)) {
+      throw new KeysException("--since must lie between 1970 and now");
+    }
+    Issuer issuer = issuer(folder);
+    List<Item> chosen = choose(Inventory.of(folder, now));
+    issuer.revoke(chosen.stream().map(Item::certificate).toList(), from);
+    for (Item item : chosen) {
+      say("Revoked %s certificate %s.".formatted(item.role().label(), serial(item)));
+    }
+    for (Item item : chosen) {
+      if (item.state() == Inventory.State.IN_USE) {
+        replace(item, folder, issuer);
+      }
+    }
+    sayToCopy(folder.revokedFile());
+    say("Send it to the operators of your relay and your peers, for \"lattice trust import\".");
+  }
+
+  private List<Item> choose(List<Item> items) throws KeysException {
+    for (String wanted : serials) {
+      if (items.stream().noneMatch(item -> serial(item).equals(wanted))) {
+        throw new KeysException(
+            "no certificate has the serial " + wanted + "; \"lattice keys list\" shows them");
+      }
+    }
+    List<Item> chosen =
+        items.stream()
+            .filter(i -> serials.contains(serial(i)) || (allSigning && i.role() == Role.SIGNER))
+            .toList();
+    if (chosen.isEmpty()) {
+      throw new KeysException("nothing to revoke: give a serial number, or --all-signing");
+    }
+    return chosen;
+  }
+
+  private void replace(Item item, KeysFolder folder, Issuer issuer) throws KeysException {
+    if (item.role() == Role.SIGNER) {
+      X509Certificate key = issuer.rotate(Duration.ZERO, Issuer.DEFAULT_LIFETIME);
+      say("Signing key " + Certificates.serial(key) + " takes over now.");
+      sayToCopy(folder.signingFile());
+    } else {
+      say(item.name() + " cannot connect until \"lattice keys issue\" gives it a new one.");
+    }
+  }
+
+  private static String serial(Item item) {
+    return Certificates.serial(item.certificate());
+  }
+}

@@ -1,0 +1,5 @@
+/** The keys and trust commands. */
+@NullMarked
+package org.lattice.cli.trust;
+
+import org.jspecify.annotations.NullMarked;
