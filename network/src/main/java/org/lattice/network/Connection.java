@@ -87,7 +87,7 @@ public final class Connection {
     return queuedBytes;
   }
 
-  /** Runs a task in a later turn, once the socket has taken all that is now queued, and more. */
+  /** Runs a task in a later turn, once nothing is queued. Called while something is. */
   public void whenDrained(Runnable task) {
     whenDrained = task;
   }

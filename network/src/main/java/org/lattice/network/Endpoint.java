@@ -1,9 +1,9 @@
 package org.lattice.network;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,7 +16,10 @@ import java.util.function.Supplier;
  */
 public record Endpoint(NettyLoop loop, Security security, Protocol protocol, String greeting) {
   private static final int UNSENT_BYTES_IN_KERNEL = 256 << 10;
-  private static final int READ_BYTES = 256 << 10;
+  private static final int READ_BYTES = 64 << 10;
+
+  /** A turn takes a backlog in bulk, but one peer cannot keep the loop to itself. */
+  private static final int READS_PER_TURN = 16;
 
   /**
    * Accepts connections until the loop closes, and returns the address taken. Called from outside
@@ -53,7 +56,8 @@ public record Endpoint(NettyLoop loop, Security security, Protocol protocol, Str
         Transport.limitUnsentBytes(channel, UNSENT_BYTES_IN_KERNEL);
         channel
             .config()
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 8192, READ_BYTES));
+            .setRecvByteBufAllocator(
+                new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_TURN));
         security.protect(channel, dialing);
         channel.pipeline().addLast(new FrameReader(Endpoint.this, channel, listeners.get()));
       }

@@ -3,13 +3,16 @@ package org.lattice.network;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.security.cert.CertificateException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
@@ -29,7 +32,7 @@ final class FrameReader extends ByteToMessageDecoder {
   private static final int MAX_SILENT_BEATS = 5;
 
   /** A TLS handshake between JVMs that have just started on a busy machine takes seconds. */
-  private static final int MAX_OPENING_BEATS = 15;
+  private static final int MAX_OPENING_BEATS = 10;
 
   /** How often an open connection's certificate is checked for expiry and revocation. */
   private static final int TRUST_CHECK_BEATS = 30;
@@ -82,14 +85,24 @@ final class FrameReader extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
-    Throwable cause =
-        thrown instanceof DecoderException && thrown.getCause() != null
-            ? thrown.getCause()
-            : thrown;
+    Throwable cause = thrown instanceof DecoderException ? thrown.getCause() : thrown;
     if (!(cause instanceof IOException)) {
-      log.warn("Closing the connection with {}", connection, cause);
+      log.warn("Closing the connection with {}", connection, thrown);
     }
-    connection.close(String.valueOf(cause.getMessage()));
+    connection.close(describe(thrown));
+  }
+
+  private static String describe(Throwable thrown) {
+    // The TLS engine's own messages say little, or quote the peer's bytes.
+    for (Throwable cause : Throwables.getCausalChain(thrown)) {
+      if (cause instanceof CertificateException) {
+        return "its certificate is not trusted: " + cause.getMessage();
+      }
+      if (cause instanceof NotSslRecordException) {
+        return "it does not use TLS";
+      }
+    }
+    return String.valueOf(Throwables.getRootCause(thrown).getMessage());
   }
 
   private void readFrames(ByteBuf input) {

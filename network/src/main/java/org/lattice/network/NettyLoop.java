@@ -17,7 +17,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
+import org.lattice.platform.StorageException;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -29,6 +32,8 @@ import org.slf4j.LoggerFactory;
  * thread.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(NettyLoop.class);
+
   /** Netty alone would let a task that keeps queuing itself shut out the sockets for a second. */
   private static final long TASK_NANOS_PER_TURN = MILLISECONDS.toNanos(1);
 
@@ -50,7 +55,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** The fatal handler of a server process: logs the cause and exits at once with status 70. */
   public static void halt(Throwable cause) {
     try {
-      LoggerFactory.getLogger(NettyLoop.class).error("Stopping after an internal error", cause);
+      log.error("Stopping after an internal error", cause);
     } finally {
       Runtime.getRuntime().halt(70);
     }
@@ -96,13 +101,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return () -> timer.cancel(false);
   }
 
-  /** Runs logic now, sending whatever it throws to the fatal handler. */
+  /** Runs logic now, and sends anything it throws but a StorageException to the fatal handler. */
   public void guard(Runnable logic) {
     if (stopped) {
       return;
     }
     try {
       logic.run();
+    } catch (StorageException abandoned) {
+      // The replicated log has heard of it from the store, and repairs it.
+      log.debug("Abandoned a task", abandoned);
     } catch (Throwable cause) {
       stopped = true;
       fatal.accept(cause);
@@ -121,7 +129,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   /** Runs work on the loop and waits for it. What it throws goes to the caller and is not fatal. */
-  public <T> T call(Supplier<T> work) {
+  public <T extends @Nullable Object> T call(Supplier<T> work) {
     return eventLoop.submit(work::get).syncUninterruptibly().getNow();
   }
 

@@ -121,6 +121,11 @@ public final class TcpSiblings {
       Multiplexer link = links[node];
       if (link != null && link.connection() == connection) {
         links[node] = null;
+        for (Siblings.Receiver receiver : receivers) {
+          if (receiver != null && !cut) {
+            receiver.disconnected(node);
+          }
+        }
       }
     }
 

@@ -23,7 +23,7 @@ import org.lattice.trust.pki.Subject;
  */
 final class Forwarder implements Carrier, Connection.Listener {
   private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(8);
-  private static final long MAX_BATCH_BYTES = 4 << 20;
+  private static final long MAX_BATCH_BYTES = 8 << 20;
 
   private record Copy(Parcel parcel, long arrivalNanos) {}
 

@@ -123,11 +123,14 @@ public final class RelayClient implements RelayPort {
     @Override
     public void opened(Connection opened, String greeting) throws ProtocolException {
       opened.requirePeer(Subject.Role.RELAY);
+      if (!greeting.startsWith(Wire.SHARD_GREETING)) {
+        throw new ProtocolException("it is not a relay shard");
+      }
       connection = opened;
       Receiver claimant = receiver;
       if (claimant != null) {
         claim(term, claimant);
-        claimant.reconnected();
+        loop.guard(claimant::reconnected);
       }
     }
 

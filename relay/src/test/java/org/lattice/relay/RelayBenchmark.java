@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.lattice.network.Addresses;
 import org.lattice.network.NettyLoop;
+import org.lattice.network.Ports;
 import org.lattice.network.Security;
 import org.lattice.network.config.ConfigFile;
 import org.lattice.platform.RelayPort;
@@ -30,12 +31,13 @@ import org.lattice.relay.fault.LinkDelays;
  * options for the relay's JVM.
  */
 public final class RelayBenchmark {
-  private static final int THREADS = 6;
+  private static final int DOMAINS_PER_THREAD = 5;
   private static final int WARM_UP_SECONDS = 10;
   private static final int SECONDS = 10;
   private static final long BUCKET_NANOS = 10_000;
 
   private final int shards;
+  private final int threads;
   private final List<String> domains;
   private final int smallPerSecond;
   private final int largePerSecond;
@@ -49,6 +51,7 @@ public final class RelayBenchmark {
         IntStream.range(0, Integer.parseInt(arguments[1]))
             .mapToObj(d -> "d" + d + ".test")
             .toList();
+    threads = Math.ceilDiv(domains.size(), DOMAINS_PER_THREAD);
     smallPerSecond = Integer.parseInt(arguments[2]);
     largePerSecond = Integer.parseInt(arguments[3]);
     delayMs = Integer.parseInt(arguments[4]);
@@ -64,7 +67,7 @@ public final class RelayBenchmark {
     Process relay = launch(config, jvmOptions);
     try {
       impair(addresses);
-      for (int thread = 0; thread < THREADS; thread++) {
+      for (int thread = 0; thread < threads; thread++) {
         generators.add(new Generator(thread, addresses));
       }
       Thread.sleep(Duration.ofSeconds(WARM_UP_SECONDS));
@@ -151,7 +154,7 @@ public final class RelayBenchmark {
 
     Generator(int thread, List<InetSocketAddress> addresses) {
       this.thread = thread;
-      for (int d = thread; d < domains.size(); d += THREADS) {
+      for (int d = thread; d < domains.size(); d += threads) {
         var target = new RelayClient.Target(domains.get(d), addresses.get(d % shards));
         ports.add(new RelayClient(loop, Security.loopbackOnly(), target));
       }
@@ -160,7 +163,7 @@ public final class RelayBenchmark {
     }
 
     void sendWhatIsDue() {
-      double share = (loop.nanos() - startNanos) / 1e9 / THREADS / 2;
+      double share = (loop.nanos() - startNanos) / 1e9 / threads / 2;
       for (; small < share * smallPerSecond; small++) {
         sendTwice(500);
       }
@@ -172,7 +175,7 @@ public final class RelayBenchmark {
 
     void sendTwice(int bytes) {
       int port = random.nextInt(ports.size());
-      int other = thread + port * THREADS + random.nextInt(1, domains.size());
+      int other = thread + port * threads + random.nextInt(1, domains.size());
       String to = domains.get(other % domains.size());
       byte[] frame = ByteBuffer.allocate(bytes).putLong(loop.nanos()).array();
       ports.get(port).send(to, frame);

@@ -1,4 +1,4 @@
-package org.lattice.relay;
+package org.lattice.network;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -7,11 +7,11 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds free ports on loopback. */
-final class Ports {
+/** Finds loopback ports that were free a moment ago, for processes that must know them up front. */
+public final class Ports {
   private Ports() {}
 
-  static List<InetSocketAddress> free(int count) throws IOException {
+  public static List<InetSocketAddress> free(int count) throws IOException {
     List<ServerSocket> sockets = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));

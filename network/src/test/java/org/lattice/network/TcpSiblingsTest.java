@@ -1,0 +1,186 @@
+package org.lattice.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.network.Waiting.next;
+import static org.lattice.network.Waiting.until;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.platform.Siblings;
+import org.lattice.trust.folder.FederationFolders;
+import org.lattice.trust.folder.TlsKeys;
+
+/** Three nodes over mutual TLS. */
+class TcpSiblingsTest {
+  private static final String DOMAIN = "a.test";
+  @TempDir static Path keys;
+
+  private record Message(int from, int channel, ByteString bytes) {}
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Throwable> bugs = new ArrayList<>();
+  private final List<InetSocketAddress> addresses = Ports.free(3);
+
+  TcpSiblingsTest() throws IOException {}
+
+  private final class Node {
+    final NettyLoop loop = new NettyLoop("node", bugs::add);
+    final BlockingQueue<Message> inbox = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> departures = new LinkedBlockingQueue<>();
+    final TcpSiblings siblings;
+
+    Node(int self) throws IOException {
+      TlsKeys tls = TlsKeys.open(keys.resolve(DOMAIN), FederationFolders.nodeName(self));
+      siblings =
+          new TcpSiblings(
+              loop,
+              Security.tls(tls.keyManager(), tls.siblings()),
+              new TcpSiblings.Members(DOMAIN, self, addresses, addresses.get(self)));
+      for (int channel : List.of(0, 1)) {
+        siblings
+            .channel(channel)
+            .listen((from, m) -> inbox.add(new Message(from, channel, ByteString.copyFrom(m))));
+      }
+      siblings
+          .channel(2)
+          .listen(
+              new Siblings.Receiver() {
+                @Override
+                public void receive(int from, byte[] message) {}
+
+                @Override
+                public void disconnected(int node) {
+                  departures.add(node);
+                }
+              });
+      siblings.start();
+    }
+
+    /** Sends them all in one turn, and waits until it has. */
+    void send(int to, Message... messages) {
+      loop.call(
+          () -> {
+            for (Message message : messages) {
+              siblings.channel(message.channel()).send(to, message.bytes().toByteArray());
+            }
+            return true;
+          });
+    }
+  }
+
+  @BeforeAll
+  static void makeKeys() throws IOException {
+    FederationFolders.generate(keys, List.of(DOMAIN), List.of());
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    for (int self = 0; self < 3; self++) {
+      nodes.add(new Node(self));
+    }
+    awaitConnections();
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(node -> node.loop.close());
+    assertThat(bugs).isEmpty();
+  }
+
+  private void awaitConnections() throws InterruptedException {
+    for (int from = 0; from < 3; from++) {
+      Node node = nodes.get(from);
+      for (int to : List.of((from + 1) % 3, (from + 2) % 3)) {
+        until(() -> node.loop.call(() -> node.siblings.isConnected(to)));
+      }
+    }
+  }
+
+  private static Message message(int from, int channel, int length) {
+    byte[] bytes = new byte[length];
+    new Random(length).nextBytes(bytes);
+    return new Message(from, channel, ByteString.copyFrom(bytes));
+  }
+
+  @Test
+  void everyPairKeepsAChannelsMessagesWholeAndInOrder() throws Exception {
+    for (int from = 0; from < 3; from++) {
+      for (int to : List.of((from + 1) % 3, (from + 2) % 3)) {
+        List<Message> sent = new ArrayList<>();
+        for (int length : List.of(0, 1, 65_535, 65_536, 65_537, 1_000_000, 2, 0)) {
+          sent.add(message(from, 1, length));
+        }
+        nodes.get(from).send(to, sent.toArray(Message[]::new));
+        for (Message expected : sent) {
+          assertThat(next(nodes.get(to).inbox)).isEqualTo(expected);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aShortMessageOvertakesTheLongestOnAnotherChannel() throws Exception {
+    Message longest = message(0, 1, TcpSiblings.MAX_MESSAGE_BYTES);
+    Message urgent = message(0, 0, 100);
+    nodes.get(0).send(1, longest, urgent);
+    assertThat(next(nodes.get(1).inbox)).isEqualTo(urgent);
+    assertThat(next(nodes.get(1).inbox)).isEqualTo(longest);
+  }
+
+  @Test
+  void aFloodedChannelDropsItsExcessAndSparesTheOthers() throws Exception {
+    Message[] flood = new Message[100];
+    Arrays.fill(flood, message(0, 1, 1 << 20));
+    flood[99] = message(0, 0, 1);
+    nodes.get(0).send(1, flood);
+    Message end = message(0, 1, 2);
+    BlockingQueue<Message> inbox = nodes.get(1).inbox;
+    until(() -> inbox.size() > 10);
+    nodes.get(0).send(1, end);
+    until(() -> inbox.contains(end));
+    assertThat(inbox).hasSizeBetween(30, 40).contains(flood[99]);
+  }
+
+  @Test
+  void aCutNodeNeitherSendsNorHearsUntilHealed() throws Exception {
+    Node cut = nodes.get(0);
+    cut.siblings.setCut(true);
+    cut.send(1, message(0, 0, 1));
+    // Node 2 hangs up after its message, so node 0 has read that once it sees the end.
+    Node leaving = nodes.get(2);
+    leaving.send(0, message(2, 0, 1));
+    leaving.loop.execute(() -> leaving.loop.atEndOfTurn(leaving.loop::close));
+    until(() -> !cut.loop.call(() -> cut.siblings.isConnected(2)));
+
+    cut.siblings.setCut(false);
+    cut.send(1, message(0, 0, 2));
+    nodes.get(1).send(0, message(1, 0, 2));
+    assertThat(next(nodes.get(1).inbox)).isEqualTo(message(0, 0, 2));
+    assertThat(next(cut.inbox)).isEqualTo(message(1, 0, 2));
+  }
+
+  @Test
+  void aNodesEndIsNoticedAndItRejoinsAfterARestart() throws Exception {
+    Node survivor = nodes.get(0);
+    nodes.get(1).loop.close();
+    assertThat(next(survivor.departures)).isEqualTo(1);
+    survivor.send(1, message(0, 0, 1));
+    nodes.set(1, new Node(1));
+    awaitConnections();
+    survivor.send(1, message(0, 0, 2));
+    assertThat(next(nodes.get(1).inbox)).isEqualTo(message(0, 0, 2));
+  }
+}
