@@ -1,0 +1,127 @@
+import { signal } from "@preact/signals";
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import {
+  Client,
+  type ConnectionState,
+  type Conversation,
+  type Credentials,
+  HttpApi,
+} from "../../client";
+import { toast } from "../ui/toasts";
+import { forgetToken } from "./accounts";
+import { DeviceStore } from "./device-store";
+import { Inbox } from "./inbox";
+import { RefusedTexts } from "./refused-texts";
+
+/** Everything that belongs to the account that this tab uses. */
+export class Session {
+  readonly address: string;
+  readonly client: Client;
+  readonly api: HttpApi;
+  readonly inbox: Inbox;
+  readonly refused: RefusedTexts;
+  readonly connection = signal<ConnectionState>("connecting");
+  /** Conversations that were left with unsaved edits, and how to stop watching each. */
+  private readonly draining = new Map<Conversation, () => void>();
+  private readonly closing = new AbortController();
+
+  static async start(credentials: Credentials): Promise<Session> {
+    const session = new Session(credentials, await DeviceStore.open(credentials.address));
+    await session.store.adoptOrphans((submissions) => session.client.resend(submissions));
+    return session;
+  }
+
+  private constructor(
+    private readonly credentials: Credentials,
+    readonly store: DeviceStore,
+  ) {
+    this.address = credentials.address;
+    this.client = new Client({
+      ...credentials,
+      nodes: [location.origin],
+      openSocket: (url) => new WebSocket(url),
+      store,
+      watchInbox: true,
+    });
+    this.api = new HttpApi(() => this.client.nodes, credentials.token);
+    this.inbox = new Inbox(this.api);
+    this.refused = new RefusedTexts(this.api, store);
+    this.client.stateChanges.subscribe(() => this.connectionChanged());
+    this.client.inboxChanges.subscribe(() => this.inbox.refresh());
+    this.client.refusals.subscribe(({ text, reason }) => {
+      if (text) void this.refused.refresh();
+      else toast(`Your change was not saved. ${reason}`);
+    });
+    const { signal } = this.closing;
+    addEventListener("online", () => this.client.retryNow(), { signal });
+    addEventListener("beforeunload", (event) => this.warnOfLoss(event), { signal });
+    this.inbox.refresh();
+  }
+
+  /** The others join as editors. */
+  startConversation(others: readonly string[], attributes: Record<string, string>): Conversation {
+    const conversation = this.client.create();
+    conversation.edit((edits) => {
+      for (const [key, value] of Object.entries(attributes))
+        edits.setAttribute(key, value.toWellFormed());
+      for (const other of others) if (other !== this.address) edits.setParticipant(other, "editor");
+    });
+    return conversation;
+  }
+
+  open(id: string): Conversation {
+    const conversation = this.client.open(id);
+    this.draining.get(conversation)?.();
+    this.draining.delete(conversation);
+    return conversation;
+  }
+
+  /** Keeps it open until its edits are saved, so that coming back shows them in place. */
+  leave(conversation: Conversation): void {
+    const releaseIfSaved = () => {
+      if (conversation.saveState !== "saved") return;
+      this.draining.get(conversation)?.();
+      this.draining.delete(conversation);
+      this.client.release(conversation);
+    };
+    conversation.moveCursor(undefined);
+    this.draining.set(conversation, conversation.changes.subscribe(releaseIfSaved));
+    releaseIfSaved();
+  }
+
+  /** Ends the sign-in here even if the server cannot be told. */
+  async signOut(): Promise<void> {
+    await this.api.signOut().catch(() => undefined);
+    forgetToken(this.credentials.token);
+  }
+
+  close(): void {
+    this.closing.abort();
+    this.inbox.close();
+    this.client.close();
+    this.store.close();
+  }
+
+  private connectionChanged(): void {
+    const { state } = this.client;
+    this.connection.value = state;
+    if (state === "unauthorized") forgetToken(this.credentials.token);
+    if (state === "connected") {
+      this.inbox.refresh();
+      void this.refused.refresh();
+    }
+  }
+
+  private warnOfLoss(event: BeforeUnloadEvent): void {
+    if (this.client.saveState === "device" && this.store.atRisk) event.preventDefault();
+  }
+}
+
+export const SessionContext = createContext<Session | undefined>(undefined);
+
+export function useSession(): Session {
+  const session = useContext(SessionContext);
+  if (!session) throw new Error("There is no session above this component.");
+  return session;
+}

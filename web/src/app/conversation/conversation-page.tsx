@@ -1,0 +1,83 @@
+import { useCallback, useEffect, useLayoutEffect, useMemo } from "preact/hooks";
+import type { Access, Conversation } from "../../client";
+import { useSession } from "../account/session";
+import { openTitle } from "../shell/page-title";
+import type { Route } from "../shell/route";
+import { titleOf } from "../ui/names";
+import { BackLink, Banners, Header } from "./header";
+import { MessageList } from "./message-list";
+import { useMarkRead, usePrivateReplies, useStartingPoint } from "./reading";
+import { Stage } from "./stage";
+import { Notices } from "./status";
+import { Toolbar } from "./toolbar";
+import { useChanges } from "./use-changes";
+
+const ABSENCES: Partial<Record<Access, string>> = {
+  loading: "Opening…",
+  notFound:
+    "This conversation does not exist, or you are not in it. If someone adds you, it opens here.",
+  tooMany: "Too many conversations are open. Reload the page.",
+};
+
+export function ConversationPage({ id, route }: { id: string; route: Route }) {
+  const session = useSession();
+  const conversation = useMemo(() => session.open(id), [id]);
+  const { document } = conversation;
+  const stage = useMemo(() => document && new Stage(session, document, conversation), [document]);
+  useChanges(
+    conversation,
+    useCallback(() => stage?.refresh(), [stage]),
+  );
+  useLayoutEffect(() => {
+    const unsubscribe = session.client.inboxChanges.subscribe(
+      (changed) => changed === id && conversation.reopen(),
+    );
+    conversation.reopen();
+    return () => {
+      unsubscribe();
+      openTitle.value = undefined;
+      // After the rows have gone, because leaving an empty message deletes it.
+      queueMicrotask(() => session.leave(conversation));
+    };
+  }, [conversation]);
+
+  if (stage) return <OpenConversation stage={stage} conversation={conversation} route={route} />;
+  return (
+    <>
+      <header class="header phone-only">
+        <BackLink />
+      </header>
+      <Notices conversation={conversation} />
+      <p class={conversation.access === "loading" ? "empty late" : "empty"}>
+        {ABSENCES[conversation.access]}
+      </p>
+    </>
+  );
+}
+
+function OpenConversation({
+  stage,
+  conversation,
+  route,
+}: {
+  stage: Stage;
+  conversation: Conversation;
+  route: Route;
+}) {
+  const title = titleOf(stage.document.attributes.get("title"));
+  useEffect(() => void (openTitle.value = title), [title]);
+  useStartingPoint(stage, conversation, route);
+  useMarkRead(stage, conversation);
+  usePrivateReplies(stage, conversation);
+  // The toolbar does not depend on others' edits, so it need not render again for them.
+  const toolbar = useMemo(() => <Toolbar stage={stage} />, [stage]);
+  return (
+    <>
+      <Header conversation={conversation} />
+      {stage.canEdit() && toolbar}
+      <Notices conversation={conversation} />
+      <Banners stage={stage} />
+      <MessageList stage={stage} />
+    </>
+  );
+}

@@ -1,0 +1,182 @@
+import {
+  ChevronLeft,
+  FileCode,
+  FileText,
+  Lock,
+  LogOut,
+  Pin,
+  RotateCcwClock,
+  ShieldCheck,
+  UserPlus,
+  Users,
+} from "lucide-preact";
+import { useState } from "preact/hooks";
+import { type Conversation, type ExportFormat } from "../../client";
+import { type Session, useSession } from "../account/session";
+import { hrefOf, navigate, parseParent } from "../shell/route";
+import { Avatar, IconButton } from "../ui/controls";
+import { confirmThen, openDialog } from "../ui/dialog";
+import { Menu } from "../ui/menu";
+import { listOfPeople, titleOf } from "../ui/names";
+import { toast, toastError } from "../ui/toasts";
+import { plainText } from "./outline";
+import { PeopleDialog } from "./people-dialog";
+import type { Stage } from "./stage";
+import { SaveStatus } from "./status";
+
+const MAX_AVATARS = 4;
+const SUMMARY_CHARS = 400;
+const EXTENSIONS: Readonly<Record<ExportFormat, string>> = {
+  markdown: "md",
+  html: "html",
+  history: "lattice",
+};
+
+export function BackLink() {
+  return (
+    <a class="icon-button back" href={hrefOf({})} aria-label="Back to the inbox">
+      <ChevronLeft />
+    </a>
+  );
+}
+
+export function Header({ conversation }: { conversation: Conversation }) {
+  const session = useSession();
+  const participants = conversation.document?.participants;
+  const here = [...new Set(conversation.presence.peers.map((peer) => peer.author))];
+  const isOpen = conversation.access === "open";
+  const exportAs = (format: ExportFormat) => () =>
+    void download(session, conversation, format).catch(toastError);
+  const items = () => [
+    { label: "Export as Markdown", icon: FileText, run: exportAs("markdown") },
+    { label: "Export as HTML", icon: FileCode, run: exportAs("html") },
+    { label: "Export verifiable history", icon: ShieldCheck, run: exportAs("history") },
+    isOpen && {
+      label: "Leave conversation",
+      icon: LogOut,
+      danger: true,
+      run: () => leave(session, conversation),
+    },
+  ];
+  return (
+    <header class="header">
+      <BackLink />
+      <div class="heading">
+        <Title conversation={conversation} />
+        <div class="subline">
+          {isOpen && !conversation.canEdit && <span class="tag plain">Read only</span>}
+          <SaveStatus conversation={conversation} />
+        </div>
+      </div>
+      {here.length > 0 && (
+        <div class="presence" role="img" aria-label={`Here now: ${listOfPeople(here)}`}>
+          {here.slice(0, MAX_AVATARS).map((address) => (
+            <Avatar key={address} address={address} here />
+          ))}
+          {here.length > MAX_AVATARS && <span class="more">+{here.length - MAX_AVATARS}</span>}
+        </div>
+      )}
+      <button
+        class="button"
+        title="People"
+        aria-label={`People: ${participants?.size ?? 0}`}
+        onClick={() => openDialog(<PeopleDialog conversation={conversation} />)}
+      >
+        {conversation.canEdit ? <UserPlus /> : <Users />} {participants?.size}
+      </button>
+      <IconButton
+        icon={RotateCcwClock}
+        label="Play back the history"
+        onClick={() => navigate({ conversation: conversation.id, history: true })}
+      />
+      <Menu label="Conversation actions" items={items} />
+    </header>
+  );
+}
+
+/** Others' changes to the title wait while this person is typing one. */
+function Title({ conversation }: { conversation: Conversation }) {
+  const [typed, setTyped] = useState<string>();
+  const title = conversation.document?.attributes.get("title") ?? "";
+  const commit = () => {
+    if (typed !== undefined && typed.trim() !== title && conversation.canEdit) {
+      conversation.edit((edits) => edits.setAttribute("title", typed.trim().toWellFormed()));
+    }
+    setTyped(undefined);
+  };
+  return (
+    <h1 aria-label={titleOf(title)}>
+      <input
+        aria-label="Title"
+        placeholder={titleOf(undefined)}
+        maxLength={200}
+        value={typed ?? title}
+        readOnly={!conversation.canEdit}
+        onInput={(event) => setTyped(event.currentTarget.value)}
+        onBlur={commit}
+        onKeyDown={({ key, isComposing, currentTarget }) => {
+          if (key === "Escape") setTyped(undefined);
+          if (key === "Enter" && !isComposing) currentTarget.blur();
+        }}
+      />
+    </h1>
+  );
+}
+
+/** The pinned summary, and for a private reply the way back to what it answers. */
+export function Banners({ stage }: { stage: Stage }) {
+  const { attributes } = stage.document;
+  const summary = stage.document.message(Number(attributes.get("summary")));
+  const parent = parseParent(attributes.get("parent"));
+  return (
+    <>
+      {parent && (
+        <a class="banner" href={hrefOf(parent)}>
+          <Lock /> <b>Private reply</b>{" "}
+          <span>Only the people here can see it. Go to the message it answers.</span>
+        </a>
+      )}
+      {summary && !summary.gone && (
+        <button class="banner" onClick={() => stage.reveal(summary.id)}>
+          <Pin /> <b>Summary</b>{" "}
+          <span>{plainText(summary).slice(0, SUMMARY_CHARS).replace(/\n+/g, " · ")}</span>
+        </button>
+      )}
+    </>
+  );
+}
+
+async function download(
+  session: Session,
+  conversation: Conversation,
+  format: ExportFormat,
+): Promise<void> {
+  if (conversation.saveState !== "saved")
+    toast("The export leaves out your edits that are not saved yet.");
+  const blob = await session.api.export(conversation.id, format);
+  const link = document.createElement("a");
+  // As plain bytes, so that an exported page can never be opened with this site's rights.
+  link.href = URL.createObjectURL(new Blob([blob], { type: "application/octet-stream" }));
+  link.download = `${titleOf(conversation.document?.attributes.get("title"))}.${EXTENSIONS[format]}`;
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
+}
+
+function leave({ address }: Session, conversation: Conversation): void {
+  const others = [...(conversation.document?.participants ?? [])].filter(
+    ([other]) => other !== address,
+  );
+  if (others.length > 0 && !others.some(([, role]) => role === "owner")) {
+    toast("Make someone else an owner before you leave.");
+    return;
+  }
+  const text =
+    others.length > 0
+      ? "You can come back only if someone adds you again."
+      : "Nobody else is in it, so nobody will be able to open it again.";
+  confirmThen({ title: "Leave this conversation?", text, action: "Leave" }, () => {
+    if (conversation.access === "open")
+      conversation.edit((edits) => edits.removeParticipant(address));
+    navigate({});
+  });
+}

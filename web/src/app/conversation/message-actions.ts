@@ -1,0 +1,101 @@
+import { ANCHOR_MARKER, attributesOf, type Edits, type Message, newMessage } from "../../client";
+import type { Action } from "../editor/formats";
+import type { MessageEditor } from "../editor/message-editor";
+import { openLinkDialog } from "./link-dialog";
+import { plainText } from "./outline";
+import type { Stage } from "./stage";
+
+/** What a person can do with whole messages. */
+export class MessageActions {
+  /** Begun during this visit. One that is left empty is taken away again. */
+  private readonly begun = new WeakSet<Message>();
+
+  constructor(private readonly stage: Stage) {}
+
+  perform(action: Action, editor: MessageEditor): void {
+    const { stage } = this;
+    const { message } = editor;
+    if (action === "previous" || action === "next") this.step(message, action === "next" ? 1 : -1);
+    if (action === "leave") this.leave();
+    if (!stage.canEdit()) return;
+    if (action === "link") openLinkDialog(editor);
+    if (stage.outline.isDraft(message)) return;
+    if (action === "finish") this.write(message.parent);
+    if (action === "reply") this.reply(message);
+    if (action === "inlineReply") this.replyInline(editor);
+  }
+
+  /** Puts the caret in a new message, which nobody else sees until it has text. */
+  write(parent: number): void {
+    const { stage } = this;
+    const draft = parent === 0 ? stage.outline.composer : stage.outline.startReply(parent);
+    stage.refresh(true);
+    stage.focus(draft.id);
+  }
+
+  reply(message: Message): void {
+    this.write(this.stage.outline.parentOfReplyTo(message));
+  }
+
+  publish(edits: Edits, draft: Message): void {
+    draft.timeMs = Date.now();
+    edits.addMessage(draft);
+    this.begun.add(draft);
+  }
+
+  delete(message: Message): void {
+    const { document } = this.stage;
+    const id = String(message.id);
+    this.stage.change((edits) => {
+      edits.deleteMessage(message);
+      const parent = document.message(message.parent);
+      const anchors = parent?.items.anchors.filter((item) => item.attributes.get("reply") === id);
+      if (parent && anchors) edits.delete(parent, anchors);
+      if (document.attributes.get("summary") === id) edits.setAttribute("summary", "");
+    });
+  }
+
+  setSummary(message: Message | undefined): void {
+    this.stage.change((edits) => edits.setAttribute("summary", String(message?.id ?? "")));
+  }
+
+  /** The person has moved on from a message. */
+  tidy(message: Message): void {
+    const { stage } = this;
+    if (stage.active.peek()?.editor.message === message) return;
+    stage.outline.cancelReply(message);
+    if (this.begun.has(message) && !message.deleted && plainText(message) === "")
+      this.delete(message);
+    stage.refresh(true);
+  }
+
+  /** Waits for a click to end, so that rows do not move under the pointer. */
+  tidyAfterClick(message: Message): void {
+    if (!this.stage.list?.scroller.matches(":active")) queueMicrotask(() => this.tidy(message));
+    else addEventListener("pointerup", () => setTimeout(() => this.tidy(message)), { once: true });
+  }
+
+  private leave(): void {
+    this.stage.list?.scroller.focus({ preventScroll: true });
+    getSelection()?.removeAllRanges();
+    this.stage.deactivate();
+  }
+
+  private step(from: Message, direction: 1 | -1): void {
+    const rows = this.stage.rows.filter(({ message }) => !message.gone);
+    const row = rows[rows.findIndex(({ message }) => message === from) + direction];
+    if (row) this.stage.focus(row.message.id);
+  }
+
+  private replyInline(editor: MessageEditor): void {
+    const { stage } = this;
+    const reply = newMessage(stage.session.address, editor.message.id);
+    const anchor = { text: ANCHOR_MARKER, attributes: attributesOf({ reply: String(reply.id) }) };
+    stage.change((edits) => {
+      this.publish(edits, reply);
+      edits.insert(editor.message, editor.itemAtSelectionEnd, [anchor]);
+    });
+    stage.refresh();
+    stage.focus(reply.id);
+  }
+}

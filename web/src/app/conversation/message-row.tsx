@@ -1,0 +1,165 @@
+import { useComputed } from "@preact/signals";
+import { Link, Lock, MessageSquareText, Pin, PinOff, Reply, Trash } from "lucide-preact";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import type { InboxEntry, Message } from "../../client";
+import { ACTIONS } from "../editor/formats";
+import { MessageEditor } from "../editor/message-editor";
+import { hrefOf } from "../shell/route";
+import { Address, Avatar, IconButton, keyLabel } from "../ui/controls";
+import { confirmThen, openDialog } from "../ui/dialog";
+import { Menu } from "../ui/menu";
+import { listOfPeople } from "../ui/names";
+import { fullTime, messageTime } from "../ui/times";
+import { copyText } from "../ui/toasts";
+import type { Row } from "./outline";
+import { PrivateReplyDialog } from "./private-reply-dialog";
+import type { Stage } from "./stage";
+
+const MAX_INDENT_LEVELS = 4;
+
+interface Props {
+  readonly stage: Stage;
+  readonly message: Message;
+}
+
+export function MessageRow({ stage, row: { message, depth } }: { stage: Stage; row: Row }) {
+  const isActive = useComputed(() => stage.active.value?.editor.message === message).value;
+  const isDraft = stage.outline.isDraft(message);
+  const isSummary = stage.document.attributes.get("summary") === String(message.id);
+  const isUnread = stage.unread.value.has(message.id);
+  const quote = stage.outline.quoteOf(message);
+  const kind = depth === 0 ? "Message" : "Reply";
+  const label = isDraft ? `New ${kind.toLowerCase()}` : `${kind} by ${message.author}`;
+  const classes = {
+    message: true,
+    reply: depth > 0,
+    draft: isDraft,
+    active: isActive,
+    unread: isUnread,
+  };
+  return (
+    <article
+      class={Object.entries(classes)
+        .flatMap(([name, on]) => (on ? [name] : []))
+        .join(" ")}
+      style={{ "--depth": Math.min(depth, MAX_INDENT_LEVELS) }}
+      aria-label={label}
+    >
+      {message.gone ? (
+        <p class="deleted">This message was deleted.</p>
+      ) : (
+        <div class="card">
+          <Avatar address={message.author} />
+          <div class="byline">
+            <Address address={message.author} />
+            {!isDraft && (
+              <time title={fullTime(message.timeMs)}>{messageTime(message.timeMs)}</time>
+            )}
+            {isSummary && <span class="tag">Summary</span>}
+            {isUnread && <span class="tag">New</span>}
+            {message.deleted && <span class="tag plain">Edited while being deleted</span>}
+          </div>
+          {quote !== undefined && (
+            <p class="quote">
+              <MessageSquareText aria-label="Inline reply to" role="img" /> <span>{quote}</span>
+            </p>
+          )}
+          <Editor stage={stage} message={message} label={label} />
+          {!isDraft && stage.conversation && (
+            <Actions stage={stage} message={message} isSummary={isSummary} />
+          )}
+          {isDraft && (
+            <p class="hint">
+              Others see your words as you type.
+              <span class="keyboard-only">
+                {" "}
+                {keyLabel(ACTIONS.finish.key)} starts the next message.
+              </span>
+            </p>
+          )}
+        </div>
+      )}
+      {stage.privateReplies.value.get(message.id)?.map((entry) => (
+        <PrivateReply key={entry.id} entry={entry} />
+      ))}
+    </article>
+  );
+}
+
+function Editor({ stage, message, label }: Props & { label: string }) {
+  const ref = useRef<HTMLDivElement>(null);
+  useLayoutEffect(() => {
+    if (!ref.current) return;
+    const editor = new MessageEditor(ref.current, message, stage);
+    stage.editors.set(message.id, editor);
+    return () => {
+      stage.editors.delete(message.id);
+      if (stage.active.peek()?.editor === editor) stage.active.value = undefined;
+      editor.destroy();
+    };
+  }, []);
+  return <div ref={ref} aria-label={label} />;
+}
+
+function Actions({ stage, message, isSummary }: Props & { isSummary: boolean }) {
+  const canEdit = stage.canEdit();
+  const link = new URL(
+    hrefOf({ conversation: stage.conversation?.id, message: message.id }),
+    location.href,
+  );
+  const question = {
+    title: "Delete this message?",
+    text: "It goes for everyone, but its replies stay, and the conversation’s history still shows it.",
+    action: "Delete",
+  };
+  const items = () => [
+    {
+      label: "Reply privately",
+      icon: Lock,
+      run: () => openDialog(<PrivateReplyDialog stage={stage} message={message} />),
+    },
+    canEdit &&
+      !isSummary && {
+        label: "Pin as summary",
+        icon: Pin,
+        run: () => stage.actions.setSummary(message),
+      },
+    canEdit &&
+      isSummary && {
+        label: "Unpin summary",
+        icon: PinOff,
+        run: () => stage.actions.setSummary(undefined),
+      },
+    { label: "Copy link", icon: Link, run: () => copyText(link.href) },
+    canEdit && {
+      label: "Delete",
+      icon: Trash,
+      danger: true,
+      run: () => confirmThen(question, () => stage.actions.delete(message)),
+    },
+  ];
+  return (
+    <div class="actions">
+      {canEdit && (
+        <IconButton
+          icon={Reply}
+          label="Reply"
+          shortcut={ACTIONS.reply.key}
+          onClick={() => stage.actions.reply(message)}
+        />
+      )}
+      <Menu label="Message actions" items={items} />
+    </div>
+  );
+}
+
+function PrivateReply({ entry }: { entry: InboxEntry }) {
+  return (
+    <a class="private-reply" href={hrefOf({ conversation: entry.id })}>
+      <Lock />
+      <b>Private: {listOfPeople(entry.participants.map(({ address }) => address))}</b>
+      <span>{entry.snippet}</span>
+      {entry.unread > 0 && <span class="badge">{entry.unread}</span>}
+    </a>
+  );
+}

@@ -1,0 +1,100 @@
+import {
+  ANCHOR_MARKER,
+  LINE_MARKER,
+  type LocalDocument,
+  type Message,
+  newMessage,
+} from "../../client";
+
+const QUOTE_ITEMS = 70;
+
+export interface Row {
+  readonly message: Message;
+  readonly depth: number;
+}
+
+/** A document's messages in reading order, with the empty ones that wait for a first keystroke. */
+export class Outline {
+  private composerDraft: Message;
+  private replyDraft: Message | undefined;
+
+  constructor(
+    private readonly document: LocalDocument,
+    private readonly me: string,
+  ) {
+    this.composerDraft = newMessage(me, 0);
+  }
+
+  /** The empty message at the end. Typing in it adds it to the document, and makes the next one. */
+  get composer(): Message {
+    if (!this.isDraft(this.composerDraft)) this.composerDraft = newMessage(this.me, 0);
+    return this.composerDraft;
+  }
+
+  isDraft(message: Message): boolean {
+    return this.document.message(message.id) === undefined;
+  }
+
+  startReply(parent: number): Message {
+    return (this.replyDraft = newMessage(this.me, parent));
+  }
+
+  cancelReply(draft: Message): void {
+    if (this.replyDraft === draft) this.replyDraft = undefined;
+  }
+
+  /** A deleted message keeps its row only while a reply needs it. */
+  rows(withDrafts: boolean): Row[] {
+    const messages = this.document.messages;
+    if (withDrafts && this.replyDraft && this.isDraft(this.replyDraft))
+      messages.push(this.replyDraft);
+    if (withDrafts) messages.push(this.composer);
+    // Replies come after their parents, so going backwards meets each family from the bottom up.
+    const lastToFirst = new Map<number, Message[]>();
+    for (const message of messages.reverse()) {
+      if (message.gone && !lastToFirst.has(message.id)) continue;
+      const siblings = lastToFirst.get(message.parent) ?? [];
+      siblings.push(message);
+      lastToFirst.set(message.parent, siblings);
+    }
+    const rows: Row[] = [];
+    const stack = (lastToFirst.get(0) ?? []).map((message) => ({ message, depth: 0 }));
+    for (let row = stack.pop(); row; row = stack.pop()) {
+      rows.push(row);
+      for (const message of lastToFirst.get(row.message.id) ?? [])
+        stack.push({ message, depth: row.depth + 1 });
+    }
+    return rows;
+  }
+
+  /** A reply to the last message of a thread goes on with that thread. Any other starts a new one. */
+  parentOfReplyTo(message: Message): number {
+    if (message.parent === 0 || this.quoteOf(message) !== undefined) return message.id;
+    const last = this.document.messages.findLast(
+      (other) => !other.gone && (other.parent === message.parent || other.parent === message.id),
+    );
+    return last === message ? message.parent : message.id;
+  }
+
+  /** For an inline reply, the words before its anchor. */
+  quoteOf(reply: Message): string | undefined {
+    const parent = this.document.message(reply.parent)?.items;
+    const anchor = parent?.anchors.find(
+      (item) => item.attributes.get("reply") === String(reply.id),
+    );
+    if (!parent || !anchor) return undefined;
+    const items = parent.slice();
+    const end = items.indexOf(anchor);
+    const text = items
+      .slice(Math.max(0, end - QUOTE_ITEMS), end)
+      .map((item) => item.char)
+      .join("");
+    const start = text.lastIndexOf(LINE_MARKER) + 1;
+    const line = text.slice(start).replaceAll(ANCHOR_MARKER, "");
+    return start === 0 && end > QUOTE_ITEMS ? `…${line.slice(line.indexOf(" ") + 1)}` : line;
+  }
+}
+
+export function plainText(message: Message): string {
+  return message.text.replaceAll(ANCHOR_MARKER, "").trim();
+}

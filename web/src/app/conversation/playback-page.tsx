@@ -1,0 +1,124 @@
+import { Pause, Play, StepBack, StepForward } from "lucide-preact";
+import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
+import { useSession } from "../account/session";
+import { hrefOf } from "../shell/route";
+import { Address, Avatar, IconButton } from "../ui/controls";
+import { titleOf } from "../ui/names";
+import { fullTime } from "../ui/times";
+import { MessageList } from "./message-list";
+import { describeChange, Playback } from "./playback";
+import { Stage } from "./stage";
+
+const TICK_MS = 50;
+/** Long histories go faster, so that any plays in this many ticks. */
+const MAX_TICKS = 600;
+
+export function PlaybackPage({ id }: { id: string }) {
+  const session = useSession();
+  const playback = useMemo(() => new Playback(), [id]);
+  const version = playback.version.value;
+  const stage = useMemo(() => new Stage(session, playback.document), [playback.document]);
+
+  useEffect(() => {
+    void playback.load(session.api, id);
+    return () => playback.close();
+  }, [playback]);
+  useLayoutEffect(() => {
+    stage.refresh();
+    if (playback.lastMessage) stage.list?.reveal(playback.lastMessage);
+  }, [stage, version]);
+
+  const loading = playback.state.value === "loading";
+  return (
+    <>
+      <header class="header">
+        <div class="heading">
+          <h1>{titleOf(playback.document.attributes.get("title"))}</h1>
+          <div class="subline">History, coloured by who wrote it</div>
+        </div>
+        <a class="button primary" href={hrefOf({ conversation: id })}>
+          Back to live
+        </a>
+      </header>
+      {playback.state.value === "truncated" && (
+        <p class="notice warning">
+          Only the first {playback.loaded.value.toLocaleString()} versions can be played here. The
+          export has them all.
+        </p>
+      )}
+      {loading ? (
+        <p class="empty" role="status">
+          {playback.error.value ??
+            `Loading the history… ${playback.loaded.value.toLocaleString()} versions`}
+        </p>
+      ) : (
+        <>
+          <Controls playback={playback} />
+          <MessageList stage={stage} />
+        </>
+      )}
+    </>
+  );
+}
+
+function Controls({ playback }: { playback: Playback }) {
+  const [playing, setPlaying] = useState(false);
+  const [version, last] = [playback.version.value, playback.loaded.value];
+  const { change } = playback;
+
+  useEffect(() => {
+    if (!playing) return;
+    if (playback.version.value === last) playback.seek(0);
+    const timer = setInterval(() => {
+      playback.seek(playback.version.value + Math.ceil(last / MAX_TICKS));
+      if (playback.version.value === last) setPlaying(false);
+    }, TICK_MS);
+    return () => clearInterval(timer);
+  }, [playing]);
+
+  const go = (target: number) => {
+    setPlaying(false);
+    playback.seek(target);
+  };
+  return (
+    <div class="playback">
+      <IconButton
+        icon={StepBack}
+        label="Previous turn"
+        onClick={() => go(playback.turnFrom(version, -1))}
+      />
+      <IconButton
+        icon={playing ? Pause : Play}
+        label={playing ? "Pause" : "Play"}
+        onClick={() => setPlaying(!playing)}
+      />
+      <IconButton
+        icon={StepForward}
+        label="Next turn"
+        onClick={() => go(playback.turnFrom(version, 1))}
+      />
+      <input
+        type="range"
+        aria-label="Version"
+        min={0}
+        max={last}
+        value={version}
+        onInput={(event) => go(event.currentTarget.valueAsNumber)}
+      />
+      <p>
+        {change && (
+          <>
+            <Avatar address={change.author} />
+            <span class="grow">
+              <Address address={change.author} /> {describeChange(change)}
+            </span>
+            <time>{fullTime(change.timeMs)}</time>
+          </>
+        )}
+        <span>
+          Version {version.toLocaleString()} of {last.toLocaleString()}
+        </span>
+      </p>
+    </div>
+  );
+}

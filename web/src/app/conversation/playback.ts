@@ -1,0 +1,93 @@
+import { signal } from "@preact/signals";
+import { type Change, type HttpApi, LocalDocument, type Op, userOf } from "../../client";
+import { describe } from "../ui/toasts";
+
+const PAGE_VERSIONS = 5000;
+/** Each version takes a few hundred bytes here. Longer histories can be exported. */
+const MAX_VERSIONS = 1_000_000;
+
+/** A conversation's history, and its document at any version of it. */
+export class Playback {
+  readonly loaded = signal(0);
+  readonly version = signal(0);
+  readonly state = signal<"loading" | "ready" | "truncated">("loading");
+  readonly error = signal<string | undefined>(undefined);
+  /** Going backwards makes a new one. */
+  document = new LocalDocument();
+  /** The message that changed last. */
+  lastMessage: number | undefined;
+  private readonly changes: Change[] = [];
+  private readonly openedMs = Date.now();
+  private closed = false;
+
+  /** The change that made the current version. */
+  get change(): Change | undefined {
+    return this.changes[this.version.value - 1];
+  }
+
+  async load(api: HttpApi, conversation: string): Promise<void> {
+    try {
+      for (let more = true; more && !this.closed && this.changes.length < MAX_VERSIONS;) {
+        const page = await api.changes(conversation, this.changes.length, PAGE_VERSIONS);
+        this.changes.push(...page);
+        this.loaded.value = this.changes.length;
+        // A busy conversation always has a few more.
+        more = page.length > 0 && (page.at(-1)?.timeMs ?? 0) < this.openedMs;
+      }
+      this.seek(this.changes.length);
+      this.state.value = this.changes.length < MAX_VERSIONS ? "ready" : "truncated";
+    } catch (error) {
+      this.error.value = describe(error);
+    }
+  }
+
+  seek(target: number): void {
+    const version = Math.max(0, Math.min(target, this.changes.length));
+    const backwards = version < this.version.value;
+    if (backwards) this.document = new LocalDocument();
+    for (const change of this.changes.slice(backwards ? 0 : this.version.value, version)) {
+      this.lastMessage = this.document.applyRemote(change)?.message.id ?? this.lastMessage;
+    }
+    this.version.value = version;
+  }
+
+  /** The nearest version at which someone else takes over, or does something else. */
+  turnFrom(version: number, direction: 1 | -1): number {
+    const turnOf = (change: Change | undefined) =>
+      change && `${change.author} ${describeChange(change)}`;
+    let next = version + direction;
+    while (
+      next > 0 &&
+      next < this.changes.length &&
+      turnOf(this.changes[next - 1]) === turnOf(this.changes[next])
+    ) {
+      next += direction;
+    }
+    return next;
+  }
+
+  close(): void {
+    this.closed = true;
+  }
+}
+
+export function describeChange({ ops }: Change): string {
+  const op = ops.findLast((it) => it.kind === "deleteMessage") ?? ops.at(-1);
+  return op ? describeOp(op) : "changed nothing";
+}
+
+function describeOp(op: Op): string {
+  switch (op.kind) {
+    case "edit":
+    case "addMessage":
+      return "wrote";
+    case "deleteMessage":
+      return "deleted a message";
+    case "setParticipant":
+      return `made ${userOf(op.address)} ${op.role === "reader" ? "a" : "an"} ${op.role}`;
+    case "removeParticipant":
+      return `removed ${userOf(op.address)}`;
+    case "setAttribute":
+      return `changed the ${op.key}`;
+  }
+}

@@ -1,0 +1,94 @@
+// Hooks that tie a conversation on screen to the inbox.
+import { useEffect, useLayoutEffect } from "preact/hooks";
+import type { Conversation } from "../../client";
+import { parseParent, type Route } from "../shell/route";
+import { Throttle } from "../ui/throttle";
+import type { Stage } from "./stage";
+
+const MARK_READ_GAP_MS = 1500;
+const PRIVATE_REPLIES_GAP_MS = 1000;
+/** How far past the last visit to look for what is new. */
+const UNREAD_VERSIONS = 5000;
+
+/** Starts at the message that was linked to or searched for, or else at the first new one. */
+export function useStartingPoint(
+  stage: Stage,
+  conversation: Conversation,
+  { message, query }: Route,
+): void {
+  useLayoutEffect(() => {
+    const words = query?.toLowerCase().match(/[\p{L}\p{N}]+/gu);
+    const matches = (text: string) => words?.filter((word) => text.includes(word)).length ?? 0;
+    const scores = words ? stage.rows.map((row) => matches(row.message.text.toLowerCase())) : [];
+    const best = scores.reduce((most, score) => Math.max(most, score), 1);
+    const target = message ?? stage.rows[scores.indexOf(best)]?.message.id;
+    if (target) stage.reveal(target);
+    else stage.list?.scrollToEnd();
+    if (stage.document.messages.length === 0 && stage.canEdit()) stage.actions.write(0);
+    void findUnread(stage, conversation).then(() => {
+      const first = stage.rows.find((row) => stage.unread.value.has(row.message.id));
+      if (first && !target && !stage.active.value) stage.list?.reveal(first.message.id);
+    });
+  }, [stage, message, query]);
+}
+
+async function findUnread(stage: Stage, { id }: Conversation): Promise<void> {
+  const { inbox, api, address } = stage.session;
+  const entry = inbox.entry(id);
+  if (!entry || entry.unread === 0) return;
+  const changes = await api.changes(id, entry.readVersion, UNREAD_VERSIONS).catch(() => []);
+  const ops = changes.flatMap((change) => (change.author === address ? [] : change.ops));
+  stage.unread.value = new Set(ops.flatMap((op) => (op.kind === "edit" ? [op.message] : [])));
+}
+
+/** What is open in a visible tab counts as read. */
+export function useMarkRead({ session }: Stage, conversation: Conversation): void {
+  useEffect(() => {
+    let marked = 0;
+    let seen = 0;
+    const throttle = new Throttle(MARK_READ_GAP_MS, async () => {
+      const version = seen;
+      // A failure is tried again with the next change.
+      await session.api.markRead(conversation.id, version).then(
+        () => (marked = version),
+        () => undefined,
+      );
+      session.inbox.refresh();
+    });
+    const look = () => {
+      if (document.hidden || conversation.access !== "open") return;
+      seen = conversation.version;
+      if (seen > marked) throttle.request();
+    };
+    const unsubscribe = conversation.changes.subscribe(look);
+    document.addEventListener("visibilitychange", look);
+    look();
+    return () => {
+      unsubscribe();
+      document.removeEventListener("visibilitychange", look);
+    };
+  }, [conversation]);
+}
+
+export function usePrivateReplies(stage: Stage, { id }: Conversation): void {
+  useEffect(() => {
+    const { api, client } = stage.session;
+    const throttle = new Throttle(PRIVATE_REPLIES_GAP_MS, async () => {
+      const page = await api.inbox({ parent: id, limit: 100 }).catch(() => undefined);
+      if (!page || (page.conversations.length === 0 && stage.privateReplies.value.size === 0))
+        return;
+      stage.privateReplies.value = Map.groupBy(
+        page.conversations,
+        (entry) => parseParent(entry.parent)?.message ?? 0,
+      );
+    });
+    throttle.request();
+    const unsubscribe = client.inboxChanges.subscribe(
+      (changed) => changed !== id && throttle.request(),
+    );
+    return () => {
+      unsubscribe();
+      throttle.cancel();
+    };
+  }, [stage]);
+}

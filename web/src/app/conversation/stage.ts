@@ -1,0 +1,161 @@
+import { signal } from "@preact/signals";
+import type { EditorState } from "prosemirror-state";
+import {
+  type Conversation,
+  type Edits,
+  type InboxEntry,
+  type LocalDocument,
+  type Message,
+  type Peer,
+  userOf,
+} from "../../client";
+import type { Session } from "../account/session";
+import type { Action } from "../editor/formats";
+import type { EditorHost, MessageEditor } from "../editor/message-editor";
+import { announce, toastError } from "../ui/toasts";
+import type { VirtualList } from "../ui/virtual-list";
+import { holdStill } from "./hold-still";
+import { MessageActions } from "./message-actions";
+import { Outline, type Row } from "./outline";
+
+/**
+ * One document on screen: its rows, their editors, and which one is in use. Without a conversation
+ * it is a playback: read-only, and coloured by author.
+ */
+export class Stage implements EditorHost {
+  /** The editor that was focused last. It stays so while a toolbar or a dialog has the focus. */
+  readonly active = signal<{ editor: MessageEditor; state: EditorState } | undefined>(undefined);
+  readonly privateReplies = signal<ReadonlyMap<number, InboxEntry[]>>(new Map());
+  /** Messages that others changed since the last visit. */
+  readonly unread = signal<ReadonlySet<number>>(new Set());
+  readonly editors = new Map<number, MessageEditor>();
+  readonly outline: Outline;
+  readonly actions = new MessageActions(this);
+  rows: readonly Row[] = [];
+  list: VirtualList<Row> | undefined;
+  private shownOutline = "";
+  private newest: Message | undefined;
+
+  constructor(
+    readonly session: Session,
+    readonly document: LocalDocument,
+    readonly conversation?: Conversation,
+  ) {
+    this.outline = new Outline(document, session.address);
+    this.newest = document.messages.at(-1);
+  }
+
+  get showAuthors(): boolean {
+    return !this.conversation;
+  }
+
+  canEdit(): boolean {
+    return this.conversation?.document === this.document && this.conversation.canEdit;
+  }
+
+  /** Shows what has changed. Only rows in the page cost anything. */
+  refresh(rowsChanged = false): void {
+    const { list } = this;
+    if (!list) return;
+    const peers = Map.groupBy(
+      this.conversation?.presence.peers ?? [],
+      (peer) => peer.place?.message,
+    );
+    const peersIn = (editor: MessageEditor): Peer[] => peers.get(editor.message) ?? [];
+    const editors = [...this.editors.values()];
+    const stale = editors.filter((editor) => editor.isStale(peersIn(editor)));
+    const outline = `${this.document.outlineRevision} ${String(this.canEdit())}`;
+    const newRows = rowsChanged || outline !== this.shownOutline;
+    if (stale.length === 0 && !newRows) return;
+    const active = this.active.peek()?.editor.message;
+    const follows =
+      list.atEnd && list.scroller.scrollTop > 0 && (!active || this.outline.isDraft(active));
+    holdStill(list.scroller, editors, () => {
+      for (const editor of stale) editor.refresh(peersIn(editor));
+      if (!newRows) return;
+      this.shownOutline = outline;
+      this.rows = this.outline.rows(this.canEdit());
+      list.setRows(this.rows);
+    });
+    if (follows && (active?.parent ?? 0) === 0) list.scrollToEnd();
+    if (newRows) this.announceNewest();
+  }
+
+  /** Scrolls to a message and marks it for a moment. */
+  reveal(id: number): void {
+    const flash = { backgroundColor: ["var(--accent-soft)", "transparent"] };
+    this.list?.reveal(id)?.animate(flash, { duration: 1600, easing: "ease-in" });
+  }
+
+  focus(id: number): void {
+    this.list?.reveal(id);
+    this.editors.get(id)?.focusAtEnd();
+  }
+
+  /** Applies a change, or says why not. */
+  change(change: (edits: Edits) => void): boolean {
+    if (!this.canEdit()) return false;
+    try {
+      this.conversation?.edit(change);
+      return true;
+    } catch (error) {
+      toastError(error);
+      return false;
+    }
+  }
+
+  // The rest is for the editors.
+
+  edit(message: Message, change: (edits: Edits) => void): boolean {
+    return this.change((edits) => {
+      if (this.outline.isDraft(message)) this.actions.publish(edits, message);
+      change(edits);
+    });
+  }
+
+  focused(editor: MessageEditor): void {
+    const previous = this.active.peek()?.editor;
+    this.active.value = { editor, state: editor.view.state };
+    this.used(editor, false);
+    if (previous && previous !== editor) this.actions.tidyAfterClick(previous.message);
+  }
+
+  used(editor: MessageEditor, edited: boolean): void {
+    if (this.active.peek()?.editor !== editor) return;
+    this.active.value = { editor, state: editor.view.state };
+    const place = this.outline.isDraft(editor.message) ? undefined : editor.place;
+    this.conversation?.moveCursor(place, edited);
+  }
+
+  /** No editor is in use any more. */
+  deactivate(): void {
+    const previous = this.active.peek()?.editor;
+    this.active.value = undefined;
+    this.conversation?.moveCursor(undefined);
+    if (previous) this.actions.tidy(previous.message);
+  }
+
+  perform(action: Action, editor: MessageEditor): void {
+    this.actions.perform(action, editor);
+  }
+
+  openMessage(id: number): void {
+    this.focus(id);
+    this.reveal(id);
+  }
+
+  private announceNewest(): void {
+    const newest = this.document.messages.at(-1);
+    if (
+      this.conversation &&
+      newest &&
+      newest !== this.newest &&
+      newest.author !== this.session.address
+    ) {
+      announce(
+        `${userOf(newest.author)} is writing ${newest.parent ? "a reply" : "a new message"}.`,
+      );
+    }
+    this.newest = newest;
+  }
+}

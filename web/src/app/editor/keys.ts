@@ -1,0 +1,39 @@
+import { chainCommands, deleteSelection, selectAll } from "prosemirror-commands";
+import { undoInputRule } from "prosemirror-inputrules";
+import { keymap } from "prosemirror-keymap";
+import type { Command, Plugin } from "prosemirror-state";
+import { indentListBy, joinWithNext, joinWithPrevious, splitLine, toggleChecked } from "./commands";
+import { type Action, ACTIONS, FORMATS } from "./formats";
+
+const backspace = chainCommands(undoInputRule, deleteSelection, joinWithPrevious);
+const forwardDelete = chainCommands(deleteSelection, joinWithNext);
+
+export const editingKeys = keymap({
+  ...Object.fromEntries(Object.values(FORMATS).map(({ key, command }) => [key, command])),
+  [ACTIONS.tick.key]: toggleChecked,
+  Enter: splitLine,
+  "Shift-Enter": splitLine,
+  Backspace: backspace,
+  "Shift-Backspace": backspace,
+  "Mod-Backspace": backspace,
+  "Alt-Backspace": backspace,
+  Delete: forwardDelete,
+  "Mod-Delete": forwardDelete,
+  Tab: indentListBy(1),
+  "Shift-Tab": indentListBy(-1),
+  "Mod-a": selectAll,
+});
+
+export function actionKeys(perform: (action: Action) => void): Plugin {
+  const command =
+    (action: Action): Command =>
+    () => {
+      perform(action);
+      return true;
+    };
+  const actions = Object.keys(ACTIONS) as Action[];
+  return keymap({
+    ...Object.fromEntries(actions.map((action) => [ACTIONS[action].key, command(action)])),
+    "Mod-y": command("redo"),
+  });
+}

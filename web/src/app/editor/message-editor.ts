@@ -1,0 +1,230 @@
+import type { Node } from "prosemirror-model";
+import { type Command, EditorState, TextSelection, type Transaction } from "prosemirror-state";
+import { DecorationSet, EditorView } from "prosemirror-view";
+import {
+  type Edits,
+  type Item,
+  type Message,
+  type Peer,
+  type Place,
+  samePlace,
+  UndoHistory,
+} from "../../client";
+import { clipboard } from "./clipboard";
+import type { Action } from "./formats";
+import { actionKeys, editingKeys } from "./keys";
+import { LocalEdits } from "./local-edits";
+import { markdownRules } from "./markdown-rules";
+import { pointer } from "./pointer";
+import { Projection } from "./projection";
+import { chooseCursors, cursorDecorations } from "./remote-cursors";
+import { schema } from "./schema";
+
+/** Typing is undone in one piece unless it pauses this long. */
+const UNDO_PAUSE_MS = 1500;
+
+/** Outlives editors, which come and go as the list scrolls. */
+const histories = new WeakMap<Message, UndoHistory>();
+
+/** What an editor needs of the conversation around it. */
+export interface EditorHost {
+  readonly showAuthors: boolean;
+  canEdit(): boolean;
+  /** Returns whether the change was made in full. */
+  edit(message: Message, change: (edits: Edits) => void): boolean;
+  focused(editor: MessageEditor): void;
+  /** The person changed the text or the selection. */
+  used(editor: MessageEditor, edited: boolean): void;
+  perform(action: Action, editor: MessageEditor): void;
+  openMessage(id: number): void;
+}
+
+/**
+ * A ProseMirror view of one message. Local changes go into the message at once. The message's other
+ * changes are shown only when `refresh` is called, and never during an input method's composition.
+ */
+export class MessageEditor {
+  readonly view: EditorView;
+  readonly history: UndoHistory;
+  private readonly projection: Projection;
+  private shownRevision: number;
+  private shownCursors: readonly Peer[] = [];
+  private decorations = DecorationSet.empty;
+  private lastTypedMs = 0;
+
+  constructor(
+    element: HTMLElement,
+    readonly message: Message,
+    private readonly host: EditorHost,
+  ) {
+    this.history = histories.get(message) ?? new UndoHistory(message);
+    histories.set(message, this.history);
+    this.projection = new Projection(message, host.showAuthors);
+    this.shownRevision = message.revision;
+    const plugins = [
+      markdownRules,
+      editingKeys,
+      actionKeys((action) => this.perform(action)),
+      clipboard,
+      pointer((id) => host.openMessage(id)),
+    ];
+    const doc = schema.nodes.doc.create(null, this.projection.rebuild());
+    this.view = new EditorView(
+      { mount: element },
+      {
+        state: EditorState.create({ doc, plugins }),
+        editable: () => host.canEdit(),
+        decorations: () => this.decorations,
+        dispatchTransaction: (tr) => this.dispatch(tr),
+        scrollThreshold: 24,
+        scrollMargin: 48,
+        attributes: ({ doc }) => ({
+          class: isBlank(doc) ? "text blank" : "text",
+          role: "textbox",
+          tabindex: "0",
+          "aria-multiline": "true",
+          "aria-readonly": String(!host.canEdit()),
+        }),
+        handleDOMEvents: {
+          focus: () => host.focused(this),
+          compositionend: () => host.used(this, true),
+          // The browser's own undo, from its menu or a shake, knows nothing of other people.
+          beforeinput: (_view, event) => {
+            if (!event.inputType.startsWith("history")) return;
+            event.preventDefault();
+            this.perform(event.inputType === "historyUndo" ? "undo" : "redo");
+          },
+        },
+      },
+    );
+  }
+
+  get place(): Place {
+    const { anchor, head } = this.view.state.selection;
+    const { message, projection } = this;
+    return { message, anchor: projection.itemBefore(anchor), head: projection.itemBefore(head) };
+  }
+
+  get itemAtSelectionEnd(): Item | undefined {
+    return this.projection.itemBefore(this.view.state.selection.to);
+  }
+
+  /** Focuses the editor and runs a command, as a toolbar button does. */
+  run(command: Command): void {
+    this.view.focus();
+    command(this.view.state, this.view.dispatch, this.view);
+  }
+
+  focusAtEnd(): void {
+    this.run(({ tr }, dispatch) => {
+      dispatch?.(tr.setSelection(TextSelection.atEnd(tr.doc)).scrollIntoView());
+      return true;
+    });
+  }
+
+  perform(action: Action): void {
+    if (action !== "undo" && action !== "redo") {
+      this.host.perform(action, this);
+    } else if (action === "undo" ? this.history.canUndo : this.history.canRedo) {
+      let caret: Item | undefined;
+      this.host.edit(this.message, (edits) => (caret = this.history[action](edits)));
+      this.lastTypedMs = 0;
+      this.show(caret && { message: this.message, anchor: caret, head: caret });
+      this.view.dispatch(this.view.state.tr.scrollIntoView());
+    }
+  }
+
+  /** Whether `refresh` has anything to show. `peers` are those whose cursor is in this message. */
+  isStale(peers: readonly Peer[]): boolean {
+    if (this.view.composing) return false;
+    const cursors = chooseCursors(peers, this.shownCursors);
+    return (
+      this.shownRevision !== this.message.revision ||
+      this.view.editable !== this.host.canEdit() ||
+      cursors.length !== this.shownCursors.length ||
+      cursors.some((peer, i) => !samePlace(peer.place, this.shownCursors[i]?.place))
+    );
+  }
+
+  refresh(peers: readonly Peer[]): void {
+    // The caret may have moved without ProseMirror having heard yet, and must not be put back.
+    if (this.view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
+    this.shownCursors = chooseCursors(peers, this.shownCursors);
+    this.show();
+  }
+
+  /** A function that says how far down the screen the character at `position` is by then. */
+  track(position: number): () => number {
+    const item = this.projection.itemBefore(position);
+    let { doc } = this.view.state;
+    let current = position;
+    return () => {
+      if (doc !== this.view.state.doc) current = this.projection.positionAfter(item);
+      doc = this.view.state.doc;
+      return this.view.coordsAtPos(current, -1).top;
+    };
+  }
+
+  destroy(): void {
+    this.view.destroy();
+  }
+
+  private dispatch(tr: Transaction): void {
+    if (tr.docChanged && !this.write(tr)) {
+      this.show();
+      return;
+    }
+    if (!tr.docChanged && tr.selectionSet) this.lastTypedMs = 0;
+    this.decorations = this.decorations.map(tr.mapping, tr.doc);
+    this.view.updateState(this.view.state.apply(tr));
+    this.host.used(this, tr.docChanged);
+  }
+
+  private write(tr: Transaction): boolean {
+    return this.host.edit(this.message, (edits) => {
+      new LocalEdits(edits, this.message, this.projection).apply(tr);
+      const isTyping =
+        this.view.composing ||
+        (!tr.getMeta("uiEvent") &&
+          edits.effects.every((it) => it.kind !== "format" && it.items.length < 3));
+      const join = isTyping && Date.now() - this.lastTypedMs < UNDO_PAUSE_MS;
+      this.history.record(edits.effects, join);
+      this.lastTypedMs = isTyping ? Date.now() : 0;
+    });
+  }
+
+  /** Brings the view up to date. The selection stays with its characters. */
+  private show(place = this.place): void {
+    const { projection, view } = this;
+    const { tr, storedMarks } = view.state;
+    replaceLines(tr, projection.rebuild());
+    this.shownRevision = this.message.revision;
+    const anchor = projection.positionAfter(place.anchor);
+    const head = projection.positionAfter(place.head);
+    if (tr.docChanged) tr.setSelection(TextSelection.create(tr.doc, anchor, head));
+    this.decorations = cursorDecorations(tr.doc, projection, this.shownCursors);
+    view.updateState(tr.docChanged ? view.state.apply(tr.setStoredMarks(storedMarks)) : view.state);
+  }
+}
+
+function isBlank({ childCount, firstChild }: Node): boolean {
+  return childCount === 1 && firstChild?.content.size === 0 && !firstChild.attrs.line;
+}
+
+/** Replaces only what lies between the unchanged lines at each end. */
+function replaceLines(tr: Transaction, lines: readonly Node[]): void {
+  const old = tr.doc.children;
+  const most = Math.min(old.length, lines.length);
+  const same = (i: number) => {
+    const line = lines.at(i);
+    return line !== undefined && old.at(i)?.eq(line);
+  };
+  let start = 0;
+  while (start < most && same(start)) start++;
+  let end = 0;
+  while (start + end < most && same(-1 - end)) end++;
+  if (start === old.length && start === lines.length) return;
+  const size = (nodes: readonly Node[]) => nodes.reduce((sum, node) => sum + node.nodeSize, 0);
+  const [from, to] = [size(old.slice(0, start)), size(old.slice(0, old.length - end))];
+  tr.replaceWith(from, to, lines.slice(start, lines.length - end));
+}

@@ -1,0 +1,158 @@
+// A flat schema: a message is a list of lines, and a line is text. Its tokens are a message's
+// items, one for one, so no merge of edits can give a document that the schema rejects.
+import { type DOMOutputSpec, type Mark, type Node, Schema } from "prosemirror-model";
+import { type Attributes, NO_ATTRIBUTES } from "../../client";
+import { hueOf } from "../ui/names";
+import { isSafeLink } from "./links";
+
+export const LINE_STYLES = [
+  "h1",
+  "h2",
+  "h3",
+  "bullet",
+  "number",
+  "check",
+  "quote",
+  "code",
+] as const;
+export const TEXT_STYLES = ["bold", "italic", "underline", "strike", "code"] as const;
+export const MAX_INDENT = 6;
+
+export type LineStyle = (typeof LINE_STYLES)[number] | "";
+export type TextStyle = (typeof TEXT_STYLES)[number];
+
+export interface LineAttrs {
+  readonly line: LineStyle;
+  readonly indent: number;
+  readonly checked: boolean;
+  /** A later segment of a very long line. It has no marker in the message. */
+  readonly continues: boolean;
+}
+
+export const PLAIN_LINE: LineAttrs = { line: "", indent: 0, checked: false, continues: false };
+
+function lineToDom(node: Node): DOMOutputSpec {
+  const { line, indent, checked, continues } = lineAttrs(node);
+  const attrs = {
+    class: continues ? "line continues" : "line",
+    "data-line": line || null,
+    "data-indent": indent || null,
+    "data-checked": line === "check" ? String(checked) : null,
+  };
+  switch (line) {
+    case "bullet":
+    case "check":
+      return ["ul", attrs, ["li", 0]];
+    case "number":
+      return ["ol", attrs, ["li", 0]];
+    case "quote":
+      return ["blockquote", attrs, 0];
+    case "code":
+      return ["pre", attrs, 0];
+    default:
+      return [line || "p", attrs, 0];
+  }
+}
+
+function simpleMark(tag: string) {
+  return { parseDOM: [{ tag }], toDOM: (): DOMOutputSpec => [tag, 0] };
+}
+
+export const schema = new Schema({
+  nodes: {
+    doc: { content: "line+" },
+    line: {
+      content: "inline*",
+      defining: true,
+      attrs: {
+        line: { default: "" },
+        indent: { default: 0 },
+        checked: { default: false },
+        continues: { default: false },
+      },
+      parseDOM: [{ tag: "p" }, { tag: "li" }],
+      toDOM: lineToDom,
+    },
+    text: { group: "inline" },
+    anchor: {
+      group: "inline",
+      inline: true,
+      atom: true,
+      selectable: false,
+      attrs: { reply: {} },
+      toDOM: (node) => [
+        "span",
+        { class: "anchor", role: "img", "aria-label": "Inline reply", "data-reply": replyOf(node) },
+      ],
+    },
+  },
+  marks: {
+    /** Only in playback. */
+    author: {
+      attrs: { address: {} },
+      toDOM: ({ attrs }) => {
+        const address = String(attrs.address);
+        return ["span", { class: "authored", title: address, style: `--hue:${hueOf(address)}` }, 0];
+      },
+    },
+    link: {
+      attrs: { href: {} },
+      inclusive: false,
+      toDOM: (mark) => {
+        const href = hrefOf(mark);
+        return ["a", { href, title: href, target: "_blank", rel: "noopener noreferrer" }, 0];
+      },
+    },
+    bold: simpleMark("strong"),
+    italic: simpleMark("em"),
+    underline: simpleMark("u"),
+    strike: simpleMark("s"),
+    code: simpleMark("code"),
+  },
+});
+
+export function lineAttrs(node: Node): LineAttrs {
+  return node.attrs as LineAttrs;
+}
+
+export function replyOf(anchor: Node): string {
+  return String(anchor.attrs.reply);
+}
+
+export function hrefOf(link: Mark): string {
+  return String(link.attrs.href);
+}
+
+// Items' attributes come from anyone. Whatever is not understood is not shown, and is left alone.
+
+export function lineAttrsFrom(attributes: Attributes): LineAttrs {
+  const indent = Number(attributes.get("indent"));
+  return {
+    line: LINE_STYLES.find((style) => style === attributes.get("line")) ?? "",
+    indent: Number.isInteger(indent) ? Math.min(Math.max(indent, 0), MAX_INDENT) : 0,
+    checked: attributes.get("checked") === "1",
+    continues: false,
+  };
+}
+
+export function attributesOfLine({ line, indent, checked }: LineAttrs): Attributes {
+  const attributes = new Map<string, string>();
+  if (line) attributes.set("line", line);
+  if (indent > 0) attributes.set("indent", String(indent));
+  if (checked) attributes.set("checked", "1");
+  return attributes;
+}
+
+export function marksFrom(attributes: Attributes): Mark[] {
+  const styles = TEXT_STYLES.filter((style) => attributes.get(style) === "1");
+  const marks = styles.map((style) => schema.marks[style].create());
+  const href = attributes.get("link");
+  return href && isSafeLink(href) ? [schema.marks.link.create({ href }), ...marks] : marks;
+}
+
+export function attributesOfMarks(marks: readonly Mark[]): Attributes {
+  if (marks.length === 0) return NO_ATTRIBUTES;
+  return new Map(
+    marks.map((mark) => [mark.type.name, mark.type === schema.marks.link ? hrefOf(mark) : "1"]),
+  );
+}

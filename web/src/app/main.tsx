@@ -1,0 +1,14 @@
+import "@fontsource-variable/inter/wght.css";
+import "@fontsource-variable/inter/wght-italic.css";
+import "prosemirror-view/style/prosemirror.css";
+import "./styles/base.css";
+import "./styles/controls.css";
+import "./styles/shell.css";
+import "./styles/conversation.css";
+import "./styles/text.css";
+import { render } from "preact";
+import { App } from "./shell/app";
+import { applyTheme } from "./shell/theme";
+
+applyTheme();
+render(<App />, document.body);

@@ -1,0 +1,79 @@
+import { SquarePen } from "lucide-preact";
+import { useEffect, useState } from "preact/hooks";
+import type { Credentials } from "../../client";
+import { accounts, currentAddress } from "../account/accounts";
+import { Session, SessionContext } from "../account/session";
+import { ConversationPage } from "../conversation/conversation-page";
+import { PlaybackPage } from "../conversation/playback-page";
+import { closeDialog, DialogOutlet, openDialog } from "../ui/dialog";
+import { describe, Toasts } from "../ui/toasts";
+import { NewConversationDialog } from "./new-conversation-dialog";
+import { unreadConversations } from "./page-title";
+import { route } from "./route";
+import { handlePageKey } from "./shortcuts";
+import { Sidebar } from "./sidebar";
+import { SignIn } from "./sign-in";
+
+export function App() {
+  const credentials = accounts.value.find(({ address }) => address === currentAddress.value);
+  return credentials ? <SignedIn key={credentials.token} credentials={credentials} /> : <SignIn />;
+}
+
+function SignedIn({ credentials }: { credentials: Credentials }) {
+  const [session, setSession] = useState<Session>();
+  const [error, setError] = useState<string>();
+  useEffect(() => {
+    const starting = Session.start(credentials);
+    starting.then(setSession, (failure: unknown) => setError(describe(failure)));
+    addEventListener("keydown", handlePageKey);
+    return () => {
+      removeEventListener("keydown", handlePageKey);
+      closeDialog();
+      unreadConversations.value = 0;
+      starting.then(
+        (started) => started.close(),
+        () => undefined,
+      );
+    };
+  }, []);
+
+  if (error)
+    return (
+      <main class="empty">
+        Lattice needs HTTPS and this browser’s storage, to keep your typing safe. {error}
+      </main>
+    );
+  if (!session) return null;
+  const { conversation, history } = route.value;
+  return (
+    <SessionContext.Provider value={session}>
+      <div class={conversation ? "app reading" : "app"}>
+        <Sidebar />
+        <main>
+          {!conversation && <Welcome />}
+          {conversation && history && <PlaybackPage key={conversation} id={conversation} />}
+          {conversation && !history && (
+            <ConversationPage key={conversation} id={conversation} route={route.value} />
+          )}
+        </main>
+      </div>
+      <DialogOutlet />
+      <Toasts />
+    </SessionContext.Provider>
+  );
+}
+
+function Welcome() {
+  return (
+    <div class="empty">
+      <h1>Work it out together</h1>
+      <p>
+        Everyone sees each keystroke and can edit any message, whichever organisation’s server they
+        use.
+      </p>
+      <button class="button primary" onClick={() => openDialog(<NewConversationDialog />)}>
+        <SquarePen /> Start a conversation
+      </button>
+    </div>
+  );
+}

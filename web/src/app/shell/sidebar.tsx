@@ -1,0 +1,174 @@
+import {
+  Keyboard,
+  KeyRound,
+  Lock,
+  LogOut,
+  Search,
+  SquarePen,
+  SunMoon,
+  TriangleAlert,
+  User,
+  UserPlus,
+} from "lucide-preact";
+import { useEffect } from "preact/hooks";
+import type { InboxEntry } from "../../client";
+import { accounts, switchTo } from "../account/accounts";
+import { type Session, useSession } from "../account/session";
+import { Address, Avatar, IconButton, moveFocus } from "../ui/controls";
+import { confirmThen, openDialog } from "../ui/dialog";
+import { Menu } from "../ui/menu";
+import { listOfPeople, titleOf } from "../ui/names";
+import { briefTime } from "../ui/times";
+import { NewConversationDialog } from "./new-conversation-dialog";
+import { unreadConversations } from "./page-title";
+import { RefusedDialog } from "./refused-dialog";
+import { hrefOf, navigate, route } from "./route";
+import { ShortcutsDialog } from "./shortcuts";
+import { isDark, toggleTheme } from "./theme";
+import { TokensDialog } from "./tokens-dialog";
+
+export function Sidebar() {
+  const session = useSession();
+  const { inbox } = session;
+  const view = inbox.view.value;
+  const refused = session.refused.all.value.length;
+  const unread =
+    view?.query === "" ? view.entries.filter((entry) => unreadOf(entry) > 0).length : undefined;
+  useEffect(() => void (unreadConversations.value = unread ?? unreadConversations.value), [unread]);
+  return (
+    <nav class="sidebar" aria-label="Inbox">
+      <div class="brand">
+        <img src="/favicon.svg" alt="" width="24" height="24" />
+        <b class="grow">Lattice</b>
+        <IconButton
+          icon={SquarePen}
+          label="New conversation"
+          shortcut="c"
+          onClick={() => openDialog(<NewConversationDialog />)}
+        />
+      </div>
+      <div class="inbox" onKeyDown={(event) => moveFocus(event, "ArrowUp", "ArrowDown")}>
+        <div class="search" role="search">
+          <Search />
+          <input
+            id="search"
+            type="search"
+            aria-label="Search"
+            placeholder="Search"
+            autocomplete="off"
+            value={inbox.query.value}
+            onInput={(event) => inbox.search(event.currentTarget.value)}
+          />
+        </div>
+        <ul>
+          {view?.entries.map((entry) => (
+            <Entry key={entry.id} entry={entry} query={view.query} />
+          ))}
+          {view?.more && (
+            <li>
+              <button class="button quiet" onClick={() => inbox.showMore()}>
+                Show more
+              </button>
+            </li>
+          )}
+          {view?.entries.length === 0 && (
+            <li class="note">
+              {view.query ? `Nothing matches “${view.query}”.` : "No conversations yet."}
+            </li>
+          )}
+        </ul>
+        {inbox.error.value && <p class="note">This list may be out of date. {inbox.error.value}</p>}
+      </div>
+      {refused > 0 && (
+        <button class="button unsaved" onClick={() => openDialog(<RefusedDialog />)}>
+          <TriangleAlert /> Unsaved text ({refused})
+        </button>
+      )}
+      <Account session={session} />
+    </nav>
+  );
+}
+
+/** What is on screen is being read, whatever the server has heard so far. */
+function unreadOf({ id, unread }: InboxEntry): number {
+  return id === route.value.conversation && !document.hidden ? 0 : unread;
+}
+
+function Entry({ entry, query }: { entry: InboxEntry; query: string }) {
+  const me = useSession().address;
+  const unread = unreadOf(entry);
+  const others = entry.participants
+    .map(({ address }) => address)
+    .filter((address) => address !== me);
+  return (
+    <li>
+      <a
+        class={unread > 0 ? "entry unread" : "entry"}
+        href={hrefOf({ conversation: entry.id, query })}
+        aria-current={entry.id === route.value.conversation ? "page" : undefined}
+      >
+        <span class="title">
+          {entry.parent && <Lock role="img" aria-label="Private reply" />} {titleOf(entry.title)}
+        </span>
+        <time>{briefTime(entry.updatedMs)}</time>
+        <span class="snippet">
+          {entry.snippet?.trim()
+            ? entry.snippet
+            : others.length > 0
+              ? `With ${listOfPeople(others)}`
+              : "Only you"}
+        </span>
+        {unread > 0 && (
+          <span class="badge">
+            {unread > 99 ? "99+" : unread}
+            <span class="visually-hidden"> unread</span>
+          </span>
+        )}
+      </a>
+    </li>
+  );
+}
+
+function Account({ session }: { session: Session }) {
+  const connected = session.connection.value === "connected";
+  const use = (address: string) => {
+    navigate({});
+    switchTo(address);
+  };
+  const items = () => [
+    { label: isDark() ? "Light theme" : "Dark theme", icon: SunMoon, run: toggleTheme },
+    { label: "Keyboard shortcuts", icon: Keyboard, run: () => openDialog(<ShortcutsDialog />) },
+    { label: "Tokens and sign-ins", icon: KeyRound, run: () => openDialog(<TokensDialog />) },
+    ...accounts.value.map(
+      ({ address }) =>
+        address !== session.address && {
+          label: `Switch to ${address}`,
+          icon: User,
+          run: () => use(address),
+        },
+    ),
+    { label: "Add another account", icon: UserPlus, run: () => use("") },
+    { label: "Sign out", icon: LogOut, run: () => signOut(session) },
+  ];
+  return (
+    <div class="account">
+      <Avatar address={session.address} here={connected} />
+      <span class="grow">
+        <Address address={session.address} />
+        {!connected && <small class="late">Reconnecting…</small>}
+      </span>
+      <Menu label="Account and settings" items={items} />
+    </div>
+  );
+}
+
+function signOut(session: Session): void {
+  const finish = () => void session.signOut().then(() => navigate({}));
+  if (session.client.saveState !== "device") {
+    finish();
+    return;
+  }
+  const text =
+    "Some of your typing has not reached your server. It stays on this device, and is sent when you sign in here again.";
+  confirmThen({ title: "Sign out now?", text, action: "Sign out" }, finish);
+}

@@ -1,0 +1,68 @@
+import type { LucideIcon } from "lucide-preact";
+import type { ButtonHTMLAttributes } from "preact";
+import { hueOf } from "./names";
+
+const IS_APPLE = /Mac|iPhone|iPad/.test(navigator.userAgent);
+const KEY_NAMES: Readonly<Record<string, string>> = {
+  ArrowUp: "↑",
+  ArrowDown: "↓",
+  Escape: "Esc",
+  ...(IS_APPLE ? { Mod: "⌘", Alt: "⌥", Shift: "⇧" } : { Mod: "Ctrl" }),
+};
+
+/** A shortcut in ProseMirror's notation, as this device's keyboard spells it. */
+export function keyLabel(key: string): string {
+  const names = key.split("-").map((name) => KEY_NAMES[name] ?? name);
+  return names
+    .map((name) => (name.length === 1 ? name.toUpperCase() : name))
+    .join(IS_APPLE ? "" : "+");
+}
+
+interface IconButtonProps extends ButtonHTMLAttributes {
+  readonly icon: LucideIcon;
+  readonly label: string;
+  readonly shortcut?: string;
+}
+
+export function IconButton({ icon: Icon, label, shortcut, ...rest }: IconButtonProps) {
+  const title = shortcut ? `${label} (${keyLabel(shortcut)})` : label;
+  return (
+    <button type="button" class="icon-button" aria-label={label} title={title} {...rest}>
+      <Icon />
+    </button>
+  );
+}
+
+export function Avatar({ address, here }: { address: string; here?: boolean }) {
+  return (
+    <span
+      class={here ? "avatar here" : "avatar"}
+      style={{ "--hue": hueOf(address) }}
+      title={address}
+      aria-hidden="true"
+    >
+      {address.charAt(0)}
+    </span>
+  );
+}
+
+/** Always with the domain: anyone can be `alice` on a server of their own. */
+export function Address({ address }: { address: string }) {
+  const at = address.indexOf("@");
+  return (
+    <span class="address">
+      <b>{address.slice(0, at)}</b>
+      {address.slice(at)}
+    </span>
+  );
+}
+
+/** Moves the focus among a menu's or a toolbar's buttons, or a list's links. */
+export function moveFocus(event: KeyboardEvent, back: string, forward: string): void {
+  const { currentTarget, key } = event;
+  if ((key !== back && key !== forward) || !(currentTarget instanceof HTMLElement)) return;
+  const items = [...currentTarget.querySelectorAll<HTMLElement>("button:enabled, a, input")];
+  const index = items.findIndex((item) => item === document.activeElement);
+  items.at((index + (key === forward ? 1 : -1)) % items.length)?.focus();
+  event.preventDefault();
+}

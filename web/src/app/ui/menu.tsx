@@ -1,0 +1,67 @@
+import { Ellipsis, type LucideIcon } from "lucide-preact";
+import { useId, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { IconButton, moveFocus } from "./controls";
+
+const MARGIN_PX = 8;
+
+export interface MenuItem {
+  readonly label: string;
+  readonly icon: LucideIcon;
+  readonly danger?: boolean;
+  readonly run: () => void;
+}
+
+/** `false` stands for an item that does not apply. */
+export function Menu({ label, items }: { label: string; items: () => (MenuItem | false)[] }) {
+  const id = useId();
+  const ref = useRef<HTMLDivElement>(null);
+  const [open, setOpen] = useState(false);
+
+  useLayoutEffect(() => {
+    const menu = ref.current;
+    const button = menu?.previousElementSibling?.getBoundingClientRect();
+    if (!open || !menu || !button) return;
+    const fitsBelow = button.bottom + menu.offsetHeight + MARGIN_PX < innerHeight;
+    menu.style.top = `${fitsBelow ? button.bottom + 4 : button.top - menu.offsetHeight - 4}px`;
+    menu.style.left = `${Math.max(MARGIN_PX, button.right - menu.offsetWidth)}px`;
+    menu.querySelector("button")?.focus();
+  }, [open]);
+
+  const choose = (item: MenuItem) => {
+    ref.current?.hidePopover();
+    item.run();
+  };
+  return (
+    <>
+      <IconButton icon={Ellipsis} label={label} aria-haspopup="menu" popovertarget={id} />
+      <div
+        ref={ref}
+        id={id}
+        class="menu"
+        popover="auto"
+        role="menu"
+        aria-label={label}
+        onToggle={(event) => setOpen(event.newState === "open")}
+        onKeyDown={(event) => {
+          if (event.key === "Tab") ref.current?.hidePopover();
+          moveFocus(event, "ArrowUp", "ArrowDown");
+        }}
+      >
+        {(open ? items() : []).map(
+          (item) =>
+            item && (
+              <button
+                key={item.label}
+                role="menuitem"
+                class={item.danger ? "danger" : ""}
+                onClick={() => choose(item)}
+              >
+                <item.icon />
+                {item.label}
+              </button>
+            ),
+        )}
+      </div>
+    </>
+  );
+}

@@ -1,0 +1,24 @@
+import { userOf } from "../../client";
+
+/** Far enough apart to tell at a glance. */
+const HUES = [25, 60, 135, 170, 205, 250, 290, 325, 355, 100];
+
+/** A person's colour, the same for everyone who sees them. */
+export function hueOf(address: string): number {
+  let hash = 0x811c9dc5;
+  for (let i = 0; i < address.length; i++)
+    hash = Math.imul(hash ^ address.charCodeAt(i), 0x01000193);
+  return HUES[(hash >>> 8) % HUES.length] ?? 0;
+}
+
+export function titleOf(title: string | undefined): string {
+  return title?.trim() ? title : "Untitled conversation";
+}
+
+/** "ann, bob and 3 others" */
+export function listOfPeople(addresses: readonly string[], most = 3): string {
+  const shown = addresses.length > most ? most - 1 : most;
+  const names = addresses.slice(0, shown).map(userOf);
+  if (addresses.length > shown) names.push(`${addresses.length - shown} others`);
+  return new Intl.ListFormat("en").format(names);
+}

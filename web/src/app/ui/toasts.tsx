@@ -1,0 +1,39 @@
+import { signal } from "@preact/signals";
+
+const TOAST_MS = 6000;
+
+const shown = signal("");
+const spoken = signal("");
+let timer: ReturnType<typeof setTimeout> | undefined;
+
+export function toast(text: string): void {
+  shown.value = text;
+  clearTimeout(timer);
+  timer = setTimeout(() => (shown.value = ""), TOAST_MS);
+}
+
+/** For screen readers only. */
+export function announce(text: string): void {
+  spoken.value = text;
+}
+
+export function describe(error: unknown): string {
+  return error instanceof Error ? error.message : "Something went wrong.";
+}
+
+export function toastError(error: unknown): void {
+  toast(describe(error));
+}
+
+export function copyText(text: string): void {
+  navigator.clipboard.writeText(text).then(() => toast("Copied."), toastError);
+}
+
+export function Toasts() {
+  return (
+    <div role="status">
+      {shown.value && <div class="toast">{shown.value}</div>}
+      <div class="visually-hidden">{spoken.value}</div>
+    </div>
+  );
+}

@@ -1,0 +1,199 @@
+import { type Attributes, NO_ATTRIBUTES, patcher, sameAttributes } from "./attributes";
+import { type Item, itemsOf } from "./item-list";
+import { checkAttributes, checkText, LIMITS, LimitError, stepBytes } from "./limits";
+import type { LocalDocument, LocalOp } from "./local-document";
+import { Message } from "./message";
+import { randomId, type Role, type Span, type Step } from "./ops";
+
+/** What one call did to a message's items, so that it can be undone. */
+export type Effect =
+  | { readonly kind: "insert" | "delete"; readonly items: readonly Item[] }
+  | {
+      readonly kind: "format";
+      readonly items: readonly Item[];
+      readonly before: readonly Attributes[];
+      readonly patch: Attributes;
+    };
+
+/** Items at consecutive positions. */
+export interface Stretch {
+  readonly position: number;
+  readonly items: Item[];
+}
+
+/**
+ * Changes a document and collects the ops that say so. Edits name items, not positions, so they are
+ * right even when the screen that they came from is behind the document.
+ *
+ * A call that breaks a limit throws before it changes anything.
+ */
+export class Edits {
+  readonly ops: LocalOp[] = [];
+  readonly effects: Effect[] = [];
+
+  constructor(
+    readonly document: LocalDocument,
+    private readonly author: string,
+  ) {}
+
+  /** Adds a message and its first text. */
+  post(text: string, parent = 0): Message {
+    const message = newMessage(this.author, parent);
+    this.addMessage(message);
+    this.insert(message, undefined, [{ text, attributes: NO_ATTRIBUTES }]);
+    return message;
+  }
+
+  addMessage(message: Message): void {
+    this.document.addUnsaved(message);
+    this.ops.push({ op: { kind: "addMessage", id: message.id, parent: message.parent } });
+  }
+
+  /** Deletes what this writer sees of the message. Concurrent typing and replies stay. */
+  deleteMessage(message: Message): void {
+    this.delete(message, message.items.slice());
+    this.document.markDeleted(message);
+    this.ops.push({ op: { kind: "deleteMessage", id: message.id } });
+  }
+
+  setParticipant(address: string, role: Role): void {
+    this.set({ op: { kind: "setParticipant", address, role } });
+  }
+
+  removeParticipant(address: string): void {
+    this.set({ op: { kind: "removeParticipant", address } });
+  }
+
+  /** An empty value removes the key. */
+  setAttribute(key: string, value: string): void {
+    checkAttributes(new Map([[key, value]]));
+    this.set({ op: { kind: "setAttribute", key, value } });
+  }
+
+  /** Inserts directly after `left`, or at the start. Returns the new items. */
+  insert(message: Message, left: Item | undefined, spans: readonly Span[]): Item[] {
+    for (const span of spans) {
+      checkText(span.text);
+      checkAttributes(span.attributes);
+    }
+    const count = spans.reduce((sum, span) => sum + [...span.text].length, 0);
+    if (message.items.size + count > LIMITS.messageItems) {
+      throw new LimitError("That is more text than one message can hold.");
+    }
+    const wasGone = message.gone;
+    const items = spans.flatMap(itemsOf);
+    for (const item of items) {
+      item.unsaved = true;
+      item.author = this.author;
+    }
+    let position = message.items.positionAfter(left);
+    message.items.insertAfter(left, items);
+    for (const marked of pieces(items)) {
+      const steps = spansOf(marked).map((span, i): Step => ({
+        keep: i === 0 ? position : 0,
+        kind: "insert",
+        ...span,
+      }));
+      this.ops.push({ op: { kind: "edit", message: message.id, steps }, marked });
+      position += marked.length;
+    }
+    this.effects.push({ kind: "insert", items });
+    this.document.edited(message, wasGone);
+    return items;
+  }
+
+  delete(message: Message, targets: readonly Item[]): void {
+    const wasGone = message.gone;
+    const items = targets.filter((item) => !item.deleted);
+    this.addRanges(message, items);
+    for (const item of items) message.items.delete(item);
+    this.effects.push({ kind: "delete", items });
+    this.document.edited(message, wasGone);
+  }
+
+  format(message: Message, targets: readonly Item[], patch: Attributes): void {
+    if (patch.size === 0) return;
+    checkAttributes(patch);
+    const items = targets.filter((item) => !item.deleted);
+    this.addRanges(message, items, patch);
+    this.effects.push({ kind: "format", items, before: items.map((it) => it.attributes), patch });
+    const apply = patcher(patch);
+    for (const item of items) {
+      item.attributes = apply(item.attributes);
+      item.masks ??= new Map();
+      for (const key of patch.keys()) item.masks.set(key, (item.masks.get(key) ?? 0) + 1);
+    }
+    this.document.edited(message, message.gone);
+  }
+
+  private set(local: LocalOp): void {
+    this.document.setUnsaved(local.op);
+    this.ops.push(local);
+  }
+
+  /** Makes the ops that format the items with `patch` or, without one, delete them. */
+  private addRanges(message: Message, items: readonly Item[], patch?: Attributes): void {
+    const stretches = stretchesOf(message, items);
+    const stepsPerOp = Math.ceil(LIMITS.opBytes / stepBytes(patch ?? NO_ATTRIBUTES));
+    for (let from = 0; from < stretches.length; from += stepsPerOp) {
+      const part = stretches.slice(from, from + stepsPerOp);
+      let position = 0;
+      const steps = part.map((stretch): Step => {
+        const range = { keep: stretch.position - position, count: stretch.items.length };
+        position = stretch.position + range.count;
+        return patch
+          ? { ...range, kind: "format", attributes: patch }
+          : { ...range, kind: "delete" };
+      });
+      const marked = part.flatMap((stretch) => stretch.items);
+      this.ops.push({ op: { kind: "edit", message: message.id, steps }, marked });
+    }
+  }
+}
+
+/** A message that is in no document until `Edits.addMessage` adds it. */
+export function newMessage(author: string, parent: number): Message {
+  return new Message({ id: randomId(), parent, author, timeMs: Date.now() });
+}
+
+/** Sorts a message's items and groups the neighbours. */
+export function stretchesOf(message: Message, items: readonly Item[]): Stretch[] {
+  const placed = items
+    .map((item) => ({ item, position: message.items.positionAfter(item) - 1 }))
+    .sort((a, b) => a.position - b.position);
+  const stretches: Stretch[] = [];
+  for (const { item, position } of placed) {
+    const last = stretches.at(-1);
+    if (last && last.position + last.items.length === position) last.items.push(item);
+    else stretches.push({ position, items: [item] });
+  }
+  return stretches;
+}
+
+export function spansOf(items: readonly Item[]): Span[] {
+  const spans: { text: string; attributes: Attributes }[] = [];
+  for (const { char, attributes } of items) {
+    const last = spans.at(-1);
+    if (last && sameAttributes(last.attributes, attributes)) last.text += char;
+    else spans.push({ text: char, attributes });
+  }
+  return spans;
+}
+
+/** Splits a large insert so that each piece fits a delta. */
+function pieces(items: readonly Item[]): Item[][] {
+  const result: Item[][] = [];
+  let piece: Item[] = [];
+  let bytes = 0;
+  for (const item of items) {
+    if (bytes >= LIMITS.opBytes) {
+      result.push(piece);
+      piece = [];
+      bytes = 0;
+    }
+    if (item.attributes !== piece.at(-1)?.attributes) bytes += stepBytes(item.attributes);
+    bytes += 4;
+    piece.push(item);
+  }
+  return piece.length > 0 ? [...result, piece] : result;
+}

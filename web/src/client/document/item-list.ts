@@ -1,0 +1,259 @@
+import { type Attributes, NO_ATTRIBUTES, patched, patcher, sameAttributes } from "./attributes";
+import type { Run, Span, Step } from "./ops";
+
+/** Starts a line, and carries the line's attributes. */
+export const LINE_MARKER = "\n";
+/** Anchors an inline reply. */
+export const ANCHOR_MARKER = "\ufffc";
+
+const CHUNK_ITEMS = 256;
+
+/**
+ * One code point. Items never move or vanish, so a reference to one is a position that follows
+ * every edit. Carets, remote cursors and undo are all built on that.
+ */
+export class Item {
+  deleted = false;
+  /** Inserted here, and its entry has not come back from the host. */
+  unsaved = false;
+  /** For each key, the number of unsaved formats that hide incoming ones. */
+  masks: Map<string, number> | undefined;
+  /** Who inserted it. Snapshots do not say. */
+  author: string | undefined;
+  /** Where it stands; undefined for an item of no list. */
+  chunk: Chunk | undefined;
+
+  constructor(
+    readonly char: string,
+    public attributes: Attributes,
+  ) {}
+}
+
+class Chunk {
+  saved = 0;
+  live = 0;
+
+  constructor(readonly items: Item[]) {
+    for (const item of items) this.adopt(item);
+  }
+
+  adopt(item: Item): void {
+    item.chunk = this;
+    if (!item.unsaved) this.saved++;
+    if (!item.deleted) this.live++;
+  }
+}
+
+export function itemsOf({ text, attributes }: Span): Item[] {
+  return Array.from(text, (char) => new Item(char, attributes));
+}
+
+/** The items of one message, deleted ones included, in counted chunks. */
+export class ItemList {
+  /** The number of live items. */
+  length = 0;
+  /** The number of items, deleted ones included. */
+  size = 0;
+  private readonly chunks = [new Chunk([])];
+  private readonly allAnchors: Item[] = [];
+
+  constructor(runs: readonly Run[]) {
+    const items: Item[] = [];
+    for (const run of runs) {
+      for (let i = 0; i < run.deleted; i++) {
+        const tombstone = new Item("", NO_ATTRIBUTES);
+        tombstone.deleted = true;
+        items.push(tombstone);
+      }
+      for (const char of run.text) items.push(new Item(char, run.attributes));
+    }
+    this.insertAfter(undefined, items);
+  }
+
+  /** The live items that anchor inline replies. */
+  get anchors(): Item[] {
+    return this.allAnchors.filter((item) => !item.deleted);
+  }
+
+  /** The live items at visible positions `from` up to `to`. */
+  slice(from = 0, to = this.length): Item[] {
+    const result: Item[] = [];
+    let position = 0;
+    for (const chunk of this.chunks) {
+      if (position >= to) break;
+      if (position + chunk.live <= from) {
+        position += chunk.live;
+        continue;
+      }
+      for (const item of chunk.items) {
+        if (item.deleted) continue;
+        if (position >= from && position < to) result.push(item);
+        position++;
+      }
+    }
+    return result;
+  }
+
+  /** The live item on the left of a visible position; undefined at the start. */
+  before(position: number): Item | undefined {
+    if (position < 0 || position > this.length) {
+      throw new RangeError(`Position ${position} is outside a text of ${this.length} items.`);
+    }
+    return this.slice(position - 1, position)[0];
+  }
+
+  /** The item itself if it is live, or else the nearest live one on its left. */
+  liveAtOrBefore(item: Item | undefined): Item | undefined {
+    if (!item?.deleted) return item;
+    const { chunk, index } = this.placeOf(item);
+    return (
+      chunk.items.findLast((other, i) => i < index && !other.deleted) ??
+      this.chunks
+        .slice(0, this.chunks.indexOf(chunk))
+        .findLast((other) => other.live > 0)
+        ?.items.findLast((other) => !other.deleted)
+    );
+  }
+
+  /** The position just after an item as this writer's next delta counts: with every item. */
+  positionAfter(item: Item | undefined): number {
+    if (!item) return 0;
+    const { chunk, index } = this.placeOf(item);
+    let position = index + 1;
+    for (const other of this.chunks) {
+      if (other === chunk) break;
+      position += other.items.length;
+    }
+    return position;
+  }
+
+  /** The item on the left of a position as the server counts: without unsaved items. */
+  beforeSaved(position: number): Item | undefined {
+    return position === 0 ? undefined : this.savedRange(position - 1, 1)[0];
+  }
+
+  insertAfter(left: Item | undefined, items: readonly Item[]): void {
+    const { chunk, index } = left ? this.placeOf(left) : { chunk: this.chunks[0], index: -1 };
+    if (chunk) this.insertAt(chunk, index + 1, items);
+  }
+
+  delete(item: Item): void {
+    if (item.deleted || !item.chunk) return;
+    item.deleted = true;
+    item.chunk.live--;
+    this.length--;
+  }
+
+  markSaved(item: Item): void {
+    item.unsaved = false;
+    if (item.chunk) item.chunk.saved++;
+  }
+
+  /** Applies another writer's edit. Returns the item on the left of where it ended. */
+  applyRemote(steps: readonly Step[], author: string): Item | undefined {
+    let position = 0;
+    for (const step of steps) {
+      position += step.keep;
+      if (step.kind === "insert") {
+        const items = itemsOf(step);
+        for (const item of items) item.author = author;
+        this.insertBeforeSaved(position, items);
+        position += items.length;
+        continue;
+      }
+      const items = this.savedRange(position, step.count);
+      if (items.length < step.count) throw new RangeError("An edit runs past its message's end.");
+      if (step.kind === "delete") for (const item of items) this.delete(item);
+      else formatUnmasked(items, step.attributes);
+      position += step.count;
+    }
+    return this.beforeSaved(position);
+  }
+
+  /** The canonical form: as few runs as possible. */
+  runs(): Run[] {
+    const runs: { deleted: number; text: string; attributes: Attributes }[] = [];
+    for (const item of this.chunks.flatMap((chunk) => chunk.items)) {
+      let run = runs.at(-1);
+      if (
+        !run ||
+        (run.text && (item.deleted || !sameAttributes(run.attributes, item.attributes)))
+      ) {
+        run = { deleted: 0, text: "", attributes: NO_ATTRIBUTES };
+        runs.push(run);
+      }
+      if (item.deleted) {
+        run.deleted++;
+      } else {
+        run.text += item.char;
+        run.attributes = item.attributes;
+      }
+    }
+    return runs;
+  }
+
+  private placeOf(item: Item): { chunk: Chunk; index: number } {
+    if (!item.chunk) throw new RangeError("The item is not in a message.");
+    return { chunk: item.chunk, index: item.chunk.items.indexOf(item) };
+  }
+
+  private savedRange(from: number, count: number): Item[] {
+    const result: Item[] = [];
+    let skip = from;
+    for (const chunk of this.chunks) {
+      if (skip >= chunk.saved) {
+        skip -= chunk.saved;
+        continue;
+      }
+      for (const item of chunk.items) {
+        if (item.unsaved) continue;
+        if (skip > 0) skip--;
+        else if (result.push(item) === count) return result;
+      }
+    }
+    return result;
+  }
+
+  /** Goes after any unsaved items in the gap: the host orders those later, so they stand left. */
+  private insertBeforeSaved(position: number, items: readonly Item[]): void {
+    const [right] = this.savedRange(position, 1);
+    const last = this.chunks.at(-1);
+    if (right) {
+      const { chunk, index } = this.placeOf(right);
+      this.insertAt(chunk, index, items);
+    } else if (last && (position === 0 || this.beforeSaved(position))) {
+      this.insertAt(last, last.items.length, items);
+    } else {
+      throw new RangeError("An insert lies past its message's end.");
+    }
+  }
+
+  private insertAt(chunk: Chunk, index: number, items: readonly Item[]): void {
+    this.size += items.length;
+    for (const item of items) {
+      if (!item.deleted) this.length++;
+      if (item.char === ANCHOR_MARKER) this.allAnchors.push(item);
+    }
+    if (chunk.items.length + items.length <= 2 * CHUNK_ITEMS) {
+      chunk.items.splice(index, 0, ...items);
+      for (const item of items) chunk.adopt(item);
+      return;
+    }
+    const all = chunk.items.slice(0, index).concat(items, chunk.items.slice(index));
+    const parts: Chunk[] = [];
+    for (let from = 0; from < all.length; from += CHUNK_ITEMS) {
+      parts.push(new Chunk(all.slice(from, from + CHUNK_ITEMS)));
+    }
+    this.chunks.splice(this.chunks.indexOf(chunk), 1, ...parts);
+  }
+}
+
+function formatUnmasked(items: readonly Item[], patch: Attributes): void {
+  const apply = patcher(patch);
+  for (const item of items) {
+    const { masks, attributes } = item;
+    item.attributes = masks
+      ? patched(attributes, new Map([...patch].filter(([key]) => !masks.has(key))))
+      : apply(attributes);
+  }
+}

@@ -1,0 +1,207 @@
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { ContentSchema } from "../generated/lattice/document_pb";
+import { decodeAttributes, decodeRole, encodeAttributes, encodeRole } from "./codec";
+import type { Item } from "./item-list";
+import { Message } from "./message";
+import type { Change, Op, Role } from "./ops";
+
+/** An op that was applied here, with the items that it marked. */
+export interface LocalOp {
+  readonly op: Op;
+  readonly marked?: readonly Item[];
+}
+
+/** Where an edit ended, which is where its writer's caret is. */
+export interface EditEnd {
+  readonly message: Message;
+  readonly item: Item | undefined;
+}
+
+/**
+ * A conversation as one writer sees it: some version of the host's, plus the writer's unsaved ops.
+ *
+ * Incoming ops are never transformed against unsaved ones. Unsaved items and formats are marked
+ * instead, and incoming positions skip the marks, so the cost does not grow with the backlog.
+ */
+export class LocalDocument {
+  /** Grows when the tree of messages, the participants or the attributes change. */
+  outlineRevision = 0;
+  private readonly byId = new Map<number, Message>();
+  private readonly savedMessages: Message[] = [];
+  private readonly unsavedMessages = new Set<Message>();
+  private readonly savedSettings = new Settings();
+  private readonly unsavedSettings: Op[] = [];
+  private settings = new Settings();
+
+  /** Reads a lattice.document.Content. */
+  static load(bytes: Uint8Array): LocalDocument {
+    const content = fromBinary(ContentSchema, bytes);
+    const document = new LocalDocument();
+    const { participants, attributes } = document.savedSettings;
+    for (const { address, role } of content.participants) {
+      participants.set(address, decodeRole(role));
+    }
+    for (const { key, value } of content.attributes) attributes.set(key, value);
+    for (const { id, parent, author, timeMs, deleted, runs } of content.messages) {
+      const message = new Message(
+        { id: Number(id), parent: Number(parent), author, timeMs: Number(timeMs) },
+        runs.map(({ deleted, text, attributes }) => ({
+          deleted,
+          text,
+          attributes: decodeAttributes(attributes),
+        })),
+      );
+      message.deleted = deleted;
+      document.addSaved(message);
+    }
+    document.mergeSettings();
+    return document;
+  }
+
+  get participants(): ReadonlyMap<string, Role> {
+    return this.settings.participants;
+  }
+
+  get attributes(): ReadonlyMap<string, string> {
+    return this.settings.attributes;
+  }
+
+  /** In the host's order. Unsaved ones come last, where the host will put them. */
+  get messages(): Message[] {
+    return [...this.savedMessages, ...this.unsavedMessages];
+  }
+
+  message(id: number): Message | undefined {
+    return this.byId.get(id);
+  }
+
+  /** Applies another writer's change. Returns where its last edit ended. */
+  applyRemote({ author, timeMs, ops }: Change): EditEnd | undefined {
+    let end: EditEnd | undefined;
+    for (const op of ops) {
+      if (op.kind === "edit") {
+        const message = this.require(op.message);
+        const wasGone = message.gone;
+        end = { message, item: message.items.applyRemote(op.steps, author) };
+        this.edited(message, wasGone);
+      } else if (op.kind === "addMessage") {
+        this.addSaved(new Message({ id: op.id, parent: op.parent, author, timeMs }));
+      } else if (op.kind === "deleteMessage") {
+        this.markDeleted(this.require(op.id));
+      } else {
+        this.savedSettings.apply(op);
+        this.mergeSettings();
+      }
+    }
+    return end;
+  }
+
+  /** Clears the marks of the writer's oldest unsaved ops, when their entry comes in its turn. */
+  confirm(ops: readonly LocalOp[], timeMs: number): void {
+    for (const { op, marked = [] } of ops) {
+      if (op.kind === "edit") {
+        const { items } = this.require(op.message);
+        const [step] = op.steps;
+        if (step?.kind === "insert") for (const item of marked) items.markSaved(item);
+        if (step?.kind === "format")
+          for (const item of marked) unmask(item, step.attributes.keys());
+      } else if (op.kind === "addMessage") {
+        const message = this.require(op.id);
+        message.timeMs = timeMs;
+        this.unsavedMessages.delete(message);
+        this.addSaved(message);
+      } else if (op.kind !== "deleteMessage") {
+        this.unsavedSettings.shift();
+        this.savedSettings.apply(op);
+      }
+    }
+  }
+
+  /** The lattice.document.Content. With nothing unsaved, it equals the servers' byte for byte. */
+  content(): Uint8Array {
+    const participants = [...this.participants]
+      .map(([address, role]) => ({ address, role: encodeRole(role) }))
+      .sort((a, b) => (a.address < b.address ? -1 : 1));
+    const messages = this.messages.map(({ id, parent, author, timeMs, deleted, runs }) => ({
+      id: BigInt(id),
+      parent: BigInt(parent),
+      author,
+      timeMs: BigInt(timeMs),
+      deleted,
+      runs: runs.map((run) => ({ ...run, attributes: encodeAttributes(run.attributes) })),
+    }));
+    const attributes = encodeAttributes(this.attributes);
+    return toBinary(ContentSchema, create(ContentSchema, { participants, attributes, messages }));
+  }
+
+  // The rest is for Edits, which makes the ops that go with these changes.
+
+  addUnsaved(message: Message): void {
+    this.byId.set(message.id, message);
+    this.unsavedMessages.add(message);
+    this.outlineRevision++;
+  }
+
+  setUnsaved(op: Op): void {
+    this.unsavedSettings.push(op);
+    this.mergeSettings();
+  }
+
+  markDeleted(message: Message): void {
+    message.deleted = true;
+    message.revision++;
+    this.outlineRevision++;
+  }
+
+  edited(message: Message, wasGone: boolean): void {
+    message.revision++;
+    if (message.gone !== wasGone) this.outlineRevision++;
+  }
+
+  private addSaved(message: Message): void {
+    this.byId.set(message.id, message);
+    this.savedMessages.push(message);
+    this.outlineRevision++;
+  }
+
+  private mergeSettings(): void {
+    this.settings = new Settings(this.savedSettings);
+    for (const op of this.unsavedSettings) this.settings.apply(op);
+    this.outlineRevision++;
+  }
+
+  private require(id: number): Message {
+    const message = this.byId.get(id);
+    if (!message) throw new RangeError(`There is no message ${id}.`);
+    return message;
+  }
+}
+
+/** All of a conversation but its messages. The last op on a key wins. */
+class Settings {
+  readonly participants: Map<string, Role>;
+  readonly attributes: Map<string, string>;
+
+  constructor(from?: Settings) {
+    this.participants = new Map(from?.participants);
+    this.attributes = new Map(from?.attributes);
+  }
+
+  apply(op: Op): void {
+    if (op.kind === "setParticipant") this.participants.set(op.address, op.role);
+    if (op.kind === "removeParticipant") this.participants.delete(op.address);
+    if (op.kind === "setAttribute" && op.value !== "") this.attributes.set(op.key, op.value);
+    if (op.kind === "setAttribute" && op.value === "") this.attributes.delete(op.key);
+  }
+}
+
+function unmask(item: Item, keys: Iterable<string>): void {
+  const { masks } = item;
+  if (!masks) return;
+  for (const key of keys) {
+    const count = masks.get(key) ?? 0;
+    if (count > 1) masks.set(key, count - 1);
+    else masks.delete(key);
+  }
+  if (masks.size === 0) item.masks = undefined;
+}

@@ -1,0 +1,51 @@
+import { ItemList } from "./item-list";
+import type { Run } from "./ops";
+
+export interface MessageHeader {
+  readonly id: number;
+  /** 0 at the top level. */
+  readonly parent: number;
+  readonly author: string;
+  readonly timeMs: number;
+}
+
+export class Message implements MessageHeader {
+  readonly id: number;
+  readonly parent: number;
+  readonly author: string;
+  /** The host's clock, or this device's until the message is saved. */
+  timeMs: number;
+  deleted = false;
+  /** Grows with every change to the message. */
+  revision = 0;
+  /** Most messages of a long conversation are never looked at, so items are made on first use. */
+  private body: ItemList | readonly Run[];
+
+  constructor(header: MessageHeader, runs: readonly Run[] = []) {
+    this.id = header.id;
+    this.parent = header.parent;
+    this.author = header.author;
+    this.timeMs = header.timeMs;
+    this.body = runs;
+  }
+
+  get items(): ItemList {
+    if (!(this.body instanceof ItemList)) this.body = new ItemList(this.body);
+    return this.body;
+  }
+
+  get runs(): readonly Run[] {
+    return this.body instanceof ItemList ? this.body.runs() : this.body;
+  }
+
+  get text(): string {
+    return this.body instanceof ItemList
+      ? this.body.slice().reduce((text, item) => text + item.char, "")
+      : this.body.reduce((text, run) => text + run.text, "");
+  }
+
+  /** A deleted message stays while it has items that nobody deleted. */
+  get gone(): boolean {
+    return this.deleted && this.items.length === 0;
+  }
+}

@@ -1,0 +1,44 @@
+import type { Attributes } from "./attributes";
+
+export type Role = "reader" | "editor" | "owner";
+
+/** Keeps some items, then acts. Counts include deleted items. */
+export type Step = { readonly keep: number } & (
+  | { readonly kind: "insert"; readonly text: string; readonly attributes: Attributes }
+  | { readonly kind: "delete"; readonly count: number }
+  | { readonly kind: "format"; readonly count: number; readonly attributes: Attributes }
+);
+
+export type Op =
+  | { readonly kind: "edit"; readonly message: number; readonly steps: readonly Step[] }
+  | { readonly kind: "addMessage"; readonly id: number; readonly parent: number }
+  | { readonly kind: "deleteMessage"; readonly id: number }
+  | { readonly kind: "setParticipant"; readonly address: string; readonly role: Role }
+  | { readonly kind: "removeParticipant"; readonly address: string }
+  | { readonly kind: "setAttribute"; readonly key: string; readonly value: string };
+
+/** One version of a history, rebased so that it applies to the version before. */
+export interface Change {
+  readonly author: string;
+  readonly writer: number;
+  readonly number: number;
+  readonly timeMs: number;
+  readonly ops: readonly Op[];
+}
+
+/** Text whose items share their attributes. */
+export interface Span {
+  readonly text: string;
+  readonly attributes: Attributes;
+}
+
+/** Deleted items, then a span. */
+export interface Run extends Span {
+  readonly deleted: number;
+}
+
+/** A random id for a writer or a message: not 0, and below 2^53. */
+export function randomId(): number {
+  const [bits = 0n] = crypto.getRandomValues(new BigUint64Array(1));
+  return Number(bits >> 11n) || 1;
+}

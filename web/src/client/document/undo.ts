@@ -1,0 +1,93 @@
+import { type Edits, type Effect, spansOf, stretchesOf } from "./edits";
+import type { Item } from "./item-list";
+import type { Message } from "./message";
+
+const MAX_GROUPS = 200;
+
+/**
+ * Undo and redo of one writer's own edits to one message. It remembers items, so whatever others
+ * have done among them stays as it is.
+ */
+export class UndoHistory {
+  private readonly done: Effect[][] = [];
+  private readonly undone: Effect[][] = [];
+  /** A deleted item never comes back. Undo inserts a copy, which older effects then refer to. */
+  private readonly copies = new WeakMap<Item, Item>();
+
+  constructor(private readonly message: Message) {}
+
+  get canUndo(): boolean {
+    return this.done.length > 0;
+  }
+
+  get canRedo(): boolean {
+    return this.undone.length > 0;
+  }
+
+  /** With `join`, these effects are undone together with the last ones. */
+  record(effects: readonly Effect[], join: boolean): void {
+    if (effects.length === 0) return;
+    const last = join ? this.done.pop() : undefined;
+    this.done.push([...(last ?? []), ...effects]);
+    if (this.done.length > MAX_GROUPS) this.done.shift();
+    this.undone.length = 0;
+  }
+
+  /** Returns the item that the caret belongs after, if anything changed. */
+  undo(edits: Edits): Item | undefined {
+    return this.revert(edits, this.done, this.undone);
+  }
+
+  redo(edits: Edits): Item | undefined {
+    return this.revert(edits, this.undone, this.done);
+  }
+
+  private revert(edits: Edits, from: Effect[][], to: Effect[][]): Item | undefined {
+    const start = edits.effects.length;
+    for (const effect of from.pop()?.toReversed() ?? []) this.invert(edits, effect);
+    const effects = edits.effects.slice(start).filter((effect) => effect.items.length > 0);
+    if (effects.length > 0) to.push(effects);
+    return effects.at(-1)?.items.at(-1);
+  }
+
+  private invert(edits: Edits, effect: Effect): void {
+    const items = effect.items.map((item) => this.latest(item));
+    if (effect.kind === "format") this.restoreAttributes(edits, items, effect);
+    else if (effect.kind === "insert") edits.delete(this.message, items);
+    else this.reinsert(edits, items);
+  }
+
+  /** Each stretch goes back beside its own tombstones, around what others typed in between. */
+  private reinsert(edits: Edits, deleted: readonly Item[]): void {
+    for (const { items } of stretchesOf(this.message, deleted)) {
+      const copies = edits.insert(this.message, items.at(-1), spansOf(items));
+      items.forEach((item, i) => this.copies.set(item, copies[i] ?? item));
+    }
+  }
+
+  private restoreAttributes(
+    edits: Edits,
+    items: readonly Item[],
+    { before, patch }: Effect & { kind: "format" },
+  ): void {
+    for (const [key, value] of patch) {
+      const byOldValue = new Map<string, Item[]>();
+      items.forEach((item, i) => {
+        // Someone else's later value stands.
+        if ((item.attributes.get(key) ?? "") !== value) return;
+        const old = before[i]?.get(key) ?? "";
+        const group = byOldValue.get(old) ?? [];
+        group.push(item);
+        byOldValue.set(old, group);
+      });
+      for (const [old, group] of byOldValue) {
+        edits.format(this.message, group, new Map([[key, old]]));
+      }
+    }
+  }
+
+  private latest(item: Item): Item {
+    const copy = this.copies.get(item);
+    return copy ? this.latest(copy) : item;
+  }
+}

@@ -1,0 +1,166 @@
+import { fromBinary } from "@bufbuild/protobuf";
+import { decodeChange } from "./document/codec";
+import type { Change } from "./document/ops";
+import { UpdateSchema } from "./generated/lattice/client_pb";
+
+/** For a response's headers. Its body may take as long as it needs. */
+const ANSWER_TIMEOUT_MS = 15_000;
+
+export interface Credentials {
+  readonly address: string;
+  readonly token: string;
+}
+
+export interface InboxEntry {
+  readonly id: string;
+  readonly title?: string;
+  readonly snippet?: string;
+  readonly version: number;
+  readonly readVersion: number;
+  readonly unread: number;
+  readonly updatedMs: number;
+  readonly participants: readonly { readonly address: string }[];
+  /** `conversation#message`, for a private reply. */
+  readonly parent?: string | null;
+}
+
+export interface InboxPage {
+  readonly conversations: readonly InboxEntry[];
+  readonly next?: string | null;
+}
+
+export interface RefusedText {
+  readonly id: string;
+  readonly conversation: string;
+  readonly reason: string;
+  readonly text: string;
+  readonly timeMs: number;
+}
+
+export interface TokenInfo {
+  readonly id: string;
+  readonly label: string;
+  readonly createdMs: number;
+}
+
+export type ExportFormat = "markdown" | "html" | "history";
+
+export class HttpError extends Error {
+  /** `status` is 0 when no node answered. */
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+interface Call {
+  readonly method?: string;
+  readonly query?: Readonly<Record<string, string | number | undefined>>;
+  readonly body?: object;
+  readonly accept?: string;
+}
+
+/** The calls of the HTTP API that an interactive client needs beside its socket. */
+export class HttpApi {
+  constructor(
+    private readonly nodes: () => readonly string[],
+    private readonly token?: string,
+  ) {}
+
+  signIn(name: string, password: string): Promise<Credentials> {
+    return this.json("sign-in", { method: "POST", body: { name, password } });
+  }
+
+  async signOut(): Promise<void> {
+    await this.call("sign-out", { method: "POST" });
+  }
+
+  server(): Promise<{ readonly domain: string; readonly nodes: readonly string[] }> {
+    return this.json("server");
+  }
+
+  inbox(query: { q?: string; parent?: string; after?: string; limit: number }): Promise<InboxPage> {
+    return this.json("conversations", { query });
+  }
+
+  async markRead(conversation: string, version: number): Promise<void> {
+    await this.call(`conversations/${conversation}/read`, { method: "PUT", body: { version } });
+  }
+
+  async changes(conversation: string, after: number, limit: number): Promise<Change[]> {
+    const response = await this.call(`conversations/${conversation}/changes`, {
+      query: { after, limit },
+      accept: "application/x-protobuf",
+    });
+    const update = fromBinary(UpdateSchema, new Uint8Array(await response.arrayBuffer()));
+    return update.changes.map(decodeChange);
+  }
+
+  async export(conversation: string, format: ExportFormat): Promise<Blob> {
+    const path = `conversations/${conversation}/export`;
+    return (await this.call(path, { query: { format }, accept: "*/*" })).blob();
+  }
+
+  async refused(): Promise<RefusedText[]> {
+    return (await this.json<{ refused: RefusedText[] }>("refused")).refused;
+  }
+
+  async discardRefused(id: string): Promise<void> {
+    await this.call(`refused/${encodeURIComponent(id)}`, { method: "DELETE" });
+  }
+
+  async tokens(): Promise<TokenInfo[]> {
+    return (await this.json<{ tokens: TokenInfo[] }>("tokens")).tokens;
+  }
+
+  async issueToken(label: string): Promise<string> {
+    return (await this.json<{ token: string }>("tokens", { method: "POST", body: { label } }))
+      .token;
+  }
+
+  async revokeToken(id: string): Promise<void> {
+    await this.call(`tokens/${encodeURIComponent(id)}`, { method: "DELETE" });
+  }
+
+  private async json<Result>(path: string, call?: Call): Promise<Result> {
+    return (await (await this.call(path, call)).json()) as Result;
+  }
+
+  /** Goes on to the next node when one is down or not ready. */
+  private async call(path: string, call: Call = {}): Promise<Response> {
+    let error = new HttpError(0, "Your server cannot be reached.");
+    for (const node of this.nodes()) {
+      const response = await this.fetchFrom(node, path, call).catch(() => undefined);
+      if (response?.ok) return response;
+      if (response) error = await errorOf(response);
+      if (response && response.status !== 503) break;
+    }
+    throw error;
+  }
+
+  private async fetchFrom(node: string, path: string, call: Call): Promise<Response> {
+    const url = new URL(`/v1/${path}`, node);
+    for (const [key, value] of Object.entries(call.query ?? {})) {
+      if (value !== undefined) url.searchParams.set(key, String(value));
+    }
+    const headers = new Headers({ Accept: call.accept ?? "application/json" });
+    if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
+    if (call.body) headers.set("Content-Type", "application/json");
+    const abort = new AbortController();
+    const timer = setTimeout(() => abort.abort(), ANSWER_TIMEOUT_MS);
+    try {
+      const body = call.body && JSON.stringify(call.body);
+      return await fetch(url, { method: call.method, headers, body, signal: abort.signal });
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
+
+async function errorOf(response: Response): Promise<HttpError> {
+  const body = (await response.json().catch(() => ({}))) as { error?: { message?: string } };
+  const message = body.error?.message ?? `Your server answered with status ${response.status}.`;
+  return new HttpError(response.status, message);
+}

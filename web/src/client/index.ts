@@ -1,0 +1,24 @@
+// The client library. It needs no DOM; docs/web-app.md shows its use from Node.
+export {
+  type Attributes,
+  attributesOf,
+  difference,
+  NO_ATTRIBUTES,
+  sameAttributes,
+} from "./document/attributes";
+export { Edits, newMessage, spansOf } from "./document/edits";
+export { ANCHOR_MARKER, Item, itemsOf, LINE_MARKER } from "./document/item-list";
+export { LimitError } from "./document/limits";
+export { LocalDocument } from "./document/local-document";
+export type { Message } from "./document/message";
+export type { Change, Op, Role, Span } from "./document/ops";
+export { UndoHistory } from "./document/undo";
+export * from "./http-api";
+export * from "./names";
+export { Client, type ClientOptions } from "./session/client";
+export type { ConnectionState, Socket } from "./session/connection";
+export type { Access, Conversation, HostStatus } from "./session/conversation";
+export { Listeners } from "./session/listeners";
+export type { Refusal, SaveState, SubmissionStore } from "./session/outbox";
+export { type Peer, type Place, samePlace } from "./session/presence";
+export type { Submission } from "./session/writer";

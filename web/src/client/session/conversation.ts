@@ -1,0 +1,228 @@
+import { decodeChange } from "../document/codec";
+import { Edits } from "../document/edits";
+import { LocalDocument } from "../document/local-document";
+import * as wire from "../generated/lattice/client_pb";
+import type { Outgoing } from "./connection";
+import { Listeners } from "./listeners";
+import type { Outbox, SaveState } from "./outbox";
+import { type Place, Presence, samePlace } from "./presence";
+import { typedText } from "./typed-text";
+import { firstHead, type Head, Writer } from "./writer";
+
+const CURSOR_GAP_MS = 120;
+const CURSOR_REPEAT_MS = 5000;
+
+/**
+ * - loading: waiting for a snapshot, at first or after a refusal. Any document is out of date.
+ * - open: takes edits, connected or not.
+ * - notFound, removed, tooMany: the server sends no more, until `reopen`.
+ */
+export type Access = "loading" | "open" | "notFound" | "removed" | "tooMany";
+
+export type HostStatus =
+  | { readonly state: "live" | "unreachable" }
+  | { readonly state: "catchingUp"; readonly version: number; readonly target: number }
+  | { readonly state: "stopped"; readonly reason: string };
+
+export interface ConversationParts {
+  readonly address: string;
+  readonly outbox: Outbox;
+  readonly send: (message: Outgoing) => void;
+}
+
+/** One open conversation: its document, its writer, and the people in it. Get one from Client. */
+export class Conversation {
+  /** Fires after anything here has changed. */
+  readonly changes = new Listeners();
+  readonly presence = new Presence(() => this.changes.notify());
+  access: Access = "loading";
+  host: HostStatus = { state: "live" };
+  /** Each snapshot makes a new one. */
+  document: LocalDocument | undefined;
+  private head: Head = { version: 0, hash: new Uint8Array() };
+  private writer: Writer;
+  private place: Place | undefined;
+  private cursorSentMs = 0;
+  private cursorTimer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    readonly id: string,
+    private readonly parts: ConversationParts,
+    create: boolean,
+  ) {
+    this.writer = new Writer(id, parts.address);
+    if (create) {
+      this.document = new LocalDocument();
+      this.head = firstHead(id);
+      this.access = "open";
+    }
+  }
+
+  /** The last version of the host's that the document holds. */
+  get version(): number {
+    return this.head.version;
+  }
+
+  get saveState(): SaveState {
+    return this.parts.outbox.state(this.id);
+  }
+
+  /** Why the server is not taking deltas just now, if it has said so. */
+  get deferral(): string | undefined {
+    return this.parts.outbox.of(this.id).find((backlog) => backlog.deferral)?.deferral?.reason;
+  }
+
+  get canEdit(): boolean {
+    const role = this.document?.participants.get(this.parts.address);
+    return this.access === "open" && (role === "editor" || role === "owner");
+  }
+
+  /** Unsaved typing of earlier writers. The document does not show it until the host has it. */
+  earlierTyping(): string {
+    const earlier = this.parts.outbox.of(this.id).filter((it) => it.writer !== this.writer.id);
+    return earlier.map((backlog) => typedText(backlog.submissions)).join("\n\n");
+  }
+
+  /** Applies edits here and sends them. If `change` throws, what it did until then still counts. */
+  edit<Result>(change: (edits: Edits) => Result): Result {
+    if (!this.document || this.access !== "open") throw new Error("The conversation is not open.");
+    const edits = new Edits(this.document, this.parts.address);
+    try {
+      return change(edits);
+    } finally {
+      for (const delta of this.writer.write(edits.ops, this.head)) this.parts.outbox.submit(delta);
+    }
+  }
+
+  /** Shows others where this writer is. They infer moves that come with an edit. */
+  moveCursor(place: Place | undefined, byEdit = false): void {
+    if (samePlace(place, this.place)) return;
+    this.place = place;
+    if (!byEdit) this.scheduleCursor(this.cursorSentMs + CURSOR_GAP_MS - Date.now());
+  }
+
+  /** Asks again for a conversation that the server closed. */
+  reopen(): void {
+    if (this.access !== "open" && this.access !== "loading") this.reload();
+  }
+
+  // The rest is for Client.
+
+  sendOpen(): void {
+    if (this.access !== "open" && this.access !== "loading") return;
+    const resume = this.access === "open";
+    this.host = { state: "live" };
+    this.parts.send({
+      case: "open",
+      value: {
+        conversation: this.id,
+        version: BigInt(this.version),
+        hash: resume ? this.head.hash : undefined,
+        create: resume && this.version === 0,
+      },
+    });
+    this.scheduleCursor(0);
+  }
+
+  receiveSnapshot({ version, hash, content }: wire.Snapshot): void {
+    if (this.access !== "loading") return;
+    this.document = LocalDocument.load(content);
+    this.head = { version: Number(version), hash: hash.slice() };
+    this.access = "open";
+    this.scheduleCursor(0);
+  }
+
+  receiveUpdate({ version, hash, changes }: wire.Update): void {
+    const { document } = this;
+    if (!document || this.access !== "open") return;
+    if (Number(version) - changes.length !== this.version) {
+      this.reload();
+      return;
+    }
+    for (const change of changes.map(decodeChange)) {
+      const mine = change.author === this.parts.address;
+      if (mine) this.parts.outbox.saved(change.writer, change.number);
+      if (mine && change.writer === this.writer.id) {
+        document.confirm(this.writer.confirm(change.number), change.timeMs);
+      } else {
+        const end = document.applyRemote(change);
+        if (end && !mine) this.presence.edited(change, end);
+      }
+    }
+    this.head = { version: Number(version), hash: hash.slice() };
+  }
+
+  receiveCursors({ cursors }: wire.Cursors): void {
+    if (!this.document || this.access !== "open") return;
+    for (const cursor of cursors) {
+      if (cursor.author !== this.parts.address) this.presence.receive(cursor, this.document);
+    }
+  }
+
+  receiveStatus({ state, version, target, reason }: wire.Status): void {
+    if (state === wire.Status_State.CATCHING_UP) {
+      this.host = { state: "catchingUp", version: Number(version), target: Number(target) };
+    } else if (state === wire.Status_State.STOPPED) {
+      this.host = { state: "stopped", reason };
+    } else {
+      this.host = { state: state === wire.Status_State.HOST_UNREACHABLE ? "unreachable" : "live" };
+    }
+  }
+
+  receiveClosed({ cause }: wire.Closed): void {
+    if (cause === wire.Closed_Cause.DIVERGED) {
+      this.head = { version: 0, hash: new Uint8Array() };
+      this.reload();
+      return;
+    }
+    this.stop();
+    if (cause === wire.Closed_Cause.TOO_MANY) this.access = "tooMany";
+    else
+      this.access = cause === wire.Closed_Cause.REMOVED || this.document ? "removed" : "notFound";
+  }
+
+  /** The document holds edits that will never be saved, so it starts again from a snapshot. */
+  receiveRefusal(writer: number): void {
+    if (writer === this.writer.id && this.access === "open") this.reload();
+  }
+
+  close(): void {
+    this.stop();
+    this.parts.send({ case: "close", value: this.id });
+  }
+
+  private reload(): void {
+    this.close();
+    this.writer = new Writer(this.id, this.parts.address);
+    this.access = "loading";
+    this.sendOpen();
+  }
+
+  private stop(): void {
+    clearTimeout(this.cursorTimer);
+    this.place = undefined;
+    this.presence.clear();
+  }
+
+  private scheduleCursor(delayMs: number): void {
+    clearTimeout(this.cursorTimer);
+    this.cursorTimer = setTimeout(() => this.sendCursor(), Math.max(0, delayMs));
+  }
+
+  private sendCursor(): void {
+    if (this.access !== "open") return;
+    const { place } = this;
+    const cursor = {
+      author: this.parts.address,
+      writer: BigInt(this.writer.id),
+      version: BigInt(this.version),
+      number: BigInt(this.writer.lastNumber),
+      message: BigInt(place?.message.id ?? 0),
+      anchor: place?.message.items.positionAfter(place.anchor),
+      head: place?.message.items.positionAfter(place.head),
+    };
+    this.parts.send({ case: "cursors", value: { conversation: this.id, cursors: [cursor] } });
+    this.cursorSentMs = Date.now();
+    this.scheduleCursor(CURSOR_REPEAT_MS);
+  }
+}

@@ -1,0 +1,152 @@
+import type * as wire from "../generated/lattice/client_pb";
+import type { Outgoing } from "./connection";
+import { typedText } from "./typed-text";
+import type { Submission } from "./writer";
+
+/** Where the least advanced edit is: on this device, held by the user's server, or saved. */
+export type SaveState = "device" | "held" | "saved";
+
+export interface Refusal {
+  readonly conversation: string;
+  readonly writer: number;
+  readonly reason: string;
+  /** What the refused deltas would have added. */
+  readonly text: string;
+}
+
+/** Keeps deltas beyond the life of a Client. Calls must take effect in order. */
+export interface SubmissionStore {
+  add(submission: Submission): void;
+  /** The writer's deltas up to `number` are saved. */
+  saved(writer: number, number: number): void;
+  /** The rest of the writer's deltas will never be saved. */
+  refused(refusal: Refusal): void;
+}
+
+export interface OutboxParts {
+  readonly send: (message: Outgoing) => void;
+  readonly store: SubmissionStore | undefined;
+  readonly changed: (conversation: string) => void;
+  readonly refused: (refusal: Refusal) => void;
+}
+
+/** One writer's deltas that the host has not answered, in order. */
+export interface Backlog {
+  readonly conversation: string;
+  readonly writer: number;
+  readonly submissions: Submission[];
+  heldNumber: number;
+  /** Set while the server has asked for a pause. */
+  deferral?: { readonly reason: string; readonly timer: ReturnType<typeof setTimeout> };
+}
+
+/** Sends each delta at once, and again until it is saved or refused, whatever is open. */
+export class Outbox {
+  private readonly backlogs = new Map<number, Backlog>();
+
+  constructor(private readonly parts: OutboxParts) {}
+
+  of(conversation: string): readonly Readonly<Backlog>[] {
+    return [...this.backlogs.values()].filter((backlog) => backlog.conversation === conversation);
+  }
+
+  state(conversation?: string): SaveState {
+    const backlogs = conversation ? this.of(conversation) : [...this.backlogs.values()];
+    if (backlogs.length === 0) return "saved";
+    const held = backlogs.every((it) => it.submissions.at(-1)?.number === it.heldNumber);
+    return held ? "held" : "device";
+  }
+
+  submit(submission: Submission): void {
+    this.resume(submission);
+    this.parts.store?.add(submission);
+  }
+
+  /** Takes over a delta that is already in the store. */
+  resume(submission: Submission): void {
+    const { conversation, writer } = submission;
+    const backlog = this.backlogs.get(writer) ?? {
+      conversation,
+      writer,
+      submissions: [],
+      heldNumber: 0,
+    };
+    this.backlogs.set(writer, backlog);
+    backlog.submissions.push(submission);
+    if (!backlog.deferral) this.send(submission);
+    this.parts.changed(conversation);
+  }
+
+  resendAll(): void {
+    for (const backlog of this.backlogs.values()) this.resend(backlog, 0);
+  }
+
+  held({ writer, number }: wire.Held): void {
+    const backlog = this.backlogs.get(Number(writer));
+    if (!backlog) return;
+    backlog.heldNumber = Math.max(backlog.heldNumber, Number(number));
+    this.parts.changed(backlog.conversation);
+  }
+
+  /** The host takes a writer's deltas in order, so this answers the earlier ones too. */
+  saved(writer: number, number: number): void {
+    const backlog = this.backlogs.get(writer);
+    const first = backlog?.submissions[0];
+    if (!backlog || !first || number < first.number) return;
+    backlog.submissions.splice(0, number - first.number + 1);
+    if (backlog.submissions.length === 0) this.forget(backlog);
+    this.parts.store?.saved(writer, number);
+    this.parts.changed(backlog.conversation);
+  }
+
+  refused({ writer, number, reason }: wire.Refused): void {
+    this.saved(Number(writer), Number(number) - 1);
+    const backlog = this.backlogs.get(Number(writer));
+    if (backlog) this.giveUp(backlog, reason);
+  }
+
+  /** The server rejected a frame without saying which delta. Sending again would never end. */
+  rejected(reason: string): void {
+    for (const backlog of this.backlogs.values()) {
+      if (backlog.submissions.at(-1)?.number !== backlog.heldNumber) this.giveUp(backlog, reason);
+    }
+  }
+
+  deferred({ writer, number, reason, retryMs }: wire.Deferred): void {
+    const backlog = this.backlogs.get(Number(writer));
+    if (!backlog || backlog.deferral) return;
+    const timer = setTimeout(() => this.resend(backlog, Number(number)), retryMs);
+    backlog.deferral = { reason, timer };
+    this.parts.changed(backlog.conversation);
+  }
+
+  close(): void {
+    for (const backlog of this.backlogs.values()) clearTimeout(backlog.deferral?.timer);
+  }
+
+  private giveUp(backlog: Backlog, reason: string): void {
+    const { conversation, writer } = backlog;
+    const refusal = { conversation, writer, reason, text: typedText(backlog.submissions) };
+    this.forget(backlog);
+    this.parts.store?.refused(refusal);
+    this.parts.refused(refusal);
+    this.parts.changed(conversation);
+  }
+
+  private forget(backlog: Backlog): void {
+    clearTimeout(backlog.deferral?.timer);
+    this.backlogs.delete(backlog.writer);
+  }
+
+  private resend(backlog: Backlog, fromNumber: number): void {
+    clearTimeout(backlog.deferral?.timer);
+    backlog.deferral = undefined;
+    for (const submission of backlog.submissions) {
+      if (submission.number >= fromNumber) this.send(submission);
+    }
+  }
+
+  private send({ conversation, bytes }: Submission): void {
+    this.parts.send({ case: "submit", value: { conversation, delta: bytes } });
+  }
+}

@@ -1,0 +1,79 @@
+import { fromBinary } from "@bufbuild/protobuf";
+import { decodeOp } from "../document/codec";
+import { ANCHOR_MARKER } from "../document/item-list";
+import type { Step } from "../document/ops";
+import { DeltaSchema } from "../generated/lattice/document_pb";
+import type { Submission } from "./writer";
+
+/** Text that the writer inserted at consecutive positions. Deleted characters are empty. */
+interface Passage {
+  position: number;
+  chars: string[];
+}
+
+/**
+ * What a writer typed in some deltas, for people to read when the document itself is not at hand.
+ *
+ * Positions compare only between deltas with the same base version. So a backspace removes a letter
+ * only within one base, and across bases text is kept in the order typed: nothing is ever dropped.
+ */
+export function typedText(submissions: readonly Submission[]): string {
+  const texts = new Map<number, string>();
+  let passages = new Map<number, Passage[]>();
+  const settle = () => {
+    for (const [message, list] of passages) {
+      const text = list.map(({ chars }) => chars.join("")).filter((part) => part !== "");
+      texts.set(message, (texts.get(message) ?? "") + text.join(" … "));
+    }
+    passages = new Map();
+  };
+  let baseVersion: bigint | undefined;
+  for (const { bytes } of submissions) {
+    const delta = fromBinary(DeltaSchema, bytes);
+    if (delta.baseVersion !== baseVersion) settle();
+    baseVersion = delta.baseVersion;
+    for (const op of delta.ops.map(decodeOp)) {
+      if (op.kind !== "edit") continue;
+      const list = passages.get(op.message) ?? [];
+      passages.set(op.message, list);
+      applySteps(list, op.steps);
+    }
+  }
+  settle();
+  return [...texts.values()].join("\n\n").replaceAll(ANCHOR_MARKER, "").trim();
+}
+
+function applySteps(passages: Passage[], steps: readonly Step[]): void {
+  let position = 0;
+  for (const step of steps) {
+    position += step.keep;
+    if (step.kind === "insert") {
+      const chars = [...step.text];
+      insert(passages, position, chars);
+      position += chars.length;
+      continue;
+    }
+    for (const passage of step.kind === "delete" ? passages : []) {
+      const from = position - passage.position;
+      passage.chars.fill("", Math.max(0, from), Math.max(0, from + step.count));
+    }
+    position += step.count;
+  }
+}
+
+function insert(passages: Passage[], position: number, chars: string[]): void {
+  const around = passages.find(
+    (passage) =>
+      passage.position <= position && position <= passage.position + passage.chars.length,
+  );
+  for (const passage of passages) {
+    if (passage !== around && passage.position >= position) passage.position += chars.length;
+  }
+  if (around) {
+    const at = position - around.position;
+    around.chars = around.chars.slice(0, at).concat(chars, around.chars.slice(at));
+  } else {
+    passages.push({ position, chars });
+    passages.sort((a, b) => a.position - b.position);
+  }
+}

@@ -1,0 +1,87 @@
+import { create, toBinary } from "@bufbuild/protobuf";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { encodeOp } from "../document/codec";
+import { LIMITS } from "../document/limits";
+import type { LocalOp } from "../document/local-document";
+import { randomId } from "../document/ops";
+import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
+
+const LINK_BYTES = 16;
+
+/** A version and its history hash. */
+export interface Head {
+  readonly version: number;
+  readonly hash: Uint8Array;
+}
+
+/** A delta as it is stored and sent. Its bytes never change. */
+export interface Submission {
+  readonly conversation: string;
+  readonly writer: number;
+  readonly number: number;
+  readonly bytes: Uint8Array;
+}
+
+export function firstHead(conversation: string): Head {
+  return {
+    version: 0,
+    hash: sha256(new TextEncoder().encode(`lattice-conversation-1:${conversation}`)),
+  };
+}
+
+/** Numbers and chains one open editor's deltas, and remembers their ops until they come back. */
+export class Writer {
+  lastNumber = 0;
+  private previous = new Uint8Array();
+  private readonly unconfirmed = new Map<number, LocalOp[]>();
+
+  constructor(
+    private readonly conversation: string,
+    private readonly author: string,
+    readonly id = randomId(),
+  ) {}
+
+  /** One delta, unless the ops are too large for one. */
+  write(ops: readonly LocalOp[], base: Head): Submission[] {
+    const batches: { local: LocalOp[]; encoded: Op[]; bytes: number }[] = [];
+    for (const local of ops) {
+      const encoded = encodeOp(local.op);
+      const bytes = toBinary(OpSchema, encoded).length;
+      let batch = batches.at(-1);
+      if (!batch || batch.bytes + bytes > LIMITS.opBytes) {
+        batch = { local: [], encoded: [], bytes: 0 };
+        batches.push(batch);
+      }
+      batch.local.push(local);
+      batch.encoded.push(encoded);
+      batch.bytes += bytes;
+    }
+    return batches.map(({ local, encoded }) => {
+      this.unconfirmed.set(++this.lastNumber, local);
+      return this.submission(encoded, base);
+    });
+  }
+
+  /** The ops of a delta whose entry has arrived. */
+  confirm(number: number): LocalOp[] {
+    const ops = this.unconfirmed.get(number);
+    if (!ops) throw new RangeError(`This writer is not waiting for delta ${number}.`);
+    this.unconfirmed.delete(number);
+    return ops;
+  }
+
+  private submission(ops: Op[], base: Head): Submission {
+    const delta = create(DeltaSchema, {
+      author: this.author,
+      writer: BigInt(this.id),
+      number: BigInt(this.lastNumber),
+      baseVersion: BigInt(base.version),
+      baseHash: base.hash,
+      previous: this.previous,
+      ops,
+    });
+    const bytes = toBinary(DeltaSchema, delta);
+    this.previous = sha256(bytes).slice(0, LINK_BYTES);
+    return { conversation: this.conversation, writer: this.id, number: this.lastNumber, bytes };
+  }
+}

@@ -1,0 +1,55 @@
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { EventEmitter } from "node:events";
+import type { Socket } from "../../src/client";
+import * as wire from "../../src/client/generated/lattice/client_pb";
+import { type Delta, DeltaSchema } from "../../src/client/generated/lattice/document_pb";
+
+type ServerKind = NonNullable<MessageInitShape<typeof wire.ServerMessageSchema>["kind"]>;
+
+/** The far end of one socket, which does only what a test tells it to. */
+export class FakeNode implements Socket {
+  binaryType = "";
+  readonly received: wire.ClientMessage["kind"][] = [];
+  private readonly events = new EventEmitter();
+
+  constructor(readonly url: string) {}
+
+  get submissions(): Uint8Array[] {
+    return this.received.flatMap((kind) => (kind.case === "submit" ? [kind.value.delta] : []));
+  }
+
+  get deltas(): Delta[] {
+    return this.submissions.map((bytes) => fromBinary(DeltaSchema, bytes));
+  }
+
+  get opens(): wire.Open[] {
+    return this.received.flatMap((kind) => (kind.case === "open" ? [kind.value] : []));
+  }
+
+  accept(nodes: string[]): void {
+    this.events.emit("open");
+    this.tell({ case: "welcome", value: { silenceMs: 3000, nodes } });
+  }
+
+  tell(kind: ServerKind): void {
+    const frame = toBinary(
+      wire.ServerFrameSchema,
+      create(wire.ServerFrameSchema, { messages: [{ kind }] }),
+    );
+    this.events.emit("message", { data: frame.slice().buffer });
+  }
+
+  addEventListener(type: string, listener: (event: { data: unknown }) => void): void {
+    this.events.on(type, listener);
+  }
+
+  send(data: Uint8Array): void {
+    this.received.push(
+      ...fromBinary(wire.ClientFrameSchema, data).messages.map(({ kind }) => kind),
+    );
+  }
+
+  close(): void {
+    this.events.emit("close");
+  }
+}

@@ -1,0 +1,65 @@
+// Starts one federation for a whole run. With LATTICE_DIR set, uses the one running in that folder.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import type { TestProject } from "vitest/node";
+
+const PORTS = 19;
+
+export interface Domain {
+  readonly name: string;
+  readonly urls: readonly string[];
+  readonly users: readonly { readonly name: string; readonly password: string }[];
+  readonly pids: readonly number[];
+}
+
+declare module "vitest" {
+  interface ProvidedContext {
+    domains: Domain[];
+  }
+}
+
+export default async function setup(project: TestProject): Promise<() => Promise<void>> {
+  const dir = process.env.LATTICE_DIR ?? mkdtempSync(join(tmpdir(), "lattice-web-"));
+  const stop = process.env.LATTICE_DIR ? () => Promise.resolve() : await up(dir);
+  const { domains } = JSON.parse(readFileSync(join(dir, "federation.json"), "utf8")) as {
+    domains: Domain[];
+  };
+  project.provide("domains", domains);
+  return stop;
+}
+
+async function up(dir: string): Promise<() => Promise<void>> {
+  const options = ["--dir", dir, "--base-port", String(await freePorts())];
+  const child = spawn("../lattice", ["up", ...options], { stdio: ["ignore", "pipe", "inherit"] });
+  const exited = once(child, "exit");
+  for await (const line of createInterface(child.stdout)) {
+    if (!line.startsWith("Ready")) continue;
+    return async () => {
+      child.kill();
+      await exited;
+      rmSync(dir, { recursive: true });
+    };
+  }
+  throw new Error(`./lattice up ended before it was ready. Its logs are in ${dir}.`);
+}
+
+/** The first of enough free ports in a row, below the range that the system hands out. */
+async function freePorts(): Promise<number> {
+  for (;;) {
+    const base = 12_000 + PORTS * Math.floor(Math.random() * 400);
+    const free = await Promise.all(Array.from({ length: PORTS }, (_, i) => isFree(base + i)));
+    if (!free.includes(false)) return base;
+  }
+}
+
+function isFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}

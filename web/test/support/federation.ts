@@ -1,0 +1,79 @@
+import { expect, inject, onTestFinished } from "vitest";
+import WebSocket from "ws";
+import {
+  Client,
+  type Conversation,
+  type Credentials,
+  domainOf,
+  type Edits,
+  HttpApi,
+  userOf,
+} from "../../src/client";
+import type { Domain } from "./federation-setup";
+
+export const ALICE = "alice@alpha.test";
+export const BOB = "bob@beta.test";
+export const CAROL = "carol@gamma.test";
+
+const signIns = new Map<string, Promise<Credentials>>();
+
+export function homeOf(address: string): Domain {
+  return inject("domains").find(({ name }) => name === domainOf(address)) ?? expect.unreachable();
+}
+
+export function passwordOf(address: string): string {
+  return homeOf(address).users.find(({ name }) => name === userOf(address))?.password ?? "";
+}
+
+/** Signs in once for each test file, because signing in is slow on purpose. */
+export function credentialsOf(address: string): Promise<Credentials> {
+  const credentials =
+    signIns.get(address) ??
+    new HttpApi(() => homeOf(address).urls).signIn(userOf(address), passwordOf(address));
+  signIns.set(address, credentials);
+  return credentials;
+}
+
+/** The client library, run from Node for the length of a test. */
+export async function clientOf(address: string): Promise<Client> {
+  const client = new Client({
+    ...(await credentialsOf(address)),
+    nodes: homeOf(address).urls,
+    openSocket: (url) => new WebSocket(url),
+  });
+  onTestFinished(() => client.close());
+  return client;
+}
+
+export async function saved(conversation: Conversation): Promise<void> {
+  await expect.poll(() => conversation.saveState).toBe("saved");
+}
+
+/** Alice starts a conversation with some editors. */
+export async function startConversation(
+  editors: readonly string[],
+  fill?: (edits: Edits) => void,
+): Promise<Conversation> {
+  const conversation = (await clientOf(ALICE)).create();
+  conversation.edit((edits) => {
+    edits.setAttribute("title", expect.getState().currentTestName ?? "");
+    for (const address of editors) edits.setParticipant(address, "editor");
+    fill?.(edits);
+  });
+  await saved(conversation);
+  return conversation;
+}
+
+export async function join(address: string, id: string): Promise<Conversation> {
+  const conversation = (await clientOf(address)).open(id);
+  await expect.poll(() => (conversation.reopen(), conversation.access)).toBe("open");
+  return conversation;
+}
+
+/** Freezes processes of the test federation. They wake when the test ends, if not before. */
+export function freeze(pids: readonly number[]): () => void {
+  const wake = () => pids.forEach((pid) => process.kill(pid, "SIGCONT"));
+  for (const pid of pids) process.kill(pid, "SIGSTOP");
+  onTestFinished(wake);
+  return wake;
+}

@@ -1,0 +1,194 @@
+import { execFileSync } from "node:child_process";
+import {
+  type Browser,
+  type BrowserContext,
+  type BrowserContextOptions,
+  chromium,
+  type Locator,
+  type Page,
+} from "playwright-core";
+import { afterAll, expect, onTestFinished } from "vitest";
+import { credentialsOf, homeOf, passwordOf } from "./federation";
+
+let browser: Promise<Browser> | undefined;
+afterAll(async () => (await browser)?.close());
+
+function launch(): Promise<Browser> {
+  const executablePath = execFileSync("sh", ["-c", "command -v chromium"], {
+    encoding: "utf8",
+  }).trim();
+  return (browser ??= chromium.launch({ executablePath }));
+}
+
+export interface Options extends BrowserContextOptions {
+  /** Lets the test cut this person's sockets. */
+  readonly cuttable?: boolean;
+  readonly signedOut?: boolean;
+}
+
+/** Someone with a browser profile of their own. An error on any of their pages fails the test. */
+export class Person {
+  /** While false, a cuttable person's sockets carry nothing, and nobody is told. */
+  linked = true;
+
+  private constructor(
+    readonly address: string,
+    readonly context: BrowserContext,
+    public page: Page,
+  ) {}
+
+  static async arrive(address: string, conversation = "", options: Options = {}): Promise<Person> {
+    const [origin = ""] = homeOf(address).urls;
+    const accounts = options.signedOut ? [] : [await credentialsOf(address)];
+    const localStorage = [{ name: "lattice.1.accounts", value: JSON.stringify(accounts) }];
+    const context = await (
+      await launch()
+    ).newContext({
+      baseURL: origin,
+      viewport: { width: 1280, height: 800 },
+      storageState: { cookies: [], origins: [{ origin, localStorage }] },
+      permissions: ["clipboard-read", "clipboard-write"],
+      ...options,
+    });
+    const errors: string[] = [];
+    context.on("weberror", (event) => errors.push(event.error().stack ?? ""));
+    const person = new Person(address, context, await context.newPage());
+    onTestFinished(async ({ task }) => {
+      if (task.result?.state === "fail")
+        await person.screenshot(`failed/${task.name} ${address}`).catch(() => undefined);
+      await context.close();
+      expect(errors).toEqual([]);
+    });
+    if (options.cuttable) await person.interceptSockets();
+    await person.page.goto(`/#/${conversation}`);
+    if (conversation) await person.page.locator("article").first().waitFor();
+    return person;
+  }
+
+  async signIn(address = this.address, password = passwordOf(address)): Promise<void> {
+    await this.page.getByLabel("Name").fill(address);
+    await this.page.getByLabel("Password").fill(password);
+    await this.button("Sign in").click();
+  }
+
+  async newTab(conversation = ""): Promise<Page> {
+    const page = await this.context.newPage();
+    await page.goto(`/#/${conversation}`);
+    return page;
+  }
+
+  button(name: string): Locator {
+    return this.page.getByRole("button", { name, exact: true });
+  }
+
+  /** The nth message in the page, from 0. */
+  message(index: number): Locator {
+    return this.page.locator("article:not(.draft)").nth(index);
+  }
+
+  editor(index: number): Locator {
+    return this.message(index).getByRole("textbox");
+  }
+
+  get composer(): Locator {
+    return this.page.getByRole("textbox", { name: "New message" });
+  }
+
+  /** Each message's text, with a line break between lines. */
+  texts(): Promise<string[]> {
+    return this.page
+      .locator("article:not(.draft) .text")
+      .evaluateAll((editors) =>
+        editors.map((editor) => [...editor.children].map((line) => line.textContent).join("\n")),
+      );
+  }
+
+  async sees(...texts: string[]): Promise<void> {
+    await expect.poll(() => this.texts()).toEqual(texts);
+  }
+
+  async reads(text: string | RegExp): Promise<void> {
+    await this.page.getByText(text).first().waitFor();
+  }
+
+  async hasStatus(label: string): Promise<void> {
+    await expect
+      .poll(async () => (await this.page.locator(".save-status").innerText()).trim())
+      .toBe(label);
+  }
+
+  /** A line break in the text presses Enter. */
+  async type(text: string): Promise<void> {
+    await this.page.keyboard.type(text);
+  }
+
+  async press(...keys: string[]): Promise<void> {
+    for (const key of keys) await this.page.keyboard.press(key);
+  }
+
+  /** Puts the caret after some words of a message, or selects them. */
+  async point(index: number, words: string, how: "after" | "select" = "after"): Promise<void> {
+    await this.editor(index).evaluate(
+      async (editor, { words, how }) => {
+        editor.focus({ preventScroll: true });
+        // ProseMirror puts its own selection back just after it gains the focus.
+        await new Promise((resolve) => setTimeout(resolve, 50));
+        const start = editor.textContent.indexOf(words);
+        const place = (offset: number): [Node, number] => {
+          const walker = document.createTreeWalker(editor, NodeFilter.SHOW_TEXT);
+          for (
+            let node = walker.nextNode();
+            node instanceof Text && start >= 0;
+            node = walker.nextNode()
+          ) {
+            if (offset <= node.length) return [node, offset];
+            offset -= node.length;
+          }
+          throw new Error(`The message does not say "${words}".`);
+        };
+        const end = place(start + words.length);
+        const [node, offset] = place(start + 1);
+        getSelection()?.setBaseAndExtent(
+          ...(how === "select" ? ([node, offset - 1] as const) : end),
+          ...end,
+        );
+        document.dispatchEvent(new Event("selectionchange"));
+      },
+      { words, how },
+    );
+  }
+
+  /** Chooses from a message's menu, or from a menu by its name. */
+  async choose(menu: number | string, item: string): Promise<void> {
+    await (
+      typeof menu === "string"
+        ? this.button(menu)
+        : this.message(menu).getByRole("button", { name: "Message actions" })
+    ).click();
+    await this.page.getByRole("menuitem", { name: item }).click();
+  }
+
+  async paste(data: { "text/html"?: string; "text/plain": string }): Promise<void> {
+    await this.page.evaluate((data) => navigator.clipboard.write([new ClipboardItem(data)]), data);
+    await this.press("Control+v");
+  }
+
+  async screenshot(name: string): Promise<void> {
+    await this.page.screenshot({
+      path: `test-output/${name}.png`,
+      caret: "initial",
+      animations: "disabled",
+    });
+  }
+
+  private async interceptSockets(): Promise<void> {
+    await this.context.routeWebSocket(/./, (socket) => {
+      const server = socket.connectToServer();
+      // A socket that has lost a message stays dead, as a real one would.
+      let alive = true;
+      socket.onMessage((message) => (alive &&= this.linked) && server.send(message));
+      server.onMessage((message) => (alive &&= this.linked) && socket.send(message));
+      socket.onClose(() => void (alive && this.linked && server.close()));
+    });
+  }
+}

@@ -1,0 +1,194 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Client, type Conversation, LimitError, type Refusal } from "../../src/client";
+import { encodeOp } from "../../src/client/document/codec";
+import { Goodbye_Cause } from "../../src/client/generated/lattice/client_pb";
+import { Pair, typeAt } from "../support/documents";
+import { FakeNode } from "../support/fake-node";
+
+const ID = "host.example/talk";
+const ME = "ann@a.example";
+const NODES = ["https://one.example", "https://two.example", "https://three.example"];
+
+let sockets: FakeNode[];
+let refusals: Refusal[];
+let client: Client;
+let conversation: Conversation;
+let content: Uint8Array;
+
+const tick = (ms = 0) => vi.advanceTimersByTimeAsync(ms);
+const node = () => sockets.at(-1) ?? expect.unreachable();
+const message = () => conversation.document?.messages[0] ?? expect.unreachable();
+const snapshot = () =>
+  node().tell({
+    case: "snapshot",
+    value: { conversation: ID, version: 1n, hash: Uint8Array.of(1), content },
+  });
+const answer = (number: number) => ({
+  conversation: ID,
+  writer: node().deltas.at(-1)?.writer,
+  number: BigInt(number),
+});
+
+async function type(text: string): Promise<void> {
+  for (const char of text)
+    conversation.edit((edits) => typeAt(message().items.length, char)(edits, message()));
+  await tick();
+}
+
+async function reconnect(): Promise<void> {
+  await tick();
+  node().accept(NODES);
+  await tick();
+}
+
+beforeEach(async () => {
+  vi.useFakeTimers();
+  const pair = new Pair(">");
+  pair.iDo((edits) => edits.setParticipant(ME, "editor"));
+  content = pair.mine.content();
+  sockets = [];
+  refusals = [];
+  client = new Client({
+    address: ME,
+    token: "ann.secret",
+    nodes: NODES.slice(0, 1),
+    openSocket: (url) => {
+      sockets.push(new FakeNode(url));
+      return node();
+    },
+  });
+  client.refusals.subscribe((refusal) => refusals.push(refusal));
+  conversation = client.open(ID);
+  await reconnect();
+  snapshot();
+});
+
+afterEach(() => {
+  client.close();
+  vi.useRealTimers();
+});
+
+test("sends each delta without waiting, and tells where the last one is", async () => {
+  await type("abc");
+  expect(node().deltas.map((delta) => delta.number)).toEqual([1n, 2n, 3n]);
+  node().tell({ case: "held", value: answer(2) });
+  expect(conversation.saveState).toBe("device");
+  node().tell({ case: "held", value: answer(3) });
+  expect(conversation.saveState).toBe("held");
+  node().tell({ case: "saved", value: answer(3) });
+  expect(conversation.saveState).toBe("saved");
+});
+
+test("after a lost acknowledgement, resumes on another node and resends unchanged", async () => {
+  await type("abc");
+  const first = node();
+  first.close();
+  await type("def");
+  await reconnect();
+  expect(node().url).toBe("wss://two.example/v1/socket");
+  expect(node().opens).toMatchObject([{ version: 1n, hash: Uint8Array.of(1) }]);
+  expect(node().submissions).toHaveLength(6);
+  expect(node().submissions.slice(0, 3)).toEqual(first.submissions);
+});
+
+test("an acknowledgement that overtakes earlier versions leaves the marks alone", async () => {
+  await type("a");
+  node().tell({ case: "saved", value: answer(1) });
+  const steps = [{ keep: 1, kind: "insert", text: "X", attributes: new Map() }] as const;
+  const ops = [encodeOp({ kind: "edit", message: message().id, steps })];
+  node().tell({
+    case: "update",
+    value: {
+      conversation: ID,
+      version: 2n,
+      changes: [{ author: "bob@b.example", writer: 9n, ops }],
+    },
+  });
+  expect(message().text).toBe(">aX");
+});
+
+test("leaves a silent node, and backs off only after trying them all", async () => {
+  await tick(3001);
+  expect(node().url).toContain("two.example");
+  node().close();
+  await tick();
+  expect(node().url).toContain("three.example");
+  node().close();
+  await tick();
+  expect(sockets).toHaveLength(3);
+  await tick(250);
+  expect(node().url).toContain("one.example");
+});
+
+test("after a refusal, keeps the text and carries on as a new writer", async () => {
+  await type("ok lost wordz");
+  conversation.edit((edits) => edits.delete(message(), message().items.slice(13)));
+  await type("s");
+  const old = answer(4);
+  node().tell({ case: "refused", value: { ...old, reason: "No." } });
+  expect(refusals).toMatchObject([{ text: "lost words", reason: "No." }]);
+  expect(conversation.canEdit).toBe(false);
+  snapshot();
+  await type("x");
+  expect(message().text).toBe(">x");
+  expect(node().deltas.at(-1)?.number).toBe(1n);
+  expect(node().deltas.at(-1)?.writer).not.toBe(old.writer);
+});
+
+test("waits when deferred, then sends the rest in order", async () => {
+  await type("ab");
+  node().tell({ case: "deferred", value: { ...answer(2), retryMs: 500, reason: "Busy." } });
+  await type("c");
+  expect(conversation.deferral).toBe("Busy.");
+  await tick(500);
+  expect(node().deltas.map((delta) => delta.number)).toEqual([1n, 2n, 2n, 3n]);
+});
+
+test("does not resend for ever what the server calls malformed", async () => {
+  await type("odd");
+  node().tell({ case: "goodbye", value: { cause: Goodbye_Cause.BAD_REQUEST } });
+  await tick(4000);
+  await reconnect();
+  expect(node().submissions).toEqual([]);
+  expect(refusals).toMatchObject([{ text: "odd" }]);
+});
+
+test("stops reconnecting when the token is no good", async () => {
+  node().tell({ case: "goodbye", value: { cause: Goodbye_Cause.UNAUTHORIZED } });
+  await tick(60_000);
+  expect([client.state, sockets.length]).toEqual(["unauthorized", 1]);
+});
+
+test("never applies an update that skips a version", async () => {
+  node().tell({ case: "update", value: { conversation: ID, version: 3n, changes: [{}] } });
+  await tick();
+  expect([conversation.access, conversation.version, node().opens.length]).toEqual([
+    "loading",
+    1,
+    2,
+  ]);
+});
+
+test("splits a large paste into deltas that the host takes", async () => {
+  conversation.edit((edits) => typeAt(1, "😀".repeat(200_000))(edits, message()));
+  await tick();
+  expect(node().submissions.length).toBeGreaterThan(3);
+  expect(Math.max(...node().submissions.map((bytes) => bytes.length))).toBeLessThan(256 << 10);
+});
+
+test.each([
+  ["half a surrogate pair", "\ud83d"],
+  ["more than a message holds", "x".repeat(4_000_000)],
+])("refuses %s and changes nothing", async (_name, text) => {
+  expect(() => conversation.edit((edits) => typeAt(1, text)(edits, message()))).toThrow(LimitError);
+  await tick();
+  expect([message().text, node().submissions]).toEqual([">", []]);
+});
+
+test("forgets someone whose cursor is not repeated", async () => {
+  const cursors = [{ author: "bob@b.example", writer: 9n, message: BigInt(message().id), head: 1 }];
+  node().tell({ case: "cursors", value: { conversation: ID, cursors } });
+  expect(conversation.presence.peers[0]?.place?.head?.char).toBe(">");
+  await tick(13_000);
+  expect(conversation.presence.peers).toEqual([]);
+});

@@ -1,0 +1,21 @@
+import { defineConfig } from "vitest/config";
+
+const inBrowser = {
+  globalSetup: "test/support/federation-setup.ts",
+  fileParallelism: false,
+  testTimeout: 180_000,
+  hookTimeout: 180_000,
+  expect: { poll: { timeout: 30_000 } },
+};
+
+export default defineConfig({
+  // The nodes' Content-Security-Policy forbids inline assets.
+  build: { assetsInlineLimit: 0, chunkSizeWarningLimit: 600 },
+  test: {
+    projects: [
+      { test: { name: "unit", include: ["test/unit/*.test.ts"], testTimeout: 60_000 } },
+      { test: { name: "browser", include: ["test/browser/*.test.ts"], ...inBrowser } },
+      { test: { name: "measure", include: ["test/measure/*.test.ts"], ...inBrowser } },
+    ],
+  },
+});
