@@ -5,6 +5,7 @@ import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
+import java.security.Provider;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
@@ -28,6 +29,11 @@ public final class Ed25519 {
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("not an Ed25519 seed", e);
     }
+  }
+
+  /** For libraries that sign by themselves. */
+  public static Provider provider() {
+    return Providers.ED25519;
   }
 
   private static Signature newSignature() {
@@ -61,7 +67,11 @@ public final class Ed25519 {
     private final Signature signature = newSignature();
 
     public Verifying(PublicKey key) throws InvalidKeyException {
-      signature.initVerify(key);
+      try {
+        signature.initVerify(key);
+      } catch (IllegalArgumentException e) {
+        throw new InvalidKeyException("not a point of the curve", e); // BouncyCastle's way.
+      }
     }
 
     public synchronized boolean verify(byte[] message, byte[] claimed) {

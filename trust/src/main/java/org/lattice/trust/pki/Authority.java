@@ -11,6 +11,7 @@ import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECKey;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
@@ -36,6 +37,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.lattice.trust.crypto.Ed25519;
 import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.pki.Subject.Role;
 
@@ -154,7 +156,9 @@ public record Authority(Credential root) {
 
   private static ContentSigner signer(PrivateKey key) throws GeneralSecurityException {
     try {
-      return new JcaContentSignerBuilder(Credential.signatureAlgorithm(key)).build(key);
+      var builder = new JcaContentSignerBuilder(Credential.signatureAlgorithm(key));
+      return (key instanceof EdECKey ? builder.setProvider(Ed25519.provider()) : builder)
+          .build(key);
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }
