@@ -34,16 +34,17 @@ build_java() {
     mkdir -p "$install"/{bin,lib}
     IFS=: read -ra jars <<<"$(<cli/target/classpath)"
     cp -f --remove-destination cli/target/lattice-cli-*.jar \
-      node/src/main/resources/org/lattice/node/launch/server.options "$install/lib"
+      node/src/main/resources/org/lattice/node/launch/*.options "$install/lib"
     for jar in "${jars[@]}"; do
       case ${jar##*/} in
         lattice-*) cp -f "$jar" "$install/lib" ;;
         *) ln -sf "$jar" "$install/lib" ;;
       esac
     done
+    cp --reflink=auto platform/target/native/*linux64.so "$install/lib"
     ln -sfn ../../../web/dist "$install/web"
     cp scripts/run "$install/bin/lattice"
-    find "$built/install" -mindepth 1 -maxdepth 1 -mtime +7 -not -path "$install" -exec rm -r {} +
+    find "$built/install" -mindepth 1 -maxdepth 1 -mtime +1 -not -path "$install" -exec rm -r {} +
   fi
   ln -sfn "install/${install##*/}" "$built/current"
 }

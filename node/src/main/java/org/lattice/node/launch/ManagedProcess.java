@@ -1,10 +1,6 @@
 package org.lattice.node.launch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
-import com.google.common.io.Resources;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -22,7 +18,6 @@ public final class ManagedProcess implements AutoCloseable {
   private final Path config;
   private final Path log;
   private final List<String> jvmOptions;
-  private final boolean server;
 
   private @Nullable Process process;
   private boolean paused;
@@ -30,9 +25,8 @@ public final class ManagedProcess implements AutoCloseable {
   private long cpuNanos;
   private long peakRssBytes;
 
-  private ManagedProcess(String mainClass, Path config, List<String> jvmOptions, boolean server) {
+  private ManagedProcess(String mainClass, Path config, List<String> jvmOptions) {
     this.mainClass = mainClass;
-    this.server = server;
     this.config = config.toAbsolutePath();
     this.log = Path.of(this.config.toString().replaceFirst("(\\.toml)?$", ".log"));
     this.jvmOptions = List.copyOf(jvmOptions);
@@ -40,16 +34,18 @@ public final class ManagedProcess implements AutoCloseable {
 
   /** Not yet started. The options come after the standard ones and so override them. */
   public static ManagedProcess node(Path config, List<String> jvmOptions) {
-    return new ManagedProcess("org.lattice.node.NodeMain", config, jvmOptions, true);
+    return new ManagedProcess(
+        "org.lattice.node.NodeMain", config, JvmOptions.forServer("node", jvmOptions));
   }
 
   public static ManagedProcess relay(Path config, List<String> jvmOptions) {
-    return new ManagedProcess("org.lattice.relay.RelayMain", config, jvmOptions, true);
+    return new ManagedProcess(
+        "org.lattice.relay.RelayMain", config, JvmOptions.forServer("relay", jvmOptions));
   }
 
   /** Not a server, so it gets the given JVM options and no others. */
   public static ManagedProcess tool(Class<?> main, Path config, List<String> jvmOptions) {
-    return new ManagedProcess(main.getName(), config, jvmOptions, false);
+    return new ManagedProcess(main.getName(), config, jvmOptions);
   }
 
   public Path config() {
@@ -150,30 +146,12 @@ public final class ManagedProcess implements AutoCloseable {
     kill();
   }
 
-  private List<String> command() throws IOException {
+  private List<String> command() {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(server ? serverOptions() : jvmOptions);
+    command.addAll(jvmOptions);
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), mainClass, config.toString()));
-    return command;
-  }
-
-  private List<String> serverOptions() throws IOException {
-    List<String> command = new ArrayList<>();
-    Resources.readLines(Resources.getResource(ManagedProcess.class, "server.options"), UTF_8)
-        .stream()
-        .filter(line -> line.startsWith("-"))
-        .forEach(command::add);
-    command.addAll(jvmOptions);
-    Splitter.on(' ')
-        .omitEmptyStrings()
-        .split(System.getenv().getOrDefault("LATTICE_JAVA_OPTS", ""))
-        .forEach(command::add);
-    String web = System.getProperty("lattice.web");
-    if (web != null) {
-      command.add("-Dlattice.web=" + web);
-    }
     return command;
   }
 

@@ -1,0 +1,71 @@
+package org.lattice.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.lattice.platform.local.DataFolder;
+
+/** A node's data folder, which says whose it is so that it is never run as another node's. */
+public final class NodeData {
+  private static final String FORMAT = "lattice data 1";
+  private static final String OWNER = "owner";
+
+  /**
+   * What a {@link DataFolder} holds. Without its log a store counts for nothing, so that is first.
+   */
+  static final List<String> PARTS = List.of("log", "store");
+
+  private NodeData() {}
+
+  /** Locks the folder, and claims it if it is new. */
+  public static DataFolder open(NodeConfig config, Executor loop) throws IOException {
+    Path folder = config.paths().data();
+    DataFolder data = DataFolder.open(folder, loop);
+    String expected = "%s: node %d of %s".formatted(FORMAT, config.index(), config.domain());
+    Path owner = folder.resolve(OWNER);
+    String found = Files.exists(owner) ? Files.readString(owner).strip() : "";
+    if (found.isEmpty()) {
+      Secrets.write(owner, expected);
+    } else if (!found.equals(expected)) {
+      data.close();
+      throw new IOException("%s says \"%s\", not \"%s\"".formatted(owner, found, expected));
+    }
+    return data;
+  }
+
+  /**
+   * Empties a stopped node without deleting anything. Returns where its data went, if it had any.
+   */
+  public static Optional<Path> setAside(NodeConfig config) throws IOException {
+    try (DataFolder _ = DataFolder.open(config.paths().data(), Runnable::run)) {
+      return moveAside(config.paths().data());
+    }
+  }
+
+  /** The caller holds the folder's lock. */
+  static Optional<Path> moveAside(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(OWNER)) && isEmpty(folder.resolve("store"))) {
+      return Optional.empty();
+    }
+    String time = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "");
+    Path aside = Files.createDirectory(folder.resolve("set-aside-" + time));
+    for (String part : PARTS) {
+      Files.move(folder.resolve(part), aside.resolve(part));
+    }
+    if (Files.exists(folder.resolve(OWNER))) {
+      Files.move(folder.resolve(OWNER), aside.resolve(OWNER));
+    }
+    return Optional.of(aside);
+  }
+
+  private static boolean isEmpty(Path folder) throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.findAny().isEmpty();
+    }
+  }
+}
