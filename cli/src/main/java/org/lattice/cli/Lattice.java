@@ -8,6 +8,7 @@ import org.lattice.cli.trust.KeysCommand;
 import org.lattice.cli.trust.TrustCommand;
 import org.lattice.load.BenchCommand;
 import org.lattice.load.BenchException;
+import org.lattice.load.peers.PeersCommand;
 import org.lattice.load.replay.ReplayCommand;
 import org.lattice.network.config.ConfigException;
 import picocli.CommandLine;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       RelayCommand.class,
       BenchCommand.class,
       ReplayCommand.class,
+      PeersCommand.class,
       KeysCommand.class,
       TrustCommand.class
     })

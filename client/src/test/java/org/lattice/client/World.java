@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.lattice.document.Delta;
 import org.lattice.document.Role;
+import org.lattice.platform.Loop;
+import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -26,7 +29,8 @@ final class World {
       List.of(URI.create("http://n0"), URI.create("http://n1"), URI.create("http://n2"));
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(10);
 
-  final ManualLoop loop;
+  private final Scheduler scheduler;
+  final Loop loop;
   final FakeServer server = new FakeServer();
 
   /** These refuse connections. */
@@ -39,7 +43,8 @@ final class World {
   final User bob;
 
   World(long seed) {
-    loop = new ManualLoop(seed);
+    scheduler = new Scheduler(seed);
+    loop = scheduler.newProcess("clients");
     ann = new User("ann");
     ann.conversation =
         ann.client.create(
@@ -53,7 +58,7 @@ final class World {
   }
 
   void pass(long millis) {
-    loop.runFor(MILLISECONDS.toNanos(millis));
+    scheduler.runFor(Duration.ofMillis(millis));
   }
 
   void settle() {
