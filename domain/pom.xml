@@ -21,4 +21,20 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>../document/src/main/protobuf</importPath>
+            <importPath>../trust/src/main/protobuf</importPath>
+            <importPath>../protocol/src/main/protobuf</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -20,6 +20,11 @@
       <artifactId>lattice-trust</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-26</version>
+    </dependency>
   </dependencies>
 
   <build>

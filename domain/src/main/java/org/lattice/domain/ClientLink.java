@@ -1,0 +1,15 @@
+package org.lattice.domain;
+
+import com.google.protobuf.ByteString;
+
+/** The way to one client. Neither call reaches back into the domain before it returns. */
+public interface ClientLink {
+  /** Sends a ServerFrame. */
+  void send(ByteString frame);
+
+  /** Closes the connection, after what is queued. */
+  void close();
+
+  /** How much the client has not read yet. */
+  long queuedBytes();
+}

@@ -1,0 +1,144 @@
+package org.lattice.domain;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.admin.Operator;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.platform.Loop;
+import org.lattice.platform.RelayPort;
+import org.lattice.platform.Siblings;
+import org.lattice.platform.Store;
+import org.lattice.replication.ReplicatedLog;
+import org.lattice.trust.Keyring;
+
+/**
+ * One node's share of a domain. It owns no socket, clock or thread: all come in as {@link Parts},
+ * so the same code runs in production and in the simulation. Every call is made on the loop.
+ *
+ * <p>A keystroke's path: {@code session.Lane}, {@code follow.Courier}, the relay, {@code
+ * host.Reception}, the log, {@code ledger.Application}, {@code host.Pusher}, the relay, {@code
+ * follow.Fetcher}, the log, {@code session.View}.
+ */
+public final class Domain {
+  private final Settings settings;
+  private final Parts parts;
+  private @Nullable Live live;
+
+  /** {@code siblings} is a channel apart from the log's. */
+  public record Parts(
+      Loop loop,
+      Store store,
+      ReplicatedLog log,
+      Siblings siblings,
+      RelayPort relay,
+      Keyring keyring) {
+    Parts on(Loop other) {
+      return new Parts(other, store, log, siblings, relay, keyring);
+    }
+  }
+
+  public Domain(Settings settings, Parts parts) {
+    this.settings = settings;
+    this.parts = parts;
+  }
+
+  public void start() {
+    parts.siblings().listen(this::fromSibling);
+    parts.log().start(new Machine());
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Connection connect(ClientLink link) {
+    if (live != null) {
+      return live.sessions().connect(link);
+    }
+    link.close();
+    return new Connection() {
+      @Override
+      public void receive(ByteString frame) {}
+
+      @Override
+      public void closed() {}
+    };
+  }
+
+  public Accounts accounts() {
+    return new Accounts(this);
+  }
+
+  public Inspector inspector() {
+    return new Inspector(this);
+  }
+
+  public Operator operator() {
+    return new Operator(this);
+  }
+
+  public ReplicatedLog.Status logStatus() {
+    return parts.log().status();
+  }
+
+  /** Null while the store is being rebuilt. */
+  public @Nullable Live live() {
+    return live;
+  }
+
+  /**
+   * Makes a call, or fails it at once with {@link UnavailableException} if this node may not
+   * answer.
+   */
+  public <T> CompletableFuture<T> call(Function<Live, CompletableFuture<T>> call) {
+    ReplicatedLog.Status status = logStatus();
+    if (live == null || !status.serving()) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException("this node is not serving: " + status.state()));
+    }
+    return call.apply(live);
+  }
+
+  private void fromSibling(int node, byte[] message) {
+    Note note = Stored.parse(Note.parser(), message);
+    Stored.checkFormat(note.getFormat());
+    if (live != null) {
+      live.leadership().receive(note);
+    }
+  }
+
+  private final class Machine implements ReplicatedLog.StateMachine {
+    @Override
+    public void open(long index) {
+      live = new Live(settings, parts, index);
+    }
+
+    @Override
+    public void apply(long index, byte[] entry) {
+      requireNonNull(live).apply(index, entry);
+    }
+
+    @Override
+    public void changed(ReplicatedLog.Status status) {
+      if (live != null) {
+        live.changed(status);
+      }
+    }
+
+    @Override
+    public void close() {
+      Live closing = live;
+      live = null;
+      if (closing != null) {
+        closing.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package org.lattice.domain;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.lattice.domain.lead.Leader;
+import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.ledger.Auditor;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.session.Sessions;
+import org.lattice.domain.session.Views;
+import org.lattice.platform.Loop;
+import org.lattice.replication.ReplicatedLog;
+
+/** Everything that a node builds on its store. It is thrown away whole if the store is replaced. */
+public final class Live {
+  private static final long BARRIER_NANOS = 10 * SECOND;
+
+  private final Scope scope;
+  private final Ledger ledger;
+  private final Leadership leadership;
+  private final Views views;
+  private final Sessions sessions;
+  private final Map<Object, CompletableFuture<?>> calls = new LinkedHashMap<>();
+
+  Live(Settings settings, Domain.Parts parts, long index) {
+    scope = new Scope(parts.loop());
+    ledger = new Ledger(settings, scope, parts.store(), parts.keyring(), parts.log()::settled);
+    leadership = new Leadership(settings, parts.on(scope), ledger);
+    views = new Views(scope, ledger, leadership, parts.log());
+    sessions = new Sessions(settings, scope, views);
+    leadership.listen(views);
+    ledger.listen(views);
+    ledger.listen(sessions);
+    ledger.listen(new Auditor(scope, ledger, leadership::send));
+    ledger.open(index);
+  }
+
+  public Loop loop() {
+    return scope;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public Leadership leadership() {
+    return leadership;
+  }
+
+  public Views views() {
+    return views;
+  }
+
+  public Sessions sessions() {
+    return sessions;
+  }
+
+  /** Reads state that includes the domain's latest commit. */
+  public <T> CompletableFuture<T> read(Supplier<T> reader) {
+    CompletableFuture<T> result = call();
+    Loop.Timer timeout =
+        scope.schedule(
+            BARRIER_NANOS,
+            () ->
+                result.completeExceptionally(new UnavailableException("the domain has no leader")));
+    views.barrier(
+        () -> {
+          timeout.cancel();
+          result.complete(reader.get());
+        });
+    return result;
+  }
+
+  /** Repeats a step of about a millisecond, between live traffic, until it completes the result. */
+  public <T> CompletableFuture<T> inSteps(Consumer<CompletableFuture<T>> step) {
+    CompletableFuture<T> result = call();
+    views
+        .chores()
+        .add(
+            () -> {
+              step.accept(result);
+              return !result.isDone();
+            });
+    return result;
+  }
+
+  /** As {@link #inSteps}, starting from the domain's latest commit. */
+  public <T> CompletableFuture<T> readInSteps(Consumer<CompletableFuture<T>> step) {
+    return read(() -> true).thenCompose(_ -> inSteps(step));
+  }
+
+  /** A result that fails if the store is replaced first. */
+  private <T> CompletableFuture<T> call() {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Object key = new Object();
+    calls.put(key, result);
+    var _ = result.whenComplete((_, _) -> calls.remove(key));
+    return result;
+  }
+
+  void apply(long index, byte[] entry) {
+    Leader leader = leadership.leader();
+    ledger.apply(index, entry);
+    if (leader != null) {
+      leader.roundApplied();
+    }
+  }
+
+  void changed(ReplicatedLog.Status status) {
+    leadership.changed(status);
+    sessions.setServing(status.serving());
+  }
+
+  void close() {
+    sessions.setServing(false);
+    leadership.close();
+    scope.close();
+    List.copyOf(calls.values())
+        .forEach(
+            call ->
+                call.completeExceptionally(
+                    new UnavailableException("the node is repairing itself")));
+  }
+}

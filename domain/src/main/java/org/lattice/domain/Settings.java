@@ -1,0 +1,36 @@
+package org.lattice.domain;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.List;
+
+/**
+ * Who a node is, and how it trades time for work.
+ *
+ * @param node this node's number in its domain
+ * @param nodeUrls where clients reach each node
+ * @param roundNanos under load, the gap between log entries
+ * @param flushNanos how long a changed conversation waits before it is written to the store
+ * @param cacheBytes the memory for conversations that nobody has open
+ */
+public record Settings(
+    String domain,
+    int node,
+    List<String> nodeUrls,
+    long roundNanos,
+    long flushNanos,
+    long cacheBytes) {
+
+  public static Settings of(String domain, int node, List<String> nodeUrls) {
+    return new Settings(domain, node, List.copyOf(nodeUrls), 4 * MILLI, 5 * SECOND, 256 << 20);
+  }
+
+  public Settings withRoundNanos(long nanos) {
+    return new Settings(domain, node, nodeUrls, nanos, flushNanos, cacheBytes);
+  }
+
+  public Settings withCache(long bytes, long flushAfterNanos) {
+    return new Settings(domain, node, nodeUrls, roundNanos, flushAfterNanos, bytes);
+  }
+}

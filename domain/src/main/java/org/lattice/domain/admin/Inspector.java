@@ -1,0 +1,237 @@
+package org.lattice.domain.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Names;
+import org.lattice.domain.Domain;
+import org.lattice.domain.Live;
+import org.lattice.domain.UnavailableException;
+import org.lattice.domain.lead.Leader;
+import org.lattice.domain.lead.PeerStatus;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+import org.lattice.replication.ReplicatedLog;
+import org.lattice.trust.Signer;
+
+/**
+ * Reads a domain's state, as of its latest commit. Nothing here checks who may see what. A
+ * malformed conversation id throws {@link IllegalArgumentException}; one that is not held has
+ * version 0.
+ */
+public final class Inspector {
+  private static final int MOST_HEADS = 10_000;
+  private static final int HEADS_PER_STEP = 128;
+  private static final int MOST_STOPPED = 100;
+  private static final int PAGE_BYTES = 4 << 20;
+
+  private final Domain domain;
+
+  /**
+   * One node's state. Only the leader knows the peers.
+   *
+   * @param unreported the peers that a recovery from backup still waits for
+   */
+  public record Status(
+      ReplicatedLog.Status log,
+      Counters counters,
+      List<PeerStatus> peers,
+      List<Stopped> stopped,
+      List<String> unreported) {}
+
+  /** {@code entries} counts those added to histories since this node started. */
+  public record Counters(
+      long appliedIndex, long entries, int clients, int openConversations, long outboxBytes) {}
+
+  /** A followed conversation whose host sent something wrong. A fork waits for the operator. */
+  public record Stopped(String conversation, String reason, boolean fork) {}
+
+  public record Head(String conversation, long version, ByteString hash) {}
+
+  /** Signed segments up to {@code end}, and the signer info that they name. */
+  public record Export(
+      List<ByteString> signers, List<ByteString> segments, long end, boolean more) {}
+
+  public Inspector(Domain domain) {
+    this.domain = domain;
+  }
+
+  /** Answers at once, whatever state the node is in. */
+  public Status status() {
+    Live live = domain.live();
+    if (live == null) {
+      return new Status(
+          domain.logStatus(), new Counters(0, 0, 0, 0, 0), List.of(), List.of(), List.of());
+    }
+    Ledger ledger = live.ledger();
+    List<Stopped> stopped = new ArrayList<>();
+    for (String id : Stored.names(ledger.store(), Keys.STOPPED.of())) {
+      var stop = stopped.size() < MOST_STOPPED ? ledger.library().get(id).stop() : null;
+      if (stop != null) {
+        stopped.add(new Stopped(id, stop.getReason(), stop.hasFork()));
+      }
+    }
+    Leader leader = live.leadership().leader();
+    return new Status(
+        domain.logStatus(),
+        new Counters(
+            ledger.appliedIndex(),
+            ledger.entries(),
+            live.sessions().count(),
+            live.views().count(),
+            ledger.outboxBytes()),
+        leader == null ? List.of() : leader.peers(),
+        stopped,
+        live.leadership().health().getUnreportedList());
+  }
+
+  public CompletableFuture<Head> head(String conversation) {
+    check(conversation);
+    return domain.call(live -> live.read(() -> head(live, conversation)));
+  }
+
+  /** The conversations held, in order of id. Only an empty page means the end. */
+  public CompletableFuture<List<Head>> heads(String after, int limit) {
+    int most = Math.clamp(limit, 1, MOST_HEADS);
+    List<Head> heads = new ArrayList<>();
+    String[] last = {after};
+    return domain.call(
+        live ->
+            live.readInSteps(
+                result -> {
+                  List<String> ids =
+                      live.ledger()
+                          .library()
+                          .ids("", last[0], Math.min(most - heads.size(), HEADS_PER_STEP));
+                  ids.stream()
+                      .map(id -> head(live, id))
+                      .filter(head -> head.version() > 0)
+                      .forEach(heads::add);
+                  if (ids.isEmpty() || heads.size() == most) {
+                    result.complete(heads);
+                  } else {
+                    last[0] = ids.getLast();
+                  }
+                }));
+  }
+
+  /**
+   * Checked entries after a version. A page may be shorter than the limit; an empty one is the end.
+   */
+  public CompletableFuture<List<Version>> history(String conversation, long after, int limit) {
+    List<Version> versions = new ArrayList<>();
+    return walk(
+            conversation,
+            after,
+            (ledger, book, at) -> {
+              Segment segment = ledger.histories().after(book, at);
+              long checked = ledger.documents().of(book).version();
+              segment.versionsAfter(at).stream()
+                  .filter(version -> version.number() <= checked)
+                  .limit((long) limit - versions.size())
+                  .forEach(versions::add);
+              return versions.size() < limit && segment.end() <= checked ? segment : null;
+            })
+        .thenApply(_ -> versions);
+  }
+
+  /** The next page of the history with its signatures. The first segment may start earlier. */
+  public CompletableFuture<Export> export(String conversation, long after) {
+    Map<ByteString, ByteString> signers = new LinkedHashMap<>();
+    List<ByteString> segments = new ArrayList<>();
+    return walk(
+            conversation,
+            after,
+            (ledger, book, at) -> {
+              Segment block = Stored.segment(ledger.histories().blockAfter(book, at).bytes());
+              segments.add(block.bytes());
+              for (ByteString id : block.signers()) {
+                Signer signer = ledger.signers().find(id);
+                if (signer != null) {
+                  signers.put(id, signer.info());
+                }
+              }
+              return block;
+            })
+        .thenApply(
+            end -> new Export(List.copyOf(signers.values()), segments, end.version(), end.more()));
+  }
+
+  /** Reads the checked document. The reader must not keep or change it. */
+  public <T> CompletableFuture<T> read(String conversation, Function<Conversation, T> reader) {
+    return head(conversation)
+        .thenCompose(
+            head -> domain.call(live -> live.inSteps(result -> check(live, head, reader, result))));
+  }
+
+  private static <T> void check(
+      Live live, Head needed, Function<Conversation, T> reader, CompletableFuture<T> result) {
+    Book book = live.ledger().library().get(needed.conversation());
+    Documents documents = live.ledger().documents();
+    try {
+      if (!documents.advance(book) || documents.of(book).version() >= needed.version()) {
+        result.complete(reader.apply(documents.of(book)));
+      }
+    } catch (Documents.FailedCheck failure) {
+      live.leadership().send(failure.remedy());
+      result.completeExceptionally(
+          new UnavailableException(book.id() + ": " + failure.getMessage()));
+    }
+  }
+
+  /** Takes the segment after a version, and returns it, or null to stop. */
+  private interface Visitor {
+    @Nullable Segment visit(Ledger ledger, Book book, long after);
+  }
+
+  private record End(long version, boolean more) {}
+
+  /** Visits a page's worth of checked history, a segment in each step. */
+  private CompletableFuture<End> walk(String conversation, long after, Visitor visitor) {
+    checkArgument(after >= 0, "a version cannot be negative");
+    var walk =
+        new Object() {
+          long at = after;
+          long bytes;
+
+          void step(Ledger ledger, long checked, CompletableFuture<End> result) {
+            Book book = ledger.library().get(conversation);
+            boolean more = at < Math.min(checked, book.version());
+            Segment segment = more && bytes < PAGE_BYTES ? visitor.visit(ledger, book, at) : null;
+            if (segment == null) {
+              result.complete(new End(at, more));
+            } else {
+              at = segment.end();
+              bytes += segment.entryBytes();
+            }
+          }
+        };
+    return read(conversation, Conversation::version)
+        .thenCompose(
+            checked ->
+                domain.call(
+                    live -> live.inSteps(result -> walk.step(live.ledger(), checked, result))));
+  }
+
+  private static Head head(Live live, String conversation) {
+    Book book = live.ledger().library().get(conversation);
+    return new Head(conversation, book.version(), book.hash());
+  }
+
+  private static void check(String conversation) {
+    checkArgument(Names.isConversation(conversation), "a conversation's id is host-domain/name");
+  }
+}

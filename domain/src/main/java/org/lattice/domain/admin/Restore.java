@@ -1,0 +1,27 @@
+package org.lattice.domain.admin;
+
+import java.util.List;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.platform.Store;
+
+/** Turns a store restored from a backup into the start of a new epoch. */
+public final class Restore {
+  private Restore() {}
+
+  /** Makes the same change on every node. The first leader then names the epoch. */
+  public static void prepare(Store store) {
+    Store.Batch batch = new Store.Batch().delete(Keys.EPOCH.of());
+    // Cursors may be ahead of conversations that had not been flushed, so everything is listed
+    // anew.
+    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY)) {
+      store.scan(
+          table.of(),
+          Keys.end(table.of()),
+          (key, _) -> {
+            batch.delete(key);
+            return true;
+          });
+    }
+    store.write(batch.put(Keys.RECOVERY.of(), Keys.NOTHING));
+  }
+}

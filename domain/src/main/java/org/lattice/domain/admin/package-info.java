@@ -1,0 +1,2 @@
+/** What operators and programs ask of a domain. */
+package org.lattice.domain.admin;

@@ -1,0 +1,425 @@
+package org.lattice.domain.follow;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.proto.LedgerProto.Append;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.domain.schedule.Nanos;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.History;
+
+/**
+ * Brings one host's conversations up to date from one peer: the host itself, or a follower when
+ * this domain recovers its own history. Segments arrive in any order and enter the log in sequence.
+ * Each conversation moves alone, so a lost or bad segment holds up no other.
+ */
+public final class Fetcher {
+  private static final int SMALL_SEGMENT_BYTES = 4 << 10;
+  private static final long LONGEST_RETRY_NANOS = 30 * SECOND;
+
+  private final Office office;
+  private final Link link;
+  private final String host;
+  private final Holding holding;
+  private final Consumer<Head> reached;
+  private final Pulls pulls;
+  private final Map<String, Lack> lacks = new LinkedHashMap<>();
+  private final Set<Lack> awaitingSigners = new LinkedHashSet<>();
+
+  /** {@code reached} hears the peer's head for each conversation that was inquired about. */
+  public Fetcher(Office office, Link link, String host, Holding holding, Consumer<Head> reached) {
+    this.office = office;
+    this.link = link;
+    this.host = host;
+    this.holding = holding;
+    this.reached = reached;
+    this.pulls = new Pulls(office.loop(), link, holding, this::answered);
+  }
+
+  /** Takes a pushed segment. Returns false if it cannot even tell which conversation it is for. */
+  boolean pushed(ByteString bytes) {
+    return receive(bytes, true) == null;
+  }
+
+  public void history(History history) {
+    if (pulls.expects(history)) {
+      String problem = null;
+      for (ByteString bytes : history.getSegmentsList()) {
+        String found = receive(bytes, false);
+        problem = found != null ? found : problem;
+      }
+      pulls.received(history, problem);
+    }
+  }
+
+  /** The peer has this version. Returns false if the conversation is not its to name. */
+  boolean announced(Head head, boolean live) {
+    if (!belongs(head.getConversation())) {
+      return false;
+    }
+    Book book = office.book(head.getConversation());
+    if (head.getVersion() > book.version() && !book.forked()) {
+      Lack lack = lack(book);
+      lack.target = Math.max(lack.target, head.getVersion());
+      lack.urgent |= live || book.pinned() || !book.outbox().isEmpty();
+      pull(lack);
+    }
+    return true;
+  }
+
+  /** Asks the peer where a conversation stands, ahead of any backfill. */
+  public void inquire(Book book) {
+    if (!book.forked()) {
+      Lack lack = lack(book);
+      lack.urgent = true;
+      lack.inquiry = true;
+      pull(lack);
+    }
+  }
+
+  public void appended(Book book) {
+    Lack lack = lacks.get(book.id());
+    if (lack != null) {
+      lack.held = book.version();
+      lack.recorded = false;
+      if (lack.held > lack.proposed) {
+        lack.restart(book);
+        drain(lack);
+      }
+      closeIfSatisfied(lack);
+    }
+  }
+
+  /** A segment that we logged did not apply. */
+  public void misfit(Book book) {
+    Lack lack = lacks.get(book.id());
+    if (lack != null) {
+      lack.restart(book);
+      retryLater(lack);
+    }
+  }
+
+  public void stopChanged(Book book) {
+    var stop = book.stop();
+    if (book.forked()) {
+      close(lacks.get(book.id()));
+    } else if (stop != null) {
+      Lack lack = lack(book);
+      lack.problem = stop.getReason();
+      lack.recorded = true;
+      lack.inquiry = true;
+      if (stop.hasCut()) {
+        lack.restart(book);
+        lack.failures = Math.max(lack.failures, holding.cuts(book.id()));
+      }
+      retryLater(lack);
+    } else if (!lacks.containsKey(book.id())) {
+      inquire(book); // Pushes were ignored while it was stopped.
+    }
+  }
+
+  public void signersArrived() {
+    List<Lack> waiting = List.copyOf(awaitingSigners);
+    awaitingSigners.clear();
+    waiting.forEach(this::drain);
+  }
+
+  public void back() {
+    pulls.back();
+  }
+
+  /** Forgets everything, including answers that are on their way. */
+  void reset() {
+    List.copyOf(lacks.values()).forEach(this::close);
+    pulls.reset();
+  }
+
+  public int missing() {
+    return lacks.size();
+  }
+
+  /** The versions being fetched for someone who waits. */
+  public void addTargets(List<Head> targets, int limit) {
+    for (Lack lack : pulls.urgentLacks()) {
+      if (targets.size() < limit && lack.target > lack.held) {
+        targets.add(
+            Head.newBuilder().setConversation(lack.conversation).setVersion(lack.target).build());
+      }
+    }
+  }
+
+  Collection<Lack> lacks() {
+    return lacks.values();
+  }
+
+  /** Returns what was wrong, if the segment could not be given to any conversation. */
+  private @Nullable String receive(ByteString bytes, boolean live) {
+    Segment segment;
+    try {
+      segment = Segment.parse(bytes);
+    } catch (BadHistoryException e) {
+      link.blame(e.getMessage());
+      return e.getMessage();
+    }
+    if (!belongs(segment.conversation())) {
+      return "history of another host";
+    }
+    Book book = office.book(segment.conversation());
+    if (book.forked()) {
+      return null;
+    }
+    Lack lack = lack(book);
+    lack.target = Math.max(lack.target, segment.end());
+    Lack.Arrival rival = lack.arrived.get(segment.after());
+    if ((rival == null || rival.segment().end() <= segment.end())
+        && (segment.after() <= lack.proposed || holding.hasRoom())) {
+      holding.release(rival);
+      lack.arrived.put(segment.after(), holding.hold(segment, live));
+    }
+    drain(lack);
+    if (live && lack.stalled()) {
+      lack.urgent = true;
+      watchGap(lack);
+    }
+    return null;
+  }
+
+  /** Logs the segments that continue what is already proposed. */
+  private void drain(Lack lack) {
+    while (!lack.closed && !lack.arrived.isEmpty() && lack.arrived.firstKey() <= lack.proposed) {
+      Lack.Arrival arrival = lack.arrived.firstEntry().getValue();
+      Segment segment = arrival.segment();
+      if (office.rounds().busy()
+          && !(arrival.live() && segment.bytes().size() < SMALL_SEGMENT_BYTES)) {
+        holding.awaitRound(lack, () -> drain(lack));
+        return;
+      }
+      try {
+        if (!propose(lack, arrival)) {
+          return;
+        }
+      } catch (BadHistoryException e) {
+        fail(lack, e.getMessage());
+      }
+      holding.release(lack.arrived.pollFirstEntry().getValue());
+    }
+    if (lack.stalled() && lack.urgent) {
+      watchGap(lack);
+    } else if (lack.stalled()) {
+      pull(lack);
+    }
+    closeIfSatisfied(lack);
+  }
+
+  /** Returns false if the segment must wait for signer info. */
+  private boolean propose(Lack lack, Lack.Arrival arrival) throws BadHistoryException {
+    Segment segment = arrival.segment();
+    Book book = office.book(lack.conversation);
+    boolean fresh = segment.end() > lack.proposed;
+    boolean agrees =
+        fresh
+            ? segment.hashAt(lack.proposed).equals(lack.proposedHash)
+            : segment.end() > book.version()
+                || segment
+                    .endHash()
+                    .equals(office.ledger().histories().hashAt(book, segment.end()));
+    if (agrees && !fresh) {
+      return true;
+    }
+    List<ByteString> unknown = Screening.keys(office, segment, arrival.live());
+    if (!unknown.isEmpty()) {
+      awaitSigners(lack, unknown);
+      return false;
+    }
+    if (!agrees) {
+      if (book.hosted() || !Screening.reportFork(office, book, Screening.head(segment))) {
+        throw new BadHistoryException(
+            "version " + segment.end() + " does not continue the history");
+      }
+      link.blame("signed two histories of " + book.id());
+      return true;
+    }
+    // Checking here spares the siblings, when this node would have to check anyway.
+    boolean verify = book.pinned() || book.hosted() || lack.problem != null;
+    if (verify) {
+      office.ledger().signers().signatures().verify(segment);
+    }
+    Append.Builder append = Append.newBuilder().setSegment(segment.bytes()).setVerified(verify);
+    office.rounds().add(Command.newBuilder().setConversation(book.id()).setAppend(append).build());
+    lack.proposed = segment.end();
+    lack.proposedHash = segment.endHash();
+    lack.failures = 0;
+    return true;
+  }
+
+  private void awaitSigners(Lack lack, List<ByteString> unknown) throws BadHistoryException {
+    String untrusted = holding.untrusted(unknown);
+    if (untrusted != null) {
+      throw new BadHistoryException(untrusted);
+    }
+    if (awaitingSigners.isEmpty()) {
+      office
+          .loop()
+          .schedule(link.timeoutNanos() * (link.reachable() ? 2 : 50), this::signersArrived);
+    }
+    awaitingSigners.add(lack);
+    for (ByteString id : unknown) {
+      if (holding.shouldAskFor(id, link.roundTripNanos())) {
+        link.out().addSignerRequests(id);
+        link.expectReply();
+      }
+    }
+  }
+
+  private void fail(Lack lack, String problem) {
+    link.blame(lack.conversation + ": " + problem);
+    lack.failures++;
+    lack.problem = problem;
+    Book book = office.book(lack.conversation);
+    if (!book.hosted() && book.stop() == null) {
+      office
+          .rounds()
+          .add(
+              Command.newBuilder()
+                  .setConversation(book.id())
+                  .setStop(Stop.newBuilder().setReason(problem))
+                  .build());
+    }
+    retryLater(lack);
+  }
+
+  /** A hole is usually a frame that another overtook, so it gets a moment to close by itself. */
+  private void watchGap(Lack lack) {
+    long stalledAt = lack.proposed;
+    later(
+        lack,
+        link.reorderNanos(),
+        () -> {
+          if (lack.proposed == stalledAt) {
+            pull(lack);
+          } else if (lack.stalled()) {
+            watchGap(lack);
+          }
+        });
+  }
+
+  private void retryLater(Lack lack) {
+    later(
+        lack,
+        Nanos.backoff(link.timeoutNanos(), lack.failures, LONGEST_RETRY_NANOS),
+        () -> pull(lack));
+  }
+
+  private void later(Lack lack, long delayNanos, Runnable task) {
+    if (!lack.waitingOnTimer) {
+      lack.waitingOnTimer = true;
+      office
+          .loop()
+          .schedule(
+              delayNanos,
+              () -> {
+                lack.waitingOnTimer = false;
+                if (!lack.closed) {
+                  task.run();
+                  if (lack.inquiry) {
+                    pull(lack);
+                  }
+                }
+              });
+    }
+  }
+
+  private void pull(Lack lack) {
+    if (!lack.closed && !(lack.failures > 0 && lack.waitingOnTimer)) {
+      pulls.add(lack);
+    }
+  }
+
+  private void answered(Pulls.Outcome outcome) {
+    Lack lack = outcome.lack();
+    if (lack.closed) {
+      return;
+    }
+    Head head = outcome.head();
+    if (head != null) {
+      if (lack.target == outcome.targetAsked() && head.getVersion() < lack.target) {
+        dropBeyond(lack, head.getVersion());
+      }
+      lack.target = Math.max(lack.target, head.getVersion());
+      if (outcome.inquiry()) {
+        lack.inquiry = false;
+        reached.accept(head);
+      }
+    }
+    if (head != null && lack.stalled() && lack.proposed == outcome.proposedAsked()) {
+      String problem = outcome.problem();
+      if (problem != null) {
+        fail(lack, problem);
+      } else if (lack.failures++ > 0) {
+        retryLater(lack);
+      }
+    }
+    if (head != null && lack.recorded && lack.held >= lack.target) {
+      // The host no longer claims what was wrong.
+      office
+          .rounds()
+          .add(Command.newBuilder().setConversation(lack.conversation).setResume(false).build());
+    }
+    if (lack.inquiry || lack.stalled()) {
+      pull(lack);
+    }
+    closeIfSatisfied(lack);
+  }
+
+  private void dropBeyond(Lack lack, long version) {
+    lack.target = Math.max(lack.proposed, version);
+    var beyond = lack.arrived.tailMap(lack.target, true);
+    new ArrayList<>(beyond.values()).forEach(holding::release);
+    beyond.clear();
+  }
+
+  private boolean belongs(String conversation) {
+    if (Names.isConversation(conversation) && Names.hostOf(conversation).equals(host)) {
+      return true;
+    }
+    link.blame("sent history of a conversation that it does not host");
+    return false;
+  }
+
+  private Lack lack(Book book) {
+    return lacks.computeIfAbsent(book.id(), _ -> new Lack(book));
+  }
+
+  private void closeIfSatisfied(Lack lack) {
+    if (lack.satisfied()) {
+      close(lack);
+    }
+  }
+
+  private void close(@Nullable Lack lack) {
+    if (lack != null && !lack.closed) {
+      lack.closed = true;
+      lack.arrived.values().forEach(holding::release);
+      lack.arrived.clear();
+      lacks.remove(lack.conversation);
+      pulls.remove(lack);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package org.lattice.domain.follow;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Rounds;
+import org.lattice.protocol.Segment;
+import org.lattice.trust.Signer;
+import org.lattice.trust.UntrustedException;
+
+/**
+ * What all fetchers share about history that has arrived and must wait: a bound on its memory,
+ * turns at the log, and the signer info that it is waiting for.
+ */
+public final class Holding implements Rounds.Source {
+  private static final long MOST_BYTES = 24 << 20;
+  private static final int MOST_REMEMBERED = 4096;
+  private static final long DISTRUST_NANOS = 10 * SECOND;
+
+  private final Office office;
+  private final LinkedHashMap<Lack, Runnable> awaitingRound = new LinkedHashMap<>();
+  private final Map<ByteString, Long> askedNanos = new HashMap<>();
+  private final Map<ByteString, Distrust> distrusted = new HashMap<>();
+  private final Map<String, Integer> cuts = new HashMap<>();
+  private long bytes;
+
+  private record Distrust(String reason, long nanos) {}
+
+  public Holding(Office office) {
+    this.office = office;
+    office.rounds().register(this);
+  }
+
+  /** Takes signer info that was asked for. */
+  public void admit(ByteString info) {
+    try {
+      office.admissions().admit(info);
+    } catch (UntrustedException e) {
+      try {
+        Signer signer = Signer.parse(info);
+        String reason = "a key of " + signer.domain() + " is not trusted here: " + e.getMessage();
+        bounded(distrusted).put(signer.id(), new Distrust(reason, office.loop().nanos()));
+      } catch (UntrustedException unreadable) {
+        // It has no id, so nothing is waiting for it.
+      }
+    }
+  }
+
+  @Override
+  public boolean addSlice() {
+    for (int turns = awaitingRound.size(); turns > 0 && !office.rounds().busy(); turns--) {
+      awaitingRound.pollFirstEntry().getValue().run();
+    }
+    return !awaitingRound.isEmpty();
+  }
+
+  Lack.Arrival hold(Segment segment, boolean live) {
+    bytes += segment.entryBytes();
+    return new Lack.Arrival(segment, live);
+  }
+
+  void release(Lack.@Nullable Arrival arrival) {
+    bytes -= arrival == null ? 0 : arrival.segment().entryBytes();
+  }
+
+  /** Whether a segment that cannot be logged yet may be kept. Otherwise it is pulled again. */
+  boolean hasRoom() {
+    return bytes < MOST_BYTES;
+  }
+
+  /** Whether history arrives faster than the log takes it. */
+  boolean congested() {
+    return !awaitingRound.isEmpty() && bytes > MOST_BYTES / 16;
+  }
+
+  void awaitRound(Lack lack, Runnable task) {
+    if (lack.urgent) {
+      awaitingRound.putFirst(lack, task);
+    } else {
+      awaitingRound.put(lack, task);
+    }
+    office.rounds().request();
+  }
+
+  boolean shouldAskFor(ByteString signer, long gapNanos) {
+    Long last = askedNanos.get(signer);
+    if (last != null && office.loop().nanos() - last < gapNanos) {
+      return false;
+    }
+    bounded(askedNanos).put(signer, office.loop().nanos());
+    return true;
+  }
+
+  /** Why one of these signers was turned down just now. The operator may trust it later. */
+  @Nullable String untrusted(List<ByteString> signers) {
+    for (ByteString id : signers) {
+      Distrust distrust = distrusted.get(id);
+      if (distrust != null && office.loop().nanos() - distrust.nanos() < DISTRUST_NANOS) {
+        return distrust.reason();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Counts one more cut of a conversation, so that the same bad history is pulled ever less often.
+   */
+  int cuts(String conversation) {
+    return bounded(cuts).merge(conversation, 1, Integer::sum);
+  }
+
+  private static <K, V> Map<K, V> bounded(Map<K, V> map) {
+    if (map.size() >= MOST_REMEMBERED) {
+      map.clear();
+    }
+    return map;
+  }
+}

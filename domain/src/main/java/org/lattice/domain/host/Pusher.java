@@ -1,0 +1,180 @@
+package org.lattice.domain.host;
+
+import static java.util.Objects.requireNonNull;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Members;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.Links;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Batcher;
+import org.lattice.domain.schedule.Nanos;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Position;
+import org.lattice.protocol.proto.FederationProto.Push;
+
+/**
+ * Sends committed entries to their conversations' members: one signature for each round, and one
+ * frame for each peer.
+ *
+ * <p>Nothing is queued or sent again. Each push says which stretch of the log it covers, and the
+ * last position is repeated until the peer confirms it. A peer that sees a hole asks what changed.
+ */
+public final class Pusher implements Ledger.Listener {
+  /** Past these sizes a change is only announced, and its members pull it at a safe pace. */
+  private static final int ROUND_BYTES = 768 << 10;
+
+  private static final int FRAME_BYTES = 128 << 10;
+  private static final long LONGEST_REPEAT_NANOS = 10 * SECOND;
+
+  private final Office office;
+  private final Links links;
+  private final long startIndex;
+  private final Batcher batcher;
+  private final Map<String, Feed> feeds = new HashMap<>();
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<Members> audiences = new ArrayList<>();
+
+  /** What one peer has been told. */
+  private final class Feed {
+    final Link link;
+    final Alarm repeat = new Alarm(office.loop(), this::announce);
+
+    /** An earlier leader may have pushed anything before this term. */
+    long toldIndex = startIndex;
+
+    long confirmedIndex = -1;
+    int repeats;
+    Push.@Nullable Builder next;
+    int nextBytes;
+
+    Feed(Link link) {
+      this.link = link;
+    }
+
+    void send(Push.Builder push, long index) {
+      if (link.reachable()) {
+        link.out()
+            .setPush(
+                push.setFrom(toldIndex)
+                    .setTo(Position.newBuilder().setEpoch(office.epoch()).setIndex(index)));
+        link.flush();
+        repeat.after(Nanos.backoff(3 * link.timeoutNanos(), repeats, LONGEST_REPEAT_NANOS));
+      }
+      toldIndex = index;
+      link.expectReply();
+    }
+
+    void announce() {
+      if (confirmedIndex < toldIndex && link.reachable()) {
+        repeats++;
+        send(Push.newBuilder(), toldIndex);
+      }
+    }
+  }
+
+  public Pusher(Office office, Links links) {
+    this.office = office;
+    this.links = links;
+    this.startIndex = office.ledger().appliedIndex();
+    this.batcher = new Batcher(office.loop(), 0, this::push);
+  }
+
+  @Override
+  public void appended(Book book, Segment segment) {
+    // A hosted book's members are this domain and its followers.
+    if (book.hosted() && book.members().domains().size() > 1) {
+      segments.add(segment);
+      audiences.add(book.members());
+      batcher.request();
+    }
+  }
+
+  public void confirmed(Link link, Position position) {
+    if (position.getEpoch() == office.epoch()) {
+      Feed feed = feed(link.peer());
+      feed.confirmedIndex = Math.max(feed.confirmedIndex, position.getIndex());
+    }
+  }
+
+  /** The peer may have a new leader, or have been restored from a backup. */
+  public void back(Link link) {
+    Feed feed = feed(link.peer());
+    feed.confirmedIndex = -1;
+    feed.repeats = 0;
+    feed.announce();
+  }
+
+  /** Whether the peer has stored everything that this domain has for it. */
+  public boolean isCaughtUp(String peer) {
+    Feed feed = feeds.get(peer);
+    return feed != null && feed.confirmedIndex >= feed.toldIndex;
+  }
+
+  public void forget(String peer) {
+    feeds.remove(peer);
+  }
+
+  private void push() {
+    List<Segment> signed = office.ledger().signers().signHeads(segments);
+    List<Feed> due = new ArrayList<>();
+    List<Feed> readers = new ArrayList<>();
+    long budget = ROUND_BYTES;
+    for (int i = 0; i < signed.size(); i++) {
+      Segment segment = signed.get(i);
+      findReaders(audiences.get(i), segment.end(), readers);
+      long cost = readers.stream().filter(feed -> feed.link.reachable()).count();
+      ByteString bytes = cost == 0 ? ByteString.EMPTY : segment.bytes();
+      cost *= bytes.size();
+      // A keystroke always goes at once, however many domains read it.
+      boolean whole = cost <= budget || bytes.size() < 1024;
+      budget -= whole ? cost : 0;
+      for (Feed feed : readers) {
+        Push.Builder push = feed.next;
+        if (push == null) {
+          push = Push.newBuilder();
+          feed.next = push;
+          due.add(feed);
+        }
+        if (whole && feed.nextBytes + bytes.size() <= FRAME_BYTES) {
+          push.addSegments(bytes);
+          feed.nextBytes += bytes.size();
+        } else {
+          push.addHeadsBuilder().setConversation(segment.conversation()).setVersion(segment.end());
+        }
+      }
+    }
+    segments.clear();
+    audiences.clear();
+    for (Feed feed : due) {
+      Push.Builder push = requireNonNull(feed.next);
+      feed.next = null;
+      feed.nextBytes = 0;
+      feed.repeats = 0;
+      feed.send(push, office.ledger().appliedIndex());
+    }
+  }
+
+  private void findReaders(Members members, long version, List<Feed> readers) {
+    readers.clear();
+    for (String domain : members.domains()) {
+      if (members.readable(domain, version) == version
+          && !domain.equals(office.ledger().domain())) {
+        readers.add(feed(domain));
+      }
+    }
+  }
+
+  private Feed feed(String peer) {
+    return feeds.computeIfAbsent(peer, _ -> new Feed(links.to(peer)));
+  }
+}

@@ -1,0 +1,205 @@
+package org.lattice.domain.host;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.lattice.document.Delta;
+import org.lattice.document.MalformedException;
+import org.lattice.document.Names;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.Links;
+import org.lattice.domain.schedule.Allowance;
+import org.lattice.domain.schedule.Batcher;
+import org.lattice.protocol.Leaves;
+import org.lattice.protocol.proto.FederationProto.Receipt;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
+import org.lattice.trust.MerkleTree;
+import org.lattice.trust.Signer;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/**
+ * Takes deltas for hosted conversations: authenticates those from other domains, and tells their
+ * senders about gaps, repeats and refusals. The acknowledgement itself is the pushed entry.
+ */
+public final class Reception implements Ledger.Listener {
+  private static final int SUBMISSION_DELTAS = 1024;
+  private static final int DOMAIN_DELTAS_PER_SECOND = 100_000;
+
+  private final Office office;
+  private final Links links;
+  private final Intake intake;
+  private final Map<String, Allowance> allowances = new HashMap<>();
+  private final Set<Refusal> unsent = new LinkedHashSet<>();
+  private final Batcher refusalSender;
+
+  public Reception(Office office, Links links, Predicate<Book> takesEdits) {
+    this.office = office;
+    this.links = links;
+    this.intake = new Intake(office, takesEdits);
+    this.refusalSender = new Batcher(office.loop(), 0, this::sendRefusals);
+  }
+
+  /** A delta from one of this domain's users, whom their node has authenticated. */
+  public void submit(Book book, Delta delta) {
+    if (office.ledger().refusals().covering(book, delta) != null) {
+      intake.keep(book, delta);
+    } else {
+      intake.offer(book, delta, null);
+    }
+  }
+
+  /** Deltas from a peer. {@code bulk} marks a slice of a backlog, whose sender wants receipts. */
+  public void submit(Link link, Submission submission, boolean bulk) {
+    int count = submission.getDeltasCount();
+    if (count == 0 || count > SUBMISSION_DELTAS) {
+      link.blame("submitted " + count + " deltas under one signature");
+      return;
+    }
+    if (!allowance(link).take(count, office.loop().nanos())) {
+      link.blame("submits more than " + DOMAIN_DELTAS_PER_SECOND + " deltas a second");
+      return;
+    }
+    List<Delta> deltas = new ArrayList<>(count);
+    List<Proof> proofs = authenticate(link, submission, deltas);
+    Set<Intake.Lane> receipts = new LinkedHashSet<>();
+    for (int i = 0; i < proofs.size(); i++) {
+      Book book = office.book(submission.getDeltas(i).getConversation());
+      Delta delta = deltas.get(i);
+      Refusal refusal = office.ledger().refusals().covering(book, delta);
+      if (refusal != null) {
+        send(refusal);
+        continue;
+      }
+      Intake.Lane lane = intake.offer(book, delta, proofs.get(i));
+      if (lane != null) {
+        if (bulk || delta.number() < lane.received()) {
+          receipts.add(lane);
+        }
+        watchGap(link, lane);
+      }
+    }
+    receipts.forEach(lane -> link.out().addReceipts(receipt(lane, false)));
+  }
+
+  @Override
+  public void refused(Book book, Refusal refusal) {
+    if (book.hosted()) {
+      intake.refused(book, Refusals.writer(refusal));
+      send(refusal);
+    }
+  }
+
+  /** Fills in the deltas and returns a proof for each, or none if anything is wrong. */
+  private List<Proof> authenticate(Link link, Submission submission, List<Delta> deltas) {
+    Signer signer = office.admissions().find(submission.getSigner());
+    if (signer == null) {
+      link.out().addSignerRequests(submission.getSigner());
+      return List.of();
+    }
+    if (!office.admissions().vouches(signer, office.loop().wallMillis())) {
+      return reject(link, "signed deltas with an expired or revoked key");
+    }
+    List<ByteString> leaves = new ArrayList<>();
+    for (SubmittedDelta submitted : submission.getDeltasList()) {
+      String conversation = submitted.getConversation();
+      if (!Names.isConversation(conversation)
+          || !Names.hostOf(conversation).equals(office.ledger().domain())) {
+        return reject(link, "submitted to a conversation that we do not host");
+      }
+      Delta delta;
+      try {
+        delta = Delta.parse(submitted.getDelta());
+      } catch (MalformedException e) {
+        return reject(link, "submitted a malformed delta to " + conversation);
+      }
+      if (!Names.domainOf(delta.writer().author()).equals(link.peer())) {
+        return reject(link, "submitted a delta as " + delta.writer().author());
+      }
+      deltas.add(delta);
+      leaves.add(Leaves.delta(conversation, delta));
+    }
+    List<Proof> proofs = MerkleTree.proofs(leaves, signer.id(), submission.getSignature());
+    if (!office
+        .ledger()
+        .signers()
+        .signatures()
+        .signed(link.peer(), leaves.getFirst(), proofs.getFirst())) {
+      return reject(link, "submitted deltas that it had not signed");
+    }
+    return proofs;
+  }
+
+  private void watchGap(Link link, Intake.Lane lane) {
+    if (lane.hasGap() && !lane.gapWatched) {
+      lane.gapWatched = true;
+      long before = lane.received();
+      office
+          .loop()
+          .schedule(
+              link.reorderNanos(),
+              () -> {
+                lane.gapWatched = false;
+                if (lane.received() > before) {
+                  watchGap(link, lane);
+                } else if (lane.hasGap()) {
+                  link.out().addReceipts(receipt(lane, true));
+                }
+              });
+    }
+  }
+
+  private void send(Refusal refusal) {
+    if (!Names.domainOf(refusal.getAuthor()).equals(office.ledger().domain())) {
+      unsent.add(refusal);
+      refusalSender.request();
+    }
+  }
+
+  private void sendRefusals() {
+    List<Refusal> refusals = List.copyOf(unsent);
+    unsent.clear();
+    List<Proof> proofs =
+        office.ledger().signers().sign(refusals.stream().map(Leaves::refusal).toList());
+    for (int i = 0; i < refusals.size(); i++) {
+      Refusal refusal = refusals.get(i);
+      links
+          .to(Names.domainOf(refusal.getAuthor()))
+          .out()
+          .addRefusals(refusal.toBuilder().setProof(proofs.get(i)));
+    }
+  }
+
+  private Allowance allowance(Link link) {
+    return allowances.computeIfAbsent(
+        link.peer(),
+        _ ->
+            new Allowance(
+                DOMAIN_DELTAS_PER_SECOND, DOMAIN_DELTAS_PER_SECOND, office.loop().nanos()));
+  }
+
+  private static Receipt receipt(Intake.Lane lane, boolean gap) {
+    return Receipt.newBuilder()
+        .setConversation(lane.conversation)
+        .setAuthor(lane.writer.author())
+        .setWriter(lane.writer.id())
+        .setNumber(lane.received())
+        .setGap(gap)
+        .build();
+  }
+
+  private static List<Proof> reject(Link link, String error) {
+    link.blame(error);
+    return List.of();
+  }
+}

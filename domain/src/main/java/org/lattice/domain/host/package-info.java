@@ -1,0 +1,2 @@
+/** The leader's work for conversations that this domain hosts. */
+package org.lattice.domain.host;

@@ -1,0 +1,328 @@
+package org.lattice.domain.lead;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.lattice.document.Delta;
+import org.lattice.document.WriterId;
+import org.lattice.domain.Domain;
+import org.lattice.domain.Settings;
+import org.lattice.domain.follow.Comparisons;
+import org.lattice.domain.follow.Courier;
+import org.lattice.domain.follow.Fetcher;
+import org.lattice.domain.follow.Holding;
+import org.lattice.domain.follow.Recovery;
+import org.lattice.domain.follow.Tracker;
+import org.lattice.domain.host.ListAnswer;
+import org.lattice.domain.host.PullAnswer;
+import org.lattice.domain.host.Pusher;
+import org.lattice.domain.host.Reception;
+import org.lattice.domain.ledger.Admissions;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.Links;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.Scope;
+import org.lattice.platform.RelayPort;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.ListRequest;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Position;
+import org.lattice.trust.Signer;
+
+/**
+ * The node that leads, for one term: the only one that proposes to the log or talks to other
+ * domains. All its state is a cache of the ledger or a hint, and is thrown away when the term ends.
+ * This class only routes; the decisions are in the host and follow packages.
+ */
+public final class Leader implements Ledger.Listener, Links.Handler {
+  private static final double CHORE_SHARE = 0.5;
+  private static final int MOST_SIGNERS_PER_PACKET = 64;
+  private static final int MOST_TARGETS = 256;
+  private static final int MOST_LINKS = 20_000;
+  private static final long SWEEP_NANOS = 60 * SECOND;
+
+  private final Scope scope;
+  private final RelayPort relay;
+  private final Ledger ledger;
+  private final Office office;
+  private final Links links;
+  private final Holding holding;
+  private final Recovery recovery;
+  private final Reception reception;
+  private final Pusher pusher;
+  private final Comparisons comparisons;
+  private final Consumer<Head> reached;
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+
+  /** Our side of the conversations that one peer hosts. */
+  private record Host(Link link, Courier courier, Fetcher fetcher, Tracker tracker) {}
+
+  /** {@code reached} hears hosts' answers about {@link #wanted} conversations. */
+  public Leader(Settings settings, Domain.Parts parts, Ledger ledger, Consumer<Head> reached) {
+    this.scope = new Scope(parts.loop());
+    this.relay = parts.relay();
+    this.ledger = ledger;
+    this.reached = reached;
+    Rounds rounds = new Rounds(scope, parts.log(), settings.roundNanos());
+    Admissions admissions = new Admissions(ledger.signers(), parts.keyring(), rounds);
+    Chores chores = new Chores(scope, CHORE_SHARE);
+    this.office = new Office(scope, ledger, rounds, admissions, chores, epoch(rounds));
+    this.links = new Links(scope, relay, parts.keyring(), chores, this);
+    this.holding = new Holding(office);
+    this.recovery = new Recovery(office, links, holding);
+    this.reception = new Reception(office, links, recovery::takesEdits);
+    this.pusher = new Pusher(office, links);
+    this.comparisons = new Comparisons(office, links);
+  }
+
+  public void start(long term) {
+    listeners().forEach(ledger::listen);
+    relay.claim(term, links);
+    ledger.peers().forEach(this::host);
+    for (Book book : ledger.booksWithOutbox()) {
+      book.outbox().writers().forEach(writer -> held(book, writer));
+    }
+    Stored.names(ledger.store(), Keys.STOPPED.of()).forEach(id -> stopChanged(office.book(id)));
+    scope.schedule(SWEEP_NANOS, this::dropStrangers);
+  }
+
+  public void close() {
+    scope.close();
+    relay.release();
+    listeners().forEach(ledger::forget);
+  }
+
+  /** The ledger has applied this leader's oldest round. */
+  public void roundApplied() {
+    office.rounds().applied();
+  }
+
+  /** A command from one of this domain's nodes. */
+  public void command(Command command) {
+    if (office.rounds().overloaded()) {
+      return;
+    }
+    if (command.hasOrder()) {
+      reception.submit(
+          office.book(command.getConversation()), Stored.delta(command.getOrder().getDelta()));
+      return;
+    }
+    office.rounds().add(command);
+    if (command.hasHold()) {
+      Book book = office.book(command.getConversation());
+      Delta delta = Stored.delta(command.getHold().getDelta());
+      if (ledger.refusals().covering(book, delta) == null) {
+        host(book.host()).courier().hurry(book, delta);
+      }
+    }
+  }
+
+  /** Someone on one of this domain's nodes is waiting for a followed conversation. */
+  public void wanted(String conversation) {
+    Book book = office.book(conversation);
+    if (hosts.size() < MOST_LINKS || hosts.containsKey(book.host())) {
+      host(book.host()).fetcher().inquire(book);
+    }
+  }
+
+  @Override
+  public void receive(Link link, Packet packet) {
+    Host host = host(link.peer());
+    if (packet.getSignerInfosCount() > 0) {
+      packet.getSignerInfosList().stream().limit(MOST_SIGNERS_PER_PACKET).forEach(holding::admit);
+      host.fetcher().signersArrived();
+    }
+    // As host.
+    if (packet.hasSubmission()) {
+      reception.submit(link, packet.getSubmission(), packet.getMeasures().getCopies() == 0);
+    }
+    if (packet.hasConfirmed()) {
+      pusher.confirmed(link, packet.getConfirmed());
+    }
+    if (packet.hasListRequest()) {
+      list(host, packet.getListRequest());
+    }
+    packet.getPullsList().forEach(pull -> PullAnswer.start(office, link, pull));
+    if (packet.getSignerRequestsCount() > 0) {
+      sendSigners(link, packet.getSignerRequestsList());
+    }
+    // As follower.
+    if (packet.hasPush()) {
+      host.tracker().pushed(packet.getPush());
+    }
+    if (packet.hasListing()) {
+      host.tracker().listed(packet.getListing());
+    }
+    packet.getHistoriesList().forEach(host.fetcher()::history);
+    packet.getReceiptsList().forEach(host.courier()::receipt);
+    packet.getRefusalsList().forEach(host.courier()::refused);
+    packet.getComparisonsList().forEach(head -> comparisons.receive(link, head));
+    recovery.receive(link, packet);
+  }
+
+  @Override
+  public void met(Signer signer) {
+    office.admissions().log(signer);
+  }
+
+  @Override
+  public void back(Link link) {
+    Host host = host(link.peer());
+    host.courier().back();
+    host.fetcher().back();
+    host.tracker().back();
+    recovery.back(link);
+    pusher.back(link);
+  }
+
+  @Override
+  public void appended(Book book, Segment segment) {
+    if (!book.hosted()) {
+      Host host = host(book.host());
+      host.fetcher().appended(book);
+      host.courier().appended(book, segment);
+    }
+  }
+
+  @Override
+  public void misfit(Book book) {
+    if (!book.hosted()) {
+      host(book.host()).fetcher().misfit(book);
+    }
+  }
+
+  @Override
+  public void held(Book book, WriterId writer) {
+    host(book.host()).courier().held(book, writer);
+  }
+
+  @Override
+  public void stopChanged(Book book) {
+    if (!book.hosted()) {
+      host(book.host()).fetcher().stopChanged(book);
+    }
+  }
+
+  /** What users should be told. */
+  public Health health() {
+    Health.Builder health = Health.newBuilder().addAllUnreported(recovery.unreported());
+    List<Head> targets = new ArrayList<>();
+    for (Host host : hosts.values()) {
+      if (host.link().lost()) {
+        health.addUnreachable(host.link().peer());
+      } else if (host.tracker().behind()) {
+        health.addBehind(host.link().peer());
+      }
+      host.fetcher().addTargets(targets, MOST_TARGETS);
+    }
+    return health.addAllTargets(targets).build();
+  }
+
+  /** What operators should be told. */
+  public List<PeerStatus> peers() {
+    List<PeerStatus> peers = new ArrayList<>();
+    for (Host host : hosts.values()) {
+      Link link = host.link();
+      long outbox = host.courier().waitingDeltas();
+      peers.add(
+          new PeerStatus(
+              link.peer(),
+              link.reachable(),
+              link.roundTripNanos() / 1e6,
+              link.lossRate(),
+              outbox,
+              host.fetcher().missing(),
+              outbox == 0 && host.tracker().isCaughtUp() && pusher.isCaughtUp(link.peer()),
+              link.lastError()));
+    }
+    links
+        .rejected()
+        .forEach(
+            (peer, reason) -> peers.add(new PeerStatus(peer, false, 0, 0, 0, 0, false, reason)));
+    return peers;
+  }
+
+  private void list(Host host, ListRequest request) {
+    Link link = host.link();
+    if (request.hasSince()) {
+      ListAnswer.start(office, link, request.getId(), request.getSince());
+      return;
+    }
+    Runnable report =
+        () -> ListAnswer.report(office, link, request.getId(), request.getRecoverAfter());
+    if (request.getRecoverAfter().isEmpty()) {
+      host.tracker().fence(report);
+    } else {
+      report.run();
+    }
+  }
+
+  private void sendSigners(Link link, List<ByteString> ids) {
+    for (ByteString id : ids.subList(0, Math.min(ids.size(), MOST_SIGNERS_PER_PACKET))) {
+      Signer signer = ledger.signers().find(id);
+      if (signer != null) {
+        link.out().addSignerInfos(signer.info());
+      }
+    }
+  }
+
+  private Host host(String peer) {
+    Host host = hosts.get(peer);
+    if (host == null) {
+      Link link = links.to(peer);
+      Fetcher fetcher = new Fetcher(office, link, peer, holding, reached);
+      host = new Host(link, new Courier(office, link), fetcher, new Tracker(office, link, fetcher));
+      hosts.put(peer, host);
+    }
+    return host;
+  }
+
+  /** Forgets silent domains that we share nothing with, such as one that a user mistyped. */
+  private void dropStrangers() {
+    Set<String> peers = ledger.peers();
+    for (Link link : List.copyOf(links.all())) {
+      if (link.lost() && !peers.contains(link.peer())) {
+        Host host = hosts.remove(link.peer());
+        if (host != null) {
+          host.tracker().close();
+        }
+        pusher.forget(link.peer());
+        links.drop(link);
+      }
+    }
+    scope.schedule(SWEEP_NANOS, this::dropStrangers);
+  }
+
+  /** A domain's first leader, and the first after a restore, names the epoch. */
+  private long epoch(Rounds rounds) {
+    byte[] row = ledger.store().get(Keys.EPOCH.of());
+    if (row != null) {
+      return Stored.parse(Position.parser(), row).getEpoch();
+    }
+    long epoch = 1 + (scope.random().nextLong() >>> 12);
+    rounds.add(
+        Stored.write(
+            Stored.put(
+                Keys.EPOCH.of(), Position.newBuilder().setEpoch(epoch).build().toByteString())));
+    return epoch;
+  }
+
+  private List<Ledger.Listener> listeners() {
+    return List.of(pusher, this, reception, recovery, comparisons);
+  }
+}

@@ -1,0 +1,248 @@
+package org.lattice.domain.lead;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.Domain;
+import org.lattice.domain.Settings;
+import org.lattice.domain.UnavailableException;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Batcher;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.replication.ReplicatedLog;
+
+/**
+ * Every node's way to the leader, whichever node that is. It runs the {@link Leader} while this
+ * node leads, and otherwise passes notes to the one that does.
+ */
+public final class Leadership implements Ledger.Listener {
+  private static final int NOTE_BYTES = 1 << 20;
+  private static final int MOST_EARLY_NOTES = 64;
+  private static final long REQUEST_NANOS = 10 * SECOND;
+  private static final long HEALTH_NANOS = 250 * MILLI;
+  private static final long HEALTH_REPEAT_NANOS = 2 * SECOND;
+
+  private final Settings settings;
+  private final Domain.Parts parts;
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Batcher sender;
+  private final Alarm healthCheck;
+  private final Map<Long, CompletableFuture<Void>> requests = new HashMap<>();
+  private final List<Command> awaitingLeader = new ArrayList<>();
+
+  /** Notes that came after this node won, but before it had caught up with earlier terms. */
+  private final List<Note> early = new ArrayList<>();
+
+  private final List<Listener> listeners = new ArrayList<>();
+  private long term;
+  private int leaderNode = ReplicatedLog.NO_LEADER;
+  private @Nullable Leader leader;
+  private Note.Builder next = Note.newBuilder();
+  private int nextBytes;
+  private Health health = Health.getDefaultInstance();
+  private long healthSentNanos;
+
+  /** What a node hears from the leader. */
+  public interface Listener {
+    /** Commands sent before may have been lost. */
+    void newLeader();
+
+    void reached(Head head);
+
+    void health(Health before, Health now);
+  }
+
+  public Leadership(Settings settings, Domain.Parts parts, Ledger ledger) {
+    this.settings = settings;
+    this.parts = parts;
+    this.loop = parts.loop();
+    this.ledger = ledger;
+    this.sender = new Batcher(loop, settings.roundNanos() / 2, this::flush);
+    this.healthCheck = new Alarm(loop, this::checkHealth);
+    ledger.listen(this);
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Null unless this node leads. */
+  public @Nullable Leader leader() {
+    return leader;
+  }
+
+  public Health health() {
+    return health;
+  }
+
+  /** Sends a command that the caller repeats until it sees the effect. */
+  public void send(Command command) {
+    if (leader != null) {
+      leader.command(command);
+    } else {
+      next.addCommands(command);
+      added(command.getSerializedSize());
+    }
+  }
+
+  /** Sends a command once. Completes when this node has applied it. */
+  public CompletableFuture<Void> request(Command command) {
+    long ticket = loop.random().nextLong() | 1;
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    requests.put(ticket, done);
+    Command ticketed = command.toBuilder().setTicket(ticket).build();
+    if (leaderNode == ReplicatedLog.NO_LEADER) {
+      awaitingLeader.add(ticketed);
+    } else {
+      send(ticketed);
+    }
+    Loop.Timer timeout =
+        loop.schedule(
+            REQUEST_NANOS,
+            () -> {
+              requests.remove(ticket);
+              awaitingLeader.remove(ticketed);
+              done.completeExceptionally(new UnavailableException("the leader did not answer"));
+            });
+    return done.whenComplete((_, _) -> timeout.cancel());
+  }
+
+  /** Has the leader fetch a followed conversation first, and say how far the host has it. */
+  public void want(String conversation) {
+    if (leader != null) {
+      leader.wanted(conversation);
+    } else {
+      next.addWanted(conversation);
+      added(conversation.length());
+    }
+  }
+
+  @Override
+  public void applied(Command command) {
+    CompletableFuture<Void> done = requests.remove(command.getTicket());
+    if (done != null) {
+      loop.execute(() -> done.complete(null));
+    }
+  }
+
+  public void changed(ReplicatedLog.Status status) {
+    boolean moved = status.term() != term || status.leader() != leaderNode;
+    if (leader != null && (moved || !status.leading())) {
+      leader.close();
+      leader = null;
+    }
+    if (moved) {
+      term = status.term();
+      leaderNode = status.leader();
+      early.clear();
+    }
+    if (leader == null && status.leading()) {
+      lead();
+    }
+    if (moved && leaderNode != ReplicatedLog.NO_LEADER) {
+      List.copyOf(awaitingLeader).forEach(this::send);
+      awaitingLeader.clear();
+      listeners.forEach(Listener::newLeader);
+    }
+  }
+
+  public void receive(Note note) {
+    if (note.getTerm() < term) {
+      return; // Its sender repeats what still matters; a late write could undo a newer one.
+    }
+    if (leader != null) {
+      note.getCommandsList().forEach(leader::command);
+      note.getWantedList().forEach(leader::wanted);
+    } else if (note.getCommandsCount() + note.getWantedCount() > 0
+        && early.size() < MOST_EARLY_NOTES) {
+      early.add(note);
+    }
+    note.getReachedList().forEach(head -> listeners.forEach(listener -> listener.reached(head)));
+    if (note.hasHealth() && !note.getHealth().equals(health)) {
+      Health before = health;
+      health = note.getHealth();
+      listeners.forEach(listener -> listener.health(before, health));
+    }
+  }
+
+  public void close() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+    List<CompletableFuture<Void>> waiting = List.copyOf(requests.values());
+    requests.clear();
+    waiting.forEach(
+        done ->
+            done.completeExceptionally(new UnavailableException("the node is repairing itself")));
+  }
+
+  private void lead() {
+    leader =
+        new Leader(settings, parts, ledger, head -> broadcast(Note.newBuilder().addReached(head)));
+    leader.start(term);
+    List<Note> notes = List.copyOf(early);
+    early.clear();
+    notes.forEach(this::receive);
+    healthSentNanos = loop.nanos() - HEALTH_REPEAT_NANOS;
+    healthCheck.after(0);
+  }
+
+  private void checkHealth() {
+    if (leader != null) {
+      Health now = leader.health();
+      if (!now.equals(health) || loop.nanos() - healthSentNanos >= HEALTH_REPEAT_NANOS) {
+        healthSentNanos = loop.nanos();
+        broadcast(Note.newBuilder().setHealth(now));
+      }
+      healthCheck.after(HEALTH_NANOS);
+    }
+  }
+
+  private void broadcast(Note.Builder builder) {
+    Note note = builder.setFormat(Stored.FORMAT).setTerm(term).build();
+    byte[] bytes = note.toByteArray();
+    for (int node = 0; node < settings.nodeUrls().size(); node++) {
+      if (node != settings.node()) {
+        parts.siblings().send(node, bytes);
+      }
+    }
+    loop.execute(() -> receive(note));
+  }
+
+  private void added(int bytes) {
+    nextBytes += bytes;
+    if (nextBytes >= NOTE_BYTES) {
+      flush();
+    } else {
+      sender.request();
+    }
+  }
+
+  private void flush() {
+    if (nextBytes == 0) {
+      return;
+    }
+    Note note = next.setFormat(Stored.FORMAT).setTerm(term).build();
+    next = Note.newBuilder();
+    nextBytes = 0;
+    if (leaderNode == settings.node()) {
+      receive(note);
+    } else if (leaderNode != ReplicatedLog.NO_LEADER) {
+      parts.siblings().send(leaderNode, note.toByteArray());
+    }
+  }
+}

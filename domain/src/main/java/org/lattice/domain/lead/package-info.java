@@ -1,0 +1,2 @@
+/** What only the leader does, wired together for one term. */
+package org.lattice.domain.lead;

@@ -1,0 +1,343 @@
+package org.lattice.domain.ledger;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Entry;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Refusal;
+import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LedgerProto.Append;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Cut;
+import org.lattice.domain.proto.LedgerProto.Hold;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.platform.Store;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.FederationProto;
+
+/**
+ * One log entry's commands for one book. The outcome depends on nothing but that book and those
+ * commands, so every node reaches the same one, whenever it last flushed.
+ */
+final class Application {
+  private final Ledger ledger;
+  private final Book book;
+  private final long index;
+  private final long startVersion;
+
+  /** Newly ordered versions that are not yet a segment of the book. */
+  private List<Version> ordered = new ArrayList<>(2);
+
+  private long orderedBytes;
+  private @Nullable Cut cut;
+
+  Application(Ledger ledger, Book book, long index) {
+    this.ledger = ledger;
+    this.book = book;
+    this.index = index;
+    this.startVersion = book.version;
+  }
+
+  long startVersion() {
+    return startVersion;
+  }
+
+  Book book() {
+    return book;
+  }
+
+  void apply(Command command) {
+    switch (command.getKindCase()) {
+      case ORDER -> order(command.getOrder());
+      case HOLD -> hold(command.getHold());
+      case APPEND -> append(command.getAppend());
+      case REFUSAL -> refusedByHost(command.getRefusal());
+      case STOP -> stop(command.getStop());
+      case RESUME -> resume(command.getResume());
+      case CHECKED -> checked(command.getChecked());
+      case ROWS, KIND_NOT_SET -> throw new IllegalStateException("unknown command at " + index);
+    }
+  }
+
+  void finish() {
+    closeSegment();
+    if (cut != null) {
+      long version = Math.max(cut.getGoodVersion(), book.checked);
+      if (version < book.version) {
+        ledger.library().cut(book, version);
+      }
+    }
+  }
+
+  private void order(Order order) {
+    Delta delta = Stored.delta(order.getDelta());
+    if (alreadyRefused(delta, order.getTimeMs())) {
+      return;
+    }
+    Conversation document = ledger.documents().of(book);
+    if (delta.number() != document.lastNumber(delta.writer()) + 1) {
+      return; // A repeat, or early: its sender tries again until the history shows it.
+    }
+    Set<String> domainsBefore = document.domains();
+    Entry entry;
+    try {
+      checkBase(document, delta);
+      entry = document.order(delta, order.getTimeMs());
+    } catch (Refusal refusal) {
+      refuse(delta, refusal, order.getTimeMs());
+      return;
+    }
+    Version version =
+        new Version(
+            document.version(), entry, document.hash(), order.hasProof() ? order.getProof() : null);
+    ordered.add(version);
+    orderedBytes += entry.bytes().size();
+    if (!document.domains().equals(domainsBefore)) {
+      updateMembers(document);
+    }
+    if (version.endsSegment() || Segment.isFull(ordered.size(), orderedBytes)) {
+      closeSegment();
+    }
+  }
+
+  private void checkBase(Conversation document, Delta delta) throws Refusal {
+    long base = delta.baseVersion();
+    boolean outsider = document.version() > 0 && document.role(delta.writer().author()) == null;
+    if (outsider || base > document.version()) {
+      return; // The document refuses both, and an outsider learns nothing about its hashes.
+    }
+    ByteString hash =
+        base > book.version
+            ? ordered.get((int) (base - book.version - 1)).hash()
+            : ledger.histories().hashAt(book, base);
+    if (!hash.equals(delta.baseHash())) {
+      throw new Refusal(Refusal.BAD_BASE, "the base hash is not that of version " + base);
+    }
+  }
+
+  private void refuse(Delta delta, Refusal cause, long timeMillis) {
+    FederationProto.Refusal refusal =
+        FederationProto.Refusal.newBuilder()
+            .setConversation(book.id())
+            .setAuthor(delta.writer().author())
+            .setWriter(delta.writer().id())
+            .setNumber(delta.number())
+            .setCode(cause.code())
+            .setReason(cause.getMessage())
+            .build();
+    touch();
+    ledger.refusals().record(book, refusal);
+    alreadyRefused(delta, timeMillis);
+  }
+
+  private boolean alreadyRefused(Delta delta, long timeMillis) {
+    FederationProto.Refusal refusal = ledger.refusals().covering(book, delta);
+    if (refusal == null) {
+      return false;
+    }
+    if (isLocal(refusal.getAuthor())) {
+      ledger.refusals().keepText(refusal, delta, timeMillis);
+    }
+    announce(listener -> listener.refused(book, refusal));
+    return true;
+  }
+
+  private void updateMembers(Conversation document) {
+    Set<String> known = book.members.domains();
+    for (String domain : document.domains()) {
+      if (!known.contains(domain)) {
+        ledger.meet(domain);
+      }
+    }
+    book.members =
+        ledger.library().share(book.members.with(document.domains(), document.version()));
+  }
+
+  private void closeSegment() {
+    if (!ordered.isEmpty()) {
+      extend(new Segment(book.id(), book.hash(), ordered, null));
+      ordered = new ArrayList<>(0);
+      orderedBytes = 0;
+    }
+  }
+
+  private void hold(Hold hold) {
+    Delta delta = Stored.delta(hold.getDelta());
+    if (alreadyRefused(delta, hold.getTimeMs()) || hold.getSeenVersion() > book.version) {
+      return;
+    }
+    WriterId writer = delta.writer();
+    long last = book.outbox.lastNumber(writer);
+    if (last == 0) {
+      last = lastSavedNumber(writer, hold);
+    }
+    if (delta.number() == last + 1) {
+      touch();
+      book.outbox.add(delta);
+      ledger.meet(book.host());
+      announce(listener -> listener.held(book, writer));
+    }
+  }
+
+  private long lastSavedNumber(WriterId writer, Hold hold) {
+    long last = hold.getSeenNumber();
+    for (long seen = hold.getSeenVersion(); seen < book.version; ) {
+      Segment segment = ledger.histories().after(book, seen);
+      for (Version version : segment.versionsAfter(seen)) {
+        if (version.writer().equals(writer)) {
+          last = version.entry().delta().number();
+        }
+      }
+      seen = segment.end();
+    }
+    return last;
+  }
+
+  private void append(Append append) {
+    closeSegment();
+    Segment whole = Stored.segment(append.getSegment());
+    if (whole.end() <= book.version) {
+      return;
+    }
+    if (book.forked()
+        || cut != null
+        || whole.after() > book.version
+        || !whole.hashAt(book.version).equals(book.hash())) {
+      announce(listener -> listener.misfit(book));
+      return;
+    }
+    Segment segment = whole.suffix(book.version);
+    if (book.hosted()) {
+      recover(segment);
+    } else if (!append.getVerified()) {
+      book.verifiedAfter = segment.end();
+    }
+    extend(segment);
+    if (!book.outbox.isEmpty()) {
+      for (Version version : segment.versions()) {
+        book.outbox.saved(version.writer(), version.entry().delta().number());
+      }
+    }
+    if (book.stop != null) {
+      setStop(null);
+    }
+  }
+
+  /** We signed this segment before a restore, so it must replay. */
+  private void recover(Segment segment) {
+    Conversation document = ledger.documents().of(book);
+    try {
+      for (Version version : segment.versions()) {
+        Set<String> domainsBefore = document.domains();
+        ledger.documents().replay(book, document, segment.prefix(version.number()));
+        if (!document.domains().equals(domainsBefore)) {
+          updateMembers(document);
+        }
+      }
+    } catch (BadHistoryException e) {
+      throw new IllegalStateException("our own signed history of " + book.id() + " is wrong", e);
+    }
+  }
+
+  private void extend(Segment segment) {
+    touch();
+    ledger.library().append(book, segment);
+    if (book.hosted()) {
+      book.changedIndex = index;
+    }
+    updateLocals(segment);
+    announce(listener -> listener.appended(book, segment));
+  }
+
+  private void updateLocals(Segment segment) {
+    Set<String> locals = null;
+    Store.Batch inboxes = new Store.Batch();
+    for (Version version : segment.versions()) {
+      for (Op op : version.entry().ops()) {
+        if (op instanceof Op.SetParticipant set && isLocal(set.address())) {
+          locals = locals != null ? locals : new TreeSet<>(book.locals);
+          locals.add(set.address());
+          inboxes.put(Keys.INBOX.of(set.address(), book.id()), Keys.NOTHING);
+        } else if (op instanceof Op.RemoveParticipant remove && isLocal(remove.address())) {
+          locals = locals != null ? locals : new TreeSet<>(book.locals);
+          locals.remove(remove.address());
+        }
+      }
+    }
+    if (locals != null) {
+      book.locals = ImmutableSortedSet.copyOf(locals);
+      ledger.store().write(inboxes);
+      ledger.meet(book.host());
+    }
+  }
+
+  private void refusedByHost(FederationProto.Refusal refusal) {
+    WriterId writer = Refusals.writer(refusal);
+    List<Delta> refused = book.outbox.refused(writer, refusal.getNumber());
+    touch();
+    ledger.refusals().record(book, refusal);
+    refused.forEach(delta -> ledger.refusals().keepText(refusal, delta, book.timeMillis));
+    announce(listener -> listener.refused(book, refusal));
+  }
+
+  private void stop(Stop stop) {
+    if (stop.hasCut()) {
+      Cut asked = stop.getCut();
+      if (asked.getBadVersion() > book.version
+          || !ledger.histories().hashAt(book, asked.getBadVersion()).equals(asked.getBadHash())) {
+        return;
+      }
+      touch();
+      cut = asked;
+    }
+    if (!book.forked()) {
+      setStop(stop);
+    }
+  }
+
+  private void resume(boolean evenForked) {
+    if (book.stop != null && (evenForked || !book.forked())) {
+      setStop(null);
+    }
+  }
+
+  private void setStop(@Nullable Stop stop) {
+    touch();
+    book.stop = stop;
+    byte[] key = Keys.STOPPED.of(book.id());
+    Store.Batch batch = new Store.Batch();
+    ledger.store().write(stop == null ? batch.delete(key) : batch.put(key, Keys.NOTHING));
+    announce(listener -> listener.stopChanged(book));
+  }
+
+  private void checked(long version) {
+    if (version > book.checked && version <= book.version && book.stop == null) {
+      touch();
+      book.checked = version;
+    }
+  }
+
+  private boolean isLocal(String address) {
+    return Names.domainOf(address).equals(ledger.domain());
+  }
+
+  private void touch() {
+    ledger.library().touch(book, index);
+  }
+
+  private void announce(Consumer<Ledger.Listener> event) {
+    ledger.announce(event);
+  }
+}

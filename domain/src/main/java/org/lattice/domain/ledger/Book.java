@@ -1,0 +1,197 @@
+package org.lattice.domain.ledger;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Names;
+import org.lattice.domain.proto.LedgerProto.BookRow;
+import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.protocol.Segment;
+
+/**
+ * One conversation as this node holds it in memory. Version 0 stands for one that it does not hold.
+ *
+ * <p>A book reaches the store late and on its own, together with the index of the last log entry in
+ * it. Entries up to that index are skipped for this book when the log is applied again.
+ *
+ * <p>A book may leave the {@link Library} between turns of the loop, unless it is pinned.
+ */
+public final class Book {
+  private static final int EMPTY_WEIGHT = 700;
+
+  private final String id;
+  private final String host;
+  private final boolean hosted;
+
+  // The same on every node.
+  long version;
+  ByteString hash;
+  long timeMillis;
+  long changedIndex;
+  long checked;
+  Members members = Members.NONE;
+  ImmutableSortedSet<String> locals = ImmutableSortedSet.of();
+  boolean hasRefusals;
+  @Nullable Stop stop;
+  final Outbox outbox;
+
+  // What the store has of it.
+  long storedIndex;
+  long storedChangedIndex;
+  long storedDocumentVersion;
+  long documentStoredNanos;
+
+  // What the store lacks.
+  final List<Segment> tail = new ArrayList<>(0);
+  int tailEntries;
+  long tailBytes;
+  long firstDirtyIndex;
+  long lastDirtyIndex;
+  long dirtyNanos;
+
+  // This node's own.
+  @Nullable Conversation document;
+
+  /** The leader checked the signatures of the versions after this one, up to the head. */
+  long verifiedAfter;
+
+  int pins;
+  long countedWeight;
+
+  Book(String id, String ownDomain) {
+    this.id = id;
+    this.host = Names.hostOf(id).intern();
+    this.hosted = host.equals(ownDomain);
+    this.hash = ByteString.EMPTY;
+    this.outbox = new Outbox(id);
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public String host() {
+    return host;
+  }
+
+  public boolean hosted() {
+    return hosted;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public ByteString hash() {
+    return version == 0 ? Conversation.firstHash(id) : hash;
+  }
+
+  /** The host's time of the last entry. */
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  /** The log index of a hosted conversation's last entry. */
+  public long changedIndex() {
+    return changedIndex;
+  }
+
+  /** Some node has checked a followed history up to this version. */
+  public long checked() {
+    return checked;
+  }
+
+  /** Of a hosted conversation. */
+  public Members members() {
+    return members;
+  }
+
+  /** This domain's participants. In a followed conversation this is unchecked: only a hint. */
+  public Set<String> locals() {
+    return locals;
+  }
+
+  public Outbox outbox() {
+    return outbox;
+  }
+
+  public @Nullable Stop stop() {
+    return stop;
+  }
+
+  public boolean forked() {
+    return stop != null && stop.hasFork();
+  }
+
+  /** How many versions this node must check before it can show the head. */
+  public long unchecked() {
+    return version - (document == null ? storedDocumentVersion : document.version());
+  }
+
+  /** Whether someone on this node is using it. */
+  public boolean pinned() {
+    return pins > 0;
+  }
+
+  public void pin() {
+    pins++;
+  }
+
+  public void unpin() {
+    pins--;
+  }
+
+  boolean dirty() {
+    return firstDirtyIndex != 0;
+  }
+
+  long storedVersion() {
+    return version - tailEntries;
+  }
+
+  long weight() {
+    return EMPTY_WEIGHT + 80L * locals.size() + (document == null ? 0 : document.weight());
+  }
+
+  void restore(BookRow row, Members parsedMembers) {
+    Stored.checkFormat(row.getFormat());
+    version = row.getVersion();
+    hash = row.getHash();
+    timeMillis = row.getTimeMs();
+    changedIndex = row.getChangedIndex();
+    checked = row.getChecked();
+    members = parsedMembers;
+    locals = ImmutableSortedSet.copyOf(row.getLocalsList());
+    hasRefusals = row.getHasRefusals();
+    stop = row.hasStop() ? row.getStop() : null;
+    storedIndex = row.getAppliedIndex();
+    storedChangedIndex = changedIndex;
+    storedDocumentVersion = row.getDocumentVersion();
+    verifiedAfter = version;
+  }
+
+  BookRow row() {
+    BookRow.Builder row =
+        BookRow.newBuilder()
+            .setFormat(Stored.FORMAT)
+            .setVersion(version)
+            .setHash(hash)
+            .setTimeMs(timeMillis)
+            .setAppliedIndex(storedIndex)
+            .setChangedIndex(changedIndex)
+            .setChecked(checked)
+            .setDocumentVersion(storedDocumentVersion)
+            .setMembers(members.bytes())
+            .addAllLocals(locals)
+            .setHasRefusals(hasRefusals)
+            .setHasOutbox(!outbox.isEmpty());
+    if (stop != null) {
+      row.setStop(stop);
+    }
+    return row.build();
+  }
+}

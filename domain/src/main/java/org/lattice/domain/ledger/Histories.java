@@ -1,0 +1,180 @@
+package org.lattice.domain.ledger;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.document.Conversation;
+import org.lattice.platform.Store;
+import org.lattice.protocol.Segment;
+
+/**
+ * Each conversation's entries: blocks in the store, then a tail in memory. A block is a signed
+ * segment, stored as it is sent.
+ */
+public final class Histories {
+  private static final int RECENT_BLOCKS = 48;
+
+  private final Store store;
+  private final Signers signers;
+
+  /** Decoded, newest first. Base hashes and resuming clients come back to the same few. */
+  private final ArrayDeque<Segment> recent = new ArrayDeque<>();
+
+  /** A signed segment, ready to send. */
+  public record Block(long end, ByteString bytes) {}
+
+  Histories(Store store, Signers signers) {
+    this.store = store;
+    this.signers = signers;
+  }
+
+  /** The segment that holds the entry after a version. */
+  public Segment after(Book book, long version) {
+    checkArgument(version >= 0 && version < book.version, "no entry after %s", version);
+    if (version >= book.storedVersion()) {
+      return book.tail.get(tailIndex(book, version));
+    }
+    for (Segment block : recent) {
+      if (block.after() <= version
+          && version < block.end()
+          && block.conversation().equals(book.id())) {
+        return block;
+      }
+    }
+    Segment block = Stored.segment(storedBlock(book, version).bytes());
+    remember(block);
+    return block;
+  }
+
+  public ByteString hashAt(Book book, long version) {
+    if (version == book.version) {
+      return book.hash();
+    }
+    return version == 0 ? Conversation.firstHash(book.id()) : after(book, version).hashAt(version);
+  }
+
+  /** The block that holds the entry after a version. It may start earlier. */
+  public Block blockAfter(Book book, long version) {
+    if (version < book.storedVersion()) {
+      return storedBlock(book, version);
+    }
+    Segment block = sealed(book, group(book.tail, tailIndex(book, version)));
+    return new Block(block.end(), block.bytes());
+  }
+
+  void append(Book book, Segment segment) {
+    book.tail.add(segment);
+    book.tailEntries += segment.versions().size();
+    book.tailBytes += segment.entryBytes();
+    book.version = segment.end();
+    book.hash = segment.endHash();
+    book.timeMillis = segment.versions().getLast().entry().timeMillis();
+  }
+
+  /** Moves the tail into blocks. */
+  void flush(Book book, Store.Batch batch) {
+    for (int next = 0; next < book.tail.size(); ) {
+      List<Segment> parts = group(book.tail, next);
+      next += parts.size();
+      Segment block = sealed(book, parts);
+      put(block, batch);
+      if (book.document != null && Segment.isFull(book.tailEntries, book.tailBytes)) {
+        remember(block);
+      }
+    }
+    clearTail(book);
+  }
+
+  /** Drops the entries after a version. What is left of its segment keeps no signed head. */
+  void cut(Book book, long version, Store.Batch batch) {
+    Segment straddling = after(book, version);
+    List<Segment> kept = new ArrayList<>(book.tail);
+    kept.removeIf(segment -> segment.end() > version);
+    if (straddling.after() < version) {
+      kept.add(straddling.prefix(version));
+    }
+    store.scan(
+        Keys.BLOCK.of(book.id(), version + 1),
+        Keys.end(Keys.BLOCK.of(book.id())),
+        (key, _) -> {
+          batch.delete(key);
+          return true;
+        });
+    clearTail(book);
+    // Each keeps its own block, so that only the last one lacks signatures.
+    kept.forEach(segment -> put(segment, batch));
+    book.version = version;
+    book.hash = straddling.hashAt(version);
+    recent.clear();
+  }
+
+  private static void put(Segment block, Store.Batch batch) {
+    batch.put(Keys.BLOCK.of(block.conversation(), block.end()), block.bytes().toByteArray());
+  }
+
+  private static void clearTail(Book book) {
+    book.tail.clear();
+    book.tailEntries = 0;
+    book.tailBytes = 0;
+  }
+
+  private Segment sealed(Book book, List<Segment> parts) {
+    Segment block = Segment.join(parts);
+    return book.hosted() && block.head() == null
+        ? signers.signHeads(List.of(block)).getFirst()
+        : block;
+  }
+
+  /** The segments from an index on that make one block. */
+  private static List<Segment> group(List<Segment> tail, int from) {
+    int end = from;
+    int entries = 0;
+    long bytes = 0;
+    while (end < tail.size()) {
+      Segment next = tail.get(end);
+      entries += next.versions().size();
+      bytes += next.entryBytes();
+      if (end > from && Segment.isFull(entries, bytes)) {
+        break;
+      }
+      end++;
+      if (next.versions().getLast().endsSegment()) {
+        break;
+      }
+    }
+    return tail.subList(from, end);
+  }
+
+  /** Searches backwards, since nearly every caller wants the newest entries. */
+  private static int tailIndex(Book book, long version) {
+    int index = book.tail.size() - 1;
+    while (book.tail.get(index).after() > version) {
+      index--;
+    }
+    return index;
+  }
+
+  private Block storedBlock(Book book, long version) {
+    List<Block> found = new ArrayList<>(1);
+    store.scan(
+        Keys.BLOCK.of(book.id(), version + 1),
+        Keys.end(Keys.BLOCK.of(book.id())),
+        (key, value) -> {
+          found.add(new Block(Keys.number(key, key.length - Long.BYTES), Stored.wrap(value)));
+          return false;
+        });
+    checkState(!found.isEmpty(), "%s lacks the block after version %s", book.id(), version);
+    return found.getFirst();
+  }
+
+  private void remember(Segment block) {
+    recent.addFirst(block);
+    if (recent.size() > RECENT_BLOCKS) {
+      recent.removeLast();
+    }
+  }
+}

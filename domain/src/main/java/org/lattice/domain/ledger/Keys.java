@@ -1,0 +1,105 @@
+package org.lattice.domain.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.lattice.document.WriterId;
+
+/**
+ * Every table of the store. A key is the table's letter, then its parts: names end in a zero byte
+ * and numbers are big-endian, so that keys sort as their parts do.
+ */
+public enum Keys {
+  /** Name: AccountRow. */
+  ACCOUNT('a'),
+  /** Conversation, last version: a Segment. */
+  BLOCK('b'),
+  /** Log index, hosted conversation: nothing. Each conversation stands at its last change. */
+  CHANGE('c'),
+  /** Conversation: this node's checked document, at some version of the stored history. */
+  DOCUMENT('d'),
+  /** No parts: a Position that gives this domain's epoch. */
+  EPOCH('e'),
+  /** Host: the Position up to which we hold its changes. */
+  CURSOR('f'),
+  /** Conversation: BookRow. */
+  BOOK('h'),
+  /** Address, conversation that they were once added to: nothing. */
+  INBOX('i'),
+  /** Author, conversation, writer, number: KeptRow. */
+  KEPT('k'),
+  /** Address, conversation: the version that they have read. */
+  READ('m'),
+  /** Conversation, author, writer, number: a delta. */
+  OUTBOX('o'),
+  /** Domain that shares a conversation with us: nothing. */
+  PEER('p'),
+  /** Conversation, author, writer: Refusal. */
+  REFUSAL('r'),
+  /** Signer id: signer info. */
+  SIGNER('s'),
+  /** Name, SHA-256 of the token: TokenRow. */
+  TOKEN('t'),
+  /** Stopped conversation: nothing. */
+  STOPPED('x'),
+  /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */
+  RECOVERY('y');
+
+  public static final byte[] NOTHING = {};
+
+  private final char letter;
+
+  Keys(char letter) {
+    this.letter = letter;
+  }
+
+  /** A key, or the prefix of many. Parts are strings, longs, writers and bytes. */
+  public byte[] of(Object... parts) {
+    byte[][] encoded = new byte[parts.length + 1][];
+    encoded[0] = new byte[] {(byte) letter};
+    for (int i = 0; i < parts.length; i++) {
+      encoded[i + 1] = encode(parts[i]);
+    }
+    return Bytes.concat(encoded);
+  }
+
+  /** The first key after all that start with the prefix, which ends in a name or is a letter. */
+  public static byte[] end(byte[] prefix) {
+    byte[] end = prefix.clone();
+    end[end.length - 1]++;
+    return end;
+  }
+
+  /** The first key after this one. */
+  public static byte[] next(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** The name that starts at an offset of a key. */
+  public static String name(byte[] key, int offset) {
+    int end = offset;
+    while (key[end] != 0) {
+      end++;
+    }
+    return new String(key, offset, end - offset, UTF_8);
+  }
+
+  /** The number that starts at an offset of a key. */
+  public static long number(byte[] key, int offset) {
+    return ByteBuffer.wrap(key).getLong(offset);
+  }
+
+  private static byte[] encode(Object part) {
+    return switch (part) {
+      case String name -> (name + '\0').getBytes(UTF_8);
+      case Long number -> Longs.toByteArray(number);
+      case WriterId writer -> Bytes.concat(encode(writer.author()), encode(writer.id()));
+      case ByteString bytes -> bytes.toByteArray();
+      default -> throw new IllegalArgumentException("not a key part: " + part.getClass());
+    };
+  }
+}

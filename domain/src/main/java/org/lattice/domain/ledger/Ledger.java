@@ -1,0 +1,207 @@
+package org.lattice.domain.ledger;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.lattice.document.WriterId;
+import org.lattice.domain.Settings;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Store;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.trust.Keyring;
+
+/**
+ * The domain's replicated state. It changes only by applying committed log entries, so whatever a
+ * listener hears of is on two disks and may be shown, pushed or acknowledged.
+ */
+public final class Ledger {
+  private final String domain;
+  private final Store store;
+  private final Signers signers;
+  private final Histories histories;
+  private final Library library;
+  private final Documents documents;
+  private final Refusals refusals;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final List<Consumer<Listener>> events = new ArrayList<>();
+  private final Set<String> peers = new HashSet<>();
+
+  /** The size of each outbox that is not empty. Its book stays in memory. */
+  private final Map<Book, Long> outboxes = new LinkedHashMap<>();
+
+  private long outboxBytes;
+  private long appliedIndex;
+  private long entries;
+
+  /** Hears of a log entry's effects once all of them have happened. */
+  public interface Listener {
+    default void appended(Book book, Segment segment) {}
+
+    /** A logged segment did not continue the history, and was dropped. */
+    default void misfit(Book book) {}
+
+    /** The writer's outbox grew. */
+    default void held(Book book, WriterId writer) {}
+
+    /** A writer was refused, or sent a delta that its refusal covers. */
+    default void refused(Book book, Refusal refusal) {}
+
+    /** The conversation was stopped or resumed. Its history may have been cut. */
+    default void stopChanged(Book book) {}
+
+    /** A command that wrote rows or carried a ticket. */
+    default void applied(Command command) {}
+  }
+
+  /** {@code settled} hears how far the store is complete. */
+  public Ledger(Settings settings, Loop loop, Store store, Keyring keyring, LongConsumer settled) {
+    this.domain = settings.domain();
+    this.store = store;
+    this.signers = new Signers(store, keyring);
+    this.histories = new Histories(store, signers);
+    this.library = new Library(settings, loop, store, histories, settled);
+    this.documents = new Documents(store, library, histories, signers.signatures());
+    this.refusals = new Refusals(store);
+  }
+
+  /** Starts from a store that is complete up to a log index. */
+  public void open(long index) {
+    appliedIndex = index;
+    library.applied(index, List.of());
+    peers.addAll(Stored.names(store, Keys.PEER.of()));
+    for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {
+      countOutbox(library.get(id));
+    }
+  }
+
+  public void apply(long index, byte[] entry) {
+    Round round = Stored.parse(Round.parser(), entry);
+    Stored.checkFormat(round.getFormat());
+    Map<String, Application> applications = new LinkedHashMap<>();
+    for (Command command : round.getCommandsList()) {
+      if (command.hasRows()) {
+        write(command.getRows().getRowsList());
+      } else {
+        Application application =
+            applications.computeIfAbsent(
+                command.getConversation(), id -> new Application(this, library.get(id), index));
+        if (index > application.book().storedIndex) {
+          application.apply(command);
+        }
+      }
+      if (command.hasRows() || command.getTicket() != 0) {
+        announce(listener -> listener.applied(command));
+      }
+    }
+    List<Book> books = new ArrayList<>(applications.size());
+    for (Application application : applications.values()) {
+      entries -= application.startVersion();
+      application.finish();
+      entries += application.book().version;
+      countOutbox(application.book());
+      books.add(application.book());
+    }
+    appliedIndex = index;
+    for (Consumer<Listener> event : events) {
+      listeners.forEach(event);
+    }
+    events.clear();
+    library.applied(index, books);
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public void forget(Listener listener) {
+    listeners.remove(listener);
+  }
+
+  public String domain() {
+    return domain;
+  }
+
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** How many entries this node has added to histories since it started. */
+  public long entries() {
+    return entries;
+  }
+
+  /** The domains that share or shared a conversation with this one, in order. */
+  public Set<String> peers() {
+    return new TreeSet<>(peers);
+  }
+
+  public Set<Book> booksWithOutbox() {
+    return outboxes.keySet();
+  }
+
+  public long outboxBytes() {
+    return outboxBytes;
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public Library library() {
+    return library;
+  }
+
+  public Histories histories() {
+    return histories;
+  }
+
+  public Documents documents() {
+    return documents;
+  }
+
+  public Refusals refusals() {
+    return refusals;
+  }
+
+  public Signers signers() {
+    return signers;
+  }
+
+  void announce(Consumer<Listener> event) {
+    events.add(event);
+  }
+
+  void meet(String peer) {
+    if (!peer.equals(domain) && peers.add(peer)) {
+      store.write(new Store.Batch().put(Keys.PEER.of(peer), Keys.NOTHING));
+    }
+  }
+
+  private void write(List<Row> rows) {
+    Store.Batch batch = new Store.Batch();
+    for (Row row : rows) {
+      if (row.hasValue()) {
+        batch.put(row.getKey().toByteArray(), row.getValue().toByteArray());
+      } else {
+        batch.delete(row.getKey().toByteArray());
+      }
+    }
+    store.write(batch);
+  }
+
+  private void countOutbox(Book book) {
+    Long before =
+        book.outbox.isEmpty() ? outboxes.remove(book) : outboxes.put(book, book.outbox.bytes());
+    outboxBytes += book.outbox.bytes() - (before == null ? 0 : before);
+  }
+}

@@ -1,0 +1,280 @@
+package org.lattice.domain.ledger;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.domain.Settings;
+import org.lattice.domain.proto.LedgerProto.BookRow;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Store;
+import org.lattice.protocol.Segment;
+
+/**
+ * The books in memory: a bounded write-back cache over the store.
+ *
+ * <p>The log already makes every change durable, so a book is written only once it has been dirty
+ * for some seconds or has a full block. A burst of typing then costs two keys, not three for each
+ * keystroke, and books are written a few at a time, never in one pause.
+ */
+public final class Library {
+  private static final long TIDY_NANOS = 50 * MILLI;
+  private static final int BOOKS_PER_TIDY = 32;
+  private static final int MOST_DIRTY_BOOKS = 8192;
+  private static final long MOST_DIRTY_BYTES = 8 << 20;
+  private static final int SHARED_MEMBER_LISTS = 256;
+  private static final long DOCUMENT_GAP_NANOS = 20 * SECOND;
+
+  private final Settings settings;
+  private final Loop loop;
+  private final Store store;
+  private final Histories histories;
+  private final LongConsumer settled;
+  private final LinkedHashMap<String, Book> books = new LinkedHashMap<>(1024, 0.75f, true);
+
+  /** In the order that they became dirty. */
+  private final LinkedHashSet<Book> dirty = new LinkedHashSet<>();
+
+  private final Map<ByteString, Members> memberLists = new HashMap<>();
+  private final Alarm tidy;
+  private long weight;
+  private long dirtyBytes;
+  private long appliedIndex;
+
+  Library(Settings settings, Loop loop, Store store, Histories histories, LongConsumer settled) {
+    this.settings = settings;
+    this.loop = loop;
+    this.store = store;
+    this.histories = histories;
+    this.settled = settled;
+    this.tidy = new Alarm(loop, this::tidy);
+  }
+
+  /** The id must be well formed. */
+  public Book get(String id) {
+    Book book = books.get(id);
+    if (book == null) {
+      book = load(id);
+      books.put(id, book);
+      weigh(book);
+    }
+    return book;
+  }
+
+  /** The book, if it is in memory. */
+  public @Nullable Book cached(String id) {
+    return books.get(id);
+  }
+
+  /** The books whose changes the store's tables do not show yet. */
+  public Collection<Book> dirty() {
+    return dirty;
+  }
+
+  /** The next conversations held whose ids start with a prefix, in order. */
+  public List<String> ids(String prefix, String after, int limit) {
+    TreeSet<String> ids = new TreeSet<>();
+    store.scan(
+        after.compareTo(prefix) < 0 ? Keys.BOOK.of(prefix) : Keys.next(Keys.BOOK.of(after)),
+        Keys.end(Keys.BOOK.of()),
+        (key, _) -> {
+          String id = Keys.name(key, 1);
+          return id.startsWith(prefix) && ids.add(id) && ids.size() < limit;
+        });
+    for (Book book : dirty) {
+      if (book.id().startsWith(prefix) && book.id().compareTo(after) > 0) {
+        ids.add(book.id());
+      }
+    }
+    return ids.stream().limit(limit).toList();
+  }
+
+  /** The store lacks nothing from the log entries up to this one. */
+  public long settledIndex() {
+    return dirty.isEmpty() ? appliedIndex : dirty.getFirst().firstDirtyIndex - 1;
+  }
+
+  /** Writes the book that has been dirty for longest, if there is one. */
+  public void flushOldest() {
+    if (!dirty.isEmpty()) {
+      flush(dirty.getFirst());
+    }
+  }
+
+  /** Stores the book's document, if that saves enough work at the next load. */
+  public void keepDocument(Book book) {
+    if (documentIsWorthStoring(book)) {
+      write(book, new Store.Batch(), true);
+    }
+  }
+
+  /** Counts a book again after its document changed. */
+  void weigh(Book book) {
+    long now = book.weight();
+    weight += now - book.countedWeight;
+    book.countedWeight = now;
+    if (weight > settings.cacheBytes()) {
+      tidy.within(MILLI);
+    }
+  }
+
+  Members share(Members members) {
+    if (memberLists.size() >= SHARED_MEMBER_LISTS) {
+      memberLists.clear();
+    }
+    return memberLists.computeIfAbsent(members.bytes(), _ -> members);
+  }
+
+  /** Marks a book as changed by the log entry that is being applied. */
+  void touch(Book book, long index) {
+    if (!book.dirty()) {
+      book.firstDirtyIndex = index;
+      book.dirtyNanos = loop.nanos();
+      dirty.add(book);
+    }
+    book.lastDirtyIndex = index;
+  }
+
+  void append(Book book, Segment segment) {
+    dirtyBytes -= book.tailBytes;
+    histories.append(book, segment);
+    dirtyBytes += book.tailBytes;
+  }
+
+  /** A log entry has been applied in full, so its books may be written. */
+  void applied(long index, Collection<Book> changed) {
+    appliedIndex = index;
+    for (Book book : changed) {
+      weigh(book);
+      if (Segment.isFull(book.tailEntries, book.tailBytes)) {
+        flush(book);
+      }
+    }
+    // Keeps step with the log when it brings more than the timer clears.
+    for (int i = 2 * changed.size(); i > 0 && tooDirty(); i--) {
+      flushOldest();
+    }
+    tidy.within(dirty.isEmpty() ? settings.flushNanos() : untilDue(dirty.getFirst()));
+  }
+
+  /** Drops a followed book's entries after a version, once a log entry is applied in full. */
+  void cut(Book book, long version) {
+    // The cut must reach the store in the same batch as the index that says it happened.
+    Store.Batch batch = new Store.Batch();
+    dirtyBytes -= book.tailBytes;
+    histories.cut(book, version, batch);
+    book.verifiedAfter = version;
+    if (book.document != null && book.document.version() > version) {
+      book.document = null;
+    }
+    if (book.storedDocumentVersion > version) {
+      book.storedDocumentVersion = 0;
+      batch.delete(Keys.DOCUMENT.of(book.id()));
+    }
+    write(book, batch, false);
+  }
+
+  private Book load(String id) {
+    Book book = new Book(id, settings.domain());
+    book.documentStoredNanos = loop.nanos();
+    byte[] stored = store.get(Keys.BOOK.of(id));
+    if (stored != null) {
+      BookRow row = Stored.parse(BookRow.parser(), stored);
+      Members members = memberLists.get(row.getMembers());
+      book.restore(row, members != null ? members : share(Members.parse(row.getMembers())));
+      if (row.getHasOutbox()) {
+        book.outbox.load(store);
+      }
+    }
+    return book;
+  }
+
+  private void flush(Book book) {
+    boolean due = loop.nanos() - book.documentStoredNanos >= DOCUMENT_GAP_NANOS;
+    write(book, new Store.Batch(), due && documentIsWorthStoring(book));
+  }
+
+  private void write(Book book, Store.Batch batch, boolean withDocument) {
+    dirtyBytes -= book.tailBytes;
+    histories.flush(book, batch);
+    book.outbox.flush(batch);
+    if (book.changedIndex != book.storedChangedIndex) {
+      if (book.storedChangedIndex != 0) {
+        batch.delete(Keys.CHANGE.of(book.storedChangedIndex, book.id()));
+      }
+      batch.put(Keys.CHANGE.of(book.changedIndex, book.id()), Keys.NOTHING);
+      book.storedChangedIndex = book.changedIndex;
+    }
+    Conversation document = book.document;
+    if (withDocument && document != null) {
+      batch.put(Keys.DOCUMENT.of(book.id()), document.save().toByteArray());
+      book.storedDocumentVersion = document.version();
+      book.documentStoredNanos = loop.nanos();
+    }
+    book.storedIndex = Math.max(book.storedIndex, book.lastDirtyIndex);
+    book.firstDirtyIndex = 0;
+    dirty.remove(book);
+    store.write(batch.put(Keys.BOOK.of(book.id()), book.row().toByteArray()));
+  }
+
+  /** Replaying an entry costs about as much as storing 4 KiB of document. */
+  private static boolean documentIsWorthStoring(Book book) {
+    Conversation document = book.document;
+    return document != null
+        && document.version() - book.storedDocumentVersion
+            >= Math.max(64, document.weight() / 4096);
+  }
+
+  private boolean tooDirty() {
+    return dirty.size() > MOST_DIRTY_BOOKS || dirtyBytes > MOST_DIRTY_BYTES;
+  }
+
+  private long untilDue(Book book) {
+    return Math.max(TIDY_NANOS, book.dirtyNanos + settings.flushNanos() - loop.nanos());
+  }
+
+  private void tidy() {
+    int budget = BOOKS_PER_TIDY;
+    while (budget > 0
+        && !dirty.isEmpty()
+        && loop.nanos() - dirty.getFirst().dirtyNanos >= settings.flushNanos()) {
+      flushOldest();
+      budget--;
+    }
+    boolean evicting = evict();
+    settled.accept(settledIndex());
+    if (budget == 0 || evicting) {
+      tidy.after(2 * MILLI);
+    } else if (!dirty.isEmpty()) {
+      tidy.after(untilDue(dirty.getFirst()));
+    }
+  }
+
+  /** Returns whether more could go. */
+  private boolean evict() {
+    boolean progressed = false;
+    for (int i = 0; i < 8 * BOOKS_PER_TIDY && weight > settings.cacheBytes(); i++) {
+      Book oldest = books.firstEntry().getValue();
+      if (oldest.pinned() || oldest.dirty() || !oldest.outbox.isEmpty()) {
+        books.putLast(oldest.id(), oldest);
+      } else {
+        keepDocument(oldest);
+        books.remove(oldest.id());
+        weight -= oldest.countedWeight;
+        progressed = true;
+      }
+    }
+    return progressed && weight > settings.cacheBytes();
+  }
+}

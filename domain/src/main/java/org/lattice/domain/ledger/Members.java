@@ -1,0 +1,63 @@
+package org.lattice.domain.ledger;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.lattice.domain.proto.LedgerProto.Member;
+import org.lattice.domain.proto.LedgerProto.MemberList;
+
+/**
+ * The domains that have or had a participant in a hosted conversation, and how far each may read.
+ */
+public final class Members {
+  static final Members NONE = new Members(Map.of());
+
+  private static final long PRESENT = 0;
+
+  private final ImmutableSortedMap<String, Long> removedAt;
+  private final ByteString bytes;
+
+  private Members(Map<String, Long> removedAt) {
+    this.removedAt = ImmutableSortedMap.copyOf(removedAt);
+    MemberList.Builder list = MemberList.newBuilder();
+    this.removedAt.forEach(
+        (domain, at) -> list.addMembersBuilder().setDomain(domain).setRemovedAt(at));
+    this.bytes = list.build().toByteString();
+  }
+
+  static Members parse(ByteString bytes) {
+    Map<String, Long> removedAt = new TreeMap<>();
+    for (Member member : Stored.parse(MemberList.parser(), bytes.toByteArray()).getMembersList()) {
+      removedAt.put(member.getDomain().intern(), member.getRemovedAt());
+    }
+    return new Members(removedAt);
+  }
+
+  /** The members once exactly these domains have participants at this version. */
+  Members with(Set<String> present, long version) {
+    Map<String, Long> next = new TreeMap<>(removedAt);
+    next.replaceAll((_, at) -> at == PRESENT ? version : at);
+    present.forEach(domain -> next.put(domain.intern(), PRESENT));
+    return new Members(next);
+  }
+
+  /** Past members too. */
+  public Set<String> domains() {
+    return removedAt.keySet();
+  }
+
+  /** The last version that a domain may read: up to its removal, and 0 if it never took part. */
+  public long readable(String domain, long head) {
+    Long at = removedAt.get(domain);
+    if (at == null) {
+      return 0;
+    }
+    return at == PRESENT ? head : Math.min(at, head);
+  }
+
+  ByteString bytes() {
+    return bytes;
+  }
+}

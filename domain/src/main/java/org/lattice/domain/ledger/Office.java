@@ -1,0 +1,17 @@
+package org.lattice.domain.ledger;
+
+import org.lattice.domain.schedule.Chores;
+import org.lattice.platform.Loop;
+
+/**
+ * What the parts of a leader share for one term. The loop and the chores stop when the term ends.
+ *
+ * @param epoch of this domain's log; it changes with each restore from backup
+ */
+public record Office(
+    Loop loop, Ledger ledger, Rounds rounds, Admissions admissions, Chores chores, long epoch) {
+
+  public Book book(String conversation) {
+    return ledger.library().get(conversation);
+  }
+}

@@ -1,0 +1,138 @@
+package org.lattice.domain.ledger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.WriterId;
+import org.lattice.platform.Store;
+
+/**
+ * The deltas of one followed conversation that its host has not answered: for each writer, a run of
+ * consecutive numbers. Most are answered long before the book is flushed, and never reach the
+ * store.
+ */
+public final class Outbox {
+  private final String conversation;
+  private final Map<WriterId, Lane> lanes = new LinkedHashMap<>();
+  private final List<byte[]> answeredRows = new ArrayList<>();
+  private long bytes;
+
+  private static final class Lane {
+    final ArrayDeque<Delta> deltas = new ArrayDeque<>();
+    long storedNumber;
+  }
+
+  Outbox(String conversation) {
+    this.conversation = conversation;
+  }
+
+  public boolean isEmpty() {
+    return lanes.isEmpty();
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public Set<WriterId> writers() {
+    return lanes.keySet();
+  }
+
+  /** In number order. */
+  public Collection<Delta> of(WriterId writer) {
+    Lane lane = lanes.get(writer);
+    return lane == null ? List.of() : lane.deltas;
+  }
+
+  /** 0 if the writer has nothing here. */
+  public long lastNumber(WriterId writer) {
+    Lane lane = lanes.get(writer);
+    return lane == null ? 0 : lane.deltas.getLast().number();
+  }
+
+  /** Quick for the writer's newest deltas. */
+  public @Nullable Delta find(WriterId writer, long number) {
+    Lane lane = lanes.get(writer);
+    if (lane != null && number >= lane.deltas.getFirst().number()) {
+      for (Delta delta : lane.deltas.reversed()) {
+        if (delta.number() == number) {
+          return delta;
+        }
+      }
+    }
+    return null;
+  }
+
+  void add(Delta delta) {
+    lanes.computeIfAbsent(delta.writer(), _ -> new Lane()).deltas.add(delta);
+    bytes += delta.bytes().size();
+  }
+
+  /** The history now holds the writer's deltas up to this number. */
+  void saved(WriterId writer, long number) {
+    remove(writer, true, delta -> delta.number() <= number);
+  }
+
+  /** Removes and returns the writer's deltas from this number on. */
+  List<Delta> refused(WriterId writer, long number) {
+    return remove(writer, false, delta -> delta.number() >= number);
+  }
+
+  void load(Store store) {
+    byte[] prefix = Keys.OUTBOX.of(conversation);
+    store.scan(
+        prefix,
+        Keys.end(prefix),
+        (_, value) -> {
+          add(Stored.delta(Stored.wrap(value)));
+          return true;
+        });
+    lanes.values().forEach(lane -> lane.storedNumber = lane.deltas.getLast().number());
+  }
+
+  void flush(Store.Batch batch) {
+    answeredRows.forEach(batch::delete);
+    answeredRows.clear();
+    for (Lane lane : lanes.values()) {
+      for (Delta delta : lane.deltas.reversed()) {
+        if (delta.number() <= lane.storedNumber) {
+          break;
+        }
+        batch.put(key(delta), delta.bytes().toByteArray());
+      }
+      lane.storedNumber = lane.deltas.getLast().number();
+    }
+  }
+
+  private List<Delta> remove(WriterId writer, boolean fromFront, Predicate<Delta> answered) {
+    Lane lane = lanes.get(writer);
+    if (lane == null) {
+      return List.of();
+    }
+    List<Delta> removed = new ArrayList<>();
+    var deltas = fromFront ? lane.deltas : lane.deltas.reversed();
+    while (!deltas.isEmpty() && answered.test(deltas.getFirst())) {
+      Delta delta = deltas.removeFirst();
+      removed.add(delta);
+      bytes -= delta.bytes().size();
+      if (delta.number() <= lane.storedNumber) {
+        answeredRows.add(key(delta));
+      }
+    }
+    if (deltas.isEmpty()) {
+      lanes.remove(writer);
+    }
+    return removed;
+  }
+
+  private byte[] key(Delta delta) {
+    return Keys.OUTBOX.of(conversation, delta.writer(), delta.number());
+  }
+}

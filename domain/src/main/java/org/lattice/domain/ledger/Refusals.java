@@ -1,0 +1,73 @@
+package org.lattice.domain.ledger;
+
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.Op;
+import org.lattice.document.Step;
+import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LedgerProto.KeptRow;
+import org.lattice.platform.Store;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+
+/**
+ * Hosts' refusals, and the refused text of this domain's users.
+ *
+ * <p>These rows are written at once, so after a restart they may be ahead of the log. That is
+ * harmless: a refusal covers only deltas that no earlier command could have applied.
+ */
+public final class Refusals {
+  private final Store store;
+
+  Refusals(Store store) {
+    this.store = store;
+  }
+
+  public @Nullable Refusal of(Book book, WriterId writer) {
+    byte[] row = book.hasRefusals ? store.get(Keys.REFUSAL.of(book.id(), writer)) : null;
+    return row == null ? null : Stored.parse(Refusal.parser(), row);
+  }
+
+  /** The refusal that covers a delta, if any. */
+  public @Nullable Refusal covering(Book book, Delta delta) {
+    Refusal refusal = of(book, delta.writer());
+    return refusal != null && delta.number() >= refusal.getNumber() ? refusal : null;
+  }
+
+  public static WriterId writer(Refusal refusal) {
+    return new WriterId(refusal.getAuthor(), refusal.getWriter());
+  }
+
+  void record(Book book, Refusal refusal) {
+    book.hasRefusals = true;
+    store.write(
+        new Store.Batch().put(Keys.REFUSAL.of(book.id(), writer(refusal)), refusal.toByteArray()));
+  }
+
+  void keepText(Refusal refusal, Delta delta, long timeMillis) {
+    StringBuilder text = new StringBuilder();
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.Edit edit) {
+        for (Step step : edit.steps()) {
+          if (step instanceof Step.Insert insert) {
+            text.append(insert.text());
+          }
+        }
+      }
+    }
+    if (text.isEmpty()) {
+      return;
+    }
+    KeptRow row =
+        KeptRow.newBuilder()
+            .setConversation(refusal.getConversation())
+            .setWriter(refusal.getWriter())
+            .setReason(refusal.getReason())
+            .setText(text.toString())
+            .setTimeMs(timeMillis)
+            .build();
+    byte[] key =
+        Keys.KEPT.of(
+            refusal.getAuthor(), refusal.getConversation(), refusal.getWriter(), delta.number());
+    store.write(new Store.Batch().put(key, row.toByteArray()));
+  }
+}

@@ -1,0 +1,119 @@
+package org.lattice.domain.ledger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.schedule.Batcher;
+import org.lattice.platform.Loop;
+import org.lattice.replication.ReplicatedLog;
+
+/**
+ * The leader's way to change the ledger: commands wait for the next round, and a round is one log
+ * entry. While the leadership lasts, commands are applied in the order added.
+ */
+public final class Rounds {
+  /** When disks or siblings are slow, rounds grow instead of queueing up. */
+  private static final int MOST_UNAPPLIED = 3;
+
+  private static final int ROUND_BYTES = 2 << 20;
+  private static final int BUSY_BYTES = 96 << 10;
+  private static final int OVERLOADED_BYTES = 16 << 20;
+
+  private final ReplicatedLog log;
+  private final Batcher batcher;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final ArrayDeque<List<Runnable>> unapplied = new ArrayDeque<>();
+  private final List<Source> sources = new ArrayList<>();
+  private long waitingBytes;
+  private boolean wanted;
+
+  private record Waiting(Command command, @Nullable Runnable applied) {}
+
+  /** Holds a backlog, and adds a slice of it to each round. */
+  public interface Source {
+    /** Returns whether more is left. */
+    boolean addSlice();
+  }
+
+  public Rounds(Loop loop, ReplicatedLog log, long gapNanos) {
+    this.log = log;
+    this.batcher = new Batcher(loop, gapNanos, this::propose);
+  }
+
+  public void register(Source source) {
+    sources.add(source);
+  }
+
+  public void add(Command command) {
+    add(command, null);
+  }
+
+  public void add(Command command, @Nullable Runnable applied) {
+    waiting.add(new Waiting(command, applied));
+    waitingBytes += command.getSerializedSize();
+    request();
+  }
+
+  /** Asks for a round, on behalf of a source. */
+  public void request() {
+    wanted = true;
+    if (unapplied.size() < MOST_UNAPPLIED) {
+      batcher.request();
+    }
+  }
+
+  /** The next round has all the bulk that it should carry. */
+  public boolean busy() {
+    return waitingBytes >= BUSY_BYTES;
+  }
+
+  /** Even live input should be dropped. Its senders try again. */
+  public boolean overloaded() {
+    return waitingBytes >= OVERLOADED_BYTES;
+  }
+
+  /** The ledger has applied the oldest round. */
+  public void applied() {
+    unapplied.remove().forEach(Runnable::run);
+    if (wanted) {
+      request();
+    }
+  }
+
+  private void propose() {
+    if (!wanted || unapplied.size() >= MOST_UNAPPLIED) {
+      return;
+    }
+    boolean more = false;
+    for (Source source : sources) {
+      more |= source.addSlice();
+    }
+    Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
+    List<Runnable> callbacks = new ArrayList<>(0);
+    long bytes = 0;
+    for (Waiting next : waiting) {
+      if (bytes >= ROUND_BYTES) {
+        break;
+      }
+      round.addCommands(next.command());
+      bytes += next.command().getSerializedSize();
+      if (next.applied() != null) {
+        callbacks.add(next.applied());
+      }
+    }
+    if (bytes > 0 && log.propose(round.build().toByteArray())) {
+      unapplied.add(callbacks);
+      waitingBytes -= bytes;
+      for (int i = round.getCommandsCount(); i > 0; i--) {
+        waiting.remove();
+      }
+    }
+    wanted = more || !waiting.isEmpty();
+    if (wanted) {
+      request();
+    }
+  }
+}

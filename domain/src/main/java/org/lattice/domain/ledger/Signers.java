@@ -1,0 +1,79 @@
+package org.lattice.domain.ledger;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Store;
+import org.lattice.protocol.Leaves;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Signatures;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.Signer;
+import org.lattice.trust.UntrustedException;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/** The signer info that stored history names. It is kept forever, so history outlives its keys. */
+public final class Signers {
+  private final Store store;
+  private final Keyring keyring;
+  private final Map<ByteString, Signer> known = new HashMap<>();
+  private final Signatures signatures;
+
+  public Signers(Store store, Keyring keyring) {
+    this.store = store;
+    this.keyring = keyring;
+    this.signatures = new Signatures(this::find);
+  }
+
+  public Signatures signatures() {
+    return signatures;
+  }
+
+  public @Nullable Signer find(ByteString id) {
+    Signer signer = known.get(id);
+    if (signer == null) {
+      byte[] info = store.get(Keys.SIGNER.of(id));
+      if (info == null) {
+        return keyring.own().id().equals(id) ? keyring.own() : null;
+      }
+      try {
+        signer = Signer.parse(Stored.wrap(info));
+      } catch (UntrustedException e) {
+        throw new IllegalStateException(e);
+      }
+      known.put(id, signer);
+    }
+    return signer;
+  }
+
+  /** Stores a signer on this node alone. The leader logs it before any history that needs it. */
+  public void keep(Signer signer) {
+    if (known.putIfAbsent(signer.id(), signer) == null) {
+      store.write(new Store.Batch().put(Keys.SIGNER.of(signer.id()), signer.info().toByteArray()));
+    }
+  }
+
+  /** One signature for all the leaves. */
+  public List<Proof> sign(List<ByteString> leaves) {
+    List<Proof> proofs = keyring.sign(leaves);
+    keep(keyring.own());
+    return proofs;
+  }
+
+  /** Signs the heads of committed, hosted segments. */
+  public List<Segment> signHeads(List<Segment> segments) {
+    List<ByteString> leaves = new ArrayList<>(segments.size());
+    for (Segment segment : segments) {
+      leaves.add(Leaves.head(segment.conversation(), segment.end(), segment.endHash()));
+    }
+    List<Proof> proofs = sign(leaves);
+    List<Segment> signed = new ArrayList<>(segments.size());
+    for (int i = 0; i < segments.size(); i++) {
+      signed.add(segments.get(i).signed(proofs.get(i)));
+    }
+    return signed;
+  }
+}

@@ -1,0 +1,87 @@
+package org.lattice.domain.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.document.Delta;
+import org.lattice.document.MalformedException;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.LedgerProto.Rows;
+import org.lattice.platform.Store;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
+
+/**
+ * Reads and writes what this domain's own nodes logged or stored. Those bytes are checksummed and
+ * were valid when written, so a failure to parse them is a bug, and stops the node.
+ */
+public final class Stored {
+  /** The version of the log's entries, the store's rows and the siblings' notes. */
+  public static final int FORMAT = 1;
+
+  private Stored() {}
+
+  public static void checkFormat(int format) {
+    if (format != FORMAT) {
+      throw new IllegalStateException(
+          "found data of format " + format + ", but this release reads " + FORMAT + ": upgrade it");
+    }
+  }
+
+  public static <T> T parse(Parser<T> parser, byte[] bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static Delta delta(ByteString bytes) {
+    try {
+      return Delta.parse(bytes);
+    } catch (MalformedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static Segment segment(ByteString bytes) {
+    try {
+      return Segment.parse(bytes);
+    } catch (BadHistoryException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** For arrays that nobody changes afterwards. */
+  public static ByteString wrap(byte[] bytes) {
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /** The names that follow a prefix in the keys that start with it. */
+  public static List<String> names(Store store, byte[] prefix) {
+    List<String> names = new ArrayList<>();
+    store.scan(
+        Keys.next(prefix), Keys.end(prefix), (key, _) -> names.add(Keys.name(key, prefix.length)));
+    return names;
+  }
+
+  public static Row put(byte[] key, ByteString value) {
+    return Row.newBuilder().setKey(wrap(key)).setValue(value).build();
+  }
+
+  public static Row delete(byte[] key) {
+    return Row.newBuilder().setKey(wrap(key)).build();
+  }
+
+  public static Command write(List<Row> rows) {
+    return Command.newBuilder().setRows(Rows.newBuilder().addAllRows(rows)).build();
+  }
+
+  public static Command write(Row row) {
+    return write(List.of(row));
+  }
+}

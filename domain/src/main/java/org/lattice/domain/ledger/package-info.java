@@ -1,0 +1,2 @@
+/** The state that all nodes derive from the replicated log. */
+package org.lattice.domain.ledger;

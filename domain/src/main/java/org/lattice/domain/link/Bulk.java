@@ -1,0 +1,116 @@
+package org.lattice.domain.link;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.platform.Loop;
+
+/**
+ * Decides which link sends its next bulk frame, and when. Links take turns, urgent work first. Each
+ * has its own pace, for the peer's connection, and all share one more, for ours.
+ */
+public final class Bulk {
+  private static final int LEAST_FRAME_BYTES = 4 << 10;
+  private static final int MOST_FRAME_BYTES = 48 << 10;
+  private static final int FRAMES_PER_SECOND = 100;
+
+  private final Loop loop;
+  private final Chores chores;
+  private final Pacer shared;
+  private final Alarm wake;
+  private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
+  private final LinkedHashSet<Queue> ordinary = new LinkedHashSet<>();
+  private boolean running;
+
+  /** Work that sends bulk frames. */
+  public interface Job {
+    /** Sends at most one frame of about this size. Returns whether more remains. */
+    boolean step(int bytes);
+  }
+
+  /** One link's jobs of one urgency. */
+  static final class Queue {
+    final Pacer pacer;
+    final boolean urgent;
+    final ArrayDeque<Job> jobs = new ArrayDeque<>(0);
+
+    Queue(Pacer pacer, boolean urgent) {
+      this.pacer = pacer;
+      this.urgent = urgent;
+    }
+  }
+
+  Bulk(Loop loop, Chores chores) {
+    this.loop = loop;
+    this.chores = chores;
+    this.shared = new Pacer(4 << 20, 0.2, loop.nanos());
+    this.wake = new Alarm(loop, this::run);
+  }
+
+  Pacer shared() {
+    return shared;
+  }
+
+  void add(Queue queue, Job job) {
+    queue.jobs.add(job);
+    (queue.urgent ? urgent : ordinary).add(queue);
+    run();
+  }
+
+  private void run() {
+    if (!running) {
+      running = true;
+      chores.add(() -> running = step());
+    }
+  }
+
+  private boolean step() {
+    if (urgent.isEmpty() && ordinary.isEmpty()) {
+      return false;
+    }
+    long now = loop.nanos();
+    long wait = shared.waitNanos(now);
+    if (wait > 0) {
+      wake.within(wait);
+      return false;
+    }
+    Queue queue = ready(urgent, now);
+    if (queue == null) {
+      queue = ready(ordinary, now);
+    }
+    if (queue == null) {
+      return false;
+    }
+    double rate = Math.min(shared.bytesPerSecond(), 4 * queue.pacer.bytesPerSecond());
+    int bytes = Math.clamp((long) rate / FRAMES_PER_SECOND, LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
+    Job job = queue.jobs.remove();
+    if (job.step(bytes)) {
+      // Urgent jobs take turns, so that a large one hides no small one. Others finish in order.
+      if (queue.urgent) {
+        queue.jobs.addLast(job);
+      } else {
+        queue.jobs.addFirst(job);
+      }
+    }
+    LinkedHashSet<Queue> turns = queue.urgent ? urgent : ordinary;
+    if (queue.jobs.isEmpty()) {
+      turns.remove(queue);
+    } else {
+      turns.addLast(queue);
+    }
+    return true;
+  }
+
+  private @Nullable Queue ready(Iterable<Queue> turns, long now) {
+    for (Queue queue : turns) {
+      long wait = queue.pacer.waitNanos(now);
+      if (wait == 0) {
+        return queue;
+      }
+      wake.within(wait);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,109 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MICRO;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import org.lattice.protocol.proto.FederationProto.Measures;
+
+/**
+ * Measures one link from the time stamps on its packets: the round trip, from which every timer
+ * follows, and how much of the delay towards us is queueing. The two clocks need not agree.
+ */
+final class Delays {
+  private static final long UNMEASURED_NANOS = 250 * MILLI;
+  private static final long LONGEST_NANOS = 10 * SECOND;
+  private static final int NONE = Integer.MAX_VALUE;
+
+  private boolean measured;
+  private long roundTrip = UNMEASURED_NANOS;
+  private long variation = UNMEASURED_NANOS / 4;
+
+  private boolean heard;
+  private int peerSentMicros;
+  private long peerSentAtNanos;
+
+  // One-way delays in microseconds, counted from the first so that the stamps may wrap.
+  private int origin;
+  private int leastBefore = NONE;
+  private int leastNow = NONE;
+  private long periodStartNanos;
+  private int leastUnreported = NONE;
+
+  long roundTripNanos() {
+    return roundTrip;
+  }
+
+  long variationNanos() {
+    return variation;
+  }
+
+  /** The peer's stamps now come from another clock. */
+  void newSession() {
+    heard = false;
+    leastBefore = NONE;
+    leastNow = NONE;
+    leastUnreported = NONE;
+  }
+
+  void received(Measures measures, long now) {
+    int oneWay = micros(now) - measures.getSentUs();
+    if (!heard) {
+      origin = oneWay;
+      periodStartNanos = now;
+    }
+    heard = true;
+    peerSentMicros = measures.getSentUs();
+    peerSentAtNanos = now;
+    // The least delay is forgotten after two periods, so that a longer path is not taken for a
+    // queue.
+    if (now - periodStartNanos > Math.max(3 * SECOND, 15 * roundTrip)) {
+      leastBefore = leastNow;
+      leastNow = NONE;
+      periodStartNanos = now;
+    }
+    leastNow = Math.min(leastNow, oneWay - origin);
+    if (measures.getCopies() == 0) {
+      leastUnreported = Math.min(leastUnreported, oneWay - origin);
+    }
+    if (measures.getEchoUs() != 0) {
+      sample((micros(now) - measures.getEchoUs()) * MICRO);
+    }
+  }
+
+  /** Whether bulk has arrived whose delay the peer has not been told. */
+  boolean hasReport() {
+    return leastUnreported != NONE;
+  }
+
+  void stamp(Measures.Builder measures, long now) {
+    measures.setSentUs(micros(now));
+    if (heard && now - peerSentAtNanos < 60 * SECOND) {
+      measures.setEchoUs(peerSentMicros + micros(now - peerSentAtNanos));
+    }
+    if (hasReport()) {
+      measures.setQueueUs(Math.max(0, leastUnreported - Math.min(leastBefore, leastNow)));
+      leastUnreported = NONE;
+    }
+  }
+
+  private void sample(long nanos) {
+    if (nanos < 0 || nanos > LONGEST_NANOS) {
+      return;
+    }
+    if (!measured) {
+      measured = true;
+      roundTrip = nanos;
+      variation = nanos / 4;
+      return;
+    }
+    // Frames that a relay held through an outage say little about the link.
+    long capped = Math.min(nanos, 2 * roundTrip + 100 * MILLI);
+    variation += (Math.abs(capped - roundTrip) - variation) / 4;
+    roundTrip += (capped - roundTrip) / 8;
+  }
+
+  private static int micros(long nanos) {
+    return (int) (nanos / MICRO);
+  }
+}

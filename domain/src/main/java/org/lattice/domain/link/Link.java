@@ -1,0 +1,252 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MICRO;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.FederationProto.Measures;
+import org.lattice.protocol.proto.FederationProto.Packet;
+
+/**
+ * The way to one peer. It retries nothing itself; its users do, by the timeouts that it measures.
+ *
+ * <p>A link starts <i>absent</i>, and is <i>reachable</i> from the moment that it hears the peer.
+ * It is absent again when an expected reply stays away. An absent link only probes, at a fraction
+ * of the time that the peer has been silent, so a short outage ends promptly and a long one is
+ * quiet.
+ */
+public final class Link {
+  static final int PROTOCOL = 1;
+
+  private static final long ASK_AFTER_NANOS = 1500 * MILLI;
+  private static final long ABSENT_AFTER_NANOS = 3 * SECOND;
+  private static final long LONGEST_PROBE_GAP_NANOS = 30 * SECOND;
+  private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
+  private static final long REPORT_NANOS = 10 * MILLI;
+
+  private final String peer;
+  private final Links links;
+  private final Loop loop;
+  private final Delays delays = new Delays();
+  private final Losses losses = new Losses();
+  private final Pacer pacer;
+  private final Bulk.Queue urgentJobs;
+  private final Bulk.Queue ordinaryJobs;
+  private final Alarm silence;
+  private final Alarm report;
+
+  private Packet.@Nullable Builder next;
+  private int copies = 2;
+  private long session;
+  private boolean reachable;
+  private boolean expecting = true;
+  private long silentSinceNanos;
+  private long lastProbeNanos;
+  private long lastBackNanos;
+  private String lastError = "";
+
+  Link(String peer, Links links, Loop loop) {
+    this.peer = peer;
+    this.links = links;
+    this.loop = loop;
+    long now = loop.nanos();
+    this.pacer = new Pacer(1 << 20, 0.5, now);
+    this.urgentJobs = new Bulk.Queue(pacer, true);
+    this.ordinaryJobs = new Bulk.Queue(pacer, false);
+    this.silence = new Alarm(loop, this::stillSilent);
+    this.report = new Alarm(loop, this::report);
+    this.silentSinceNanos = now;
+    this.lastProbeNanos = now;
+    this.lastBackNanos = now - 60 * SECOND;
+    silence.after(0);
+  }
+
+  public String peer() {
+    return peer;
+  }
+
+  public boolean reachable() {
+    return reachable;
+  }
+
+  /** Absent for long enough to tell users, unlike a link that has only just been opened. */
+  public boolean lost() {
+    return !reachable && loop.nanos() - silentSinceNanos >= ABSENT_AFTER_NANOS;
+  }
+
+  public long roundTripNanos() {
+    return delays.roundTripNanos();
+  }
+
+  /** When to give up on an answer that takes the peer a log round or two. */
+  public long timeoutNanos() {
+    return delays.roundTripNanos() + 4 * delays.variationNanos() + 50 * MILLI;
+  }
+
+  /** How long a frame may trail one that was sent after it. */
+  public long reorderNanos() {
+    return Math.max(delays.roundTripNanos() / 4, 4 * delays.variationNanos()) + 5 * MILLI;
+  }
+
+  public double lossRate() {
+    return losses.rate();
+  }
+
+  public String lastError() {
+    return lastError;
+  }
+
+  /** Tells the operator what the peer did wrong. */
+  public void blame(String error) {
+    if (!error.equals(lastError)) {
+      links.log(peer, error);
+    }
+    lastError = error;
+  }
+
+  /** The live packet that leaves at the end of this turn. */
+  public Packet.Builder out() {
+    if (next == null) {
+      next = Packet.newBuilder();
+      links.flushSoon(this);
+    }
+    return next;
+  }
+
+  /** Sends the live packet now. */
+  public void flush() {
+    Packet.Builder packet = next;
+    next = null;
+    if (packet != null) {
+      transmit(packet, copies);
+    }
+  }
+
+  /** Queues paced work. */
+  public void addBulk(Bulk.Job job, boolean urgent) {
+    links.bulk().add(urgent ? urgentJobs : ordinaryJobs, job);
+  }
+
+  public int bulkJobs() {
+    return urgentJobs.jobs.size() + ordinaryJobs.jobs.size();
+  }
+
+  /** For a bulk job's step. */
+  public void sendBulk(Packet.Builder packet) {
+    int bytes = transmit(packet, 0);
+    pacer.sent(bytes, loop.nanos());
+    links.bulk().shared().sent(bytes, loop.nanos());
+  }
+
+  /** Something was sent that the peer answers, or is waiting to be sent. */
+  public void expectReply() {
+    long now = loop.nanos();
+    if (!reachable) {
+      silence.within(lastProbeNanos + probeGap(512) - now);
+    } else if (!expecting) {
+      expecting = true;
+      silentSinceNanos = now;
+      silence.after(ASK_AFTER_NANOS);
+    }
+  }
+
+  void received(long fromSession, long sequence, Packet packet) {
+    long now = loop.nanos();
+    if (fromSession != session) {
+      session = fromSession;
+      delays.newSession();
+      losses.newSession();
+    }
+    Measures measures = packet.getMeasures();
+    delays.received(measures, now);
+    losses.received(sequence, measures.getCopies(), now);
+    copies = Math.clamp(measures.getWantedCopies(), 1, 3);
+    if (measures.hasQueueUs()) {
+      long queue = Integer.toUnsignedLong(measures.getQueueUs()) * MICRO;
+      pacer.reported(queue, roundTripNanos(), now);
+      links.bulk().shared().reported(queue, roundTripNanos(), now);
+    }
+    if (delays.hasReport()) {
+      report.within(REPORT_NANOS);
+    }
+    if (packet.getWantsReply()) {
+      var _ = out();
+    }
+    heard(false);
+  }
+
+  void repeated(long fromSession, long sequence) {
+    if (fromSession == session) {
+      losses.repeated(sequence);
+    }
+  }
+
+  /** A greeting also means that the peer has a new leader, who knows nothing of what we sent. */
+  void heard(boolean greeting) {
+    expecting = false;
+    silence.clear();
+    long now = loop.nanos();
+    if (!reachable || (greeting && now - lastBackNanos > SHORTEST_PROBE_GAP_NANOS)) {
+      reachable = true;
+      lastBackNanos = now;
+      links.back(this);
+    }
+  }
+
+  /** Asks for a sign of life at once. */
+  void probe() {
+    lastProbeNanos = loop.nanos();
+    if (reachable) {
+      out().setWantsReply(true);
+    } else {
+      links.greet(peer);
+    }
+  }
+
+  void close() {
+    silence.clear();
+    report.clear();
+  }
+
+  private void stillSilent() {
+    long silent = loop.nanos() - silentSinceNanos;
+    if (reachable && silent >= Math.max(ABSENT_AFTER_NANOS, 6 * timeoutNanos())) {
+      reachable = false;
+    }
+    probe();
+    silence.after(reachable ? timeoutNanos() : Math.max(2 * timeoutNanos(), probeGap(16)));
+  }
+
+  private long probeGap(int fractionOfSilence) {
+    long silent = loop.nanos() - silentSinceNanos;
+    return Math.clamp(
+        silent / fractionOfSilence, SHORTEST_PROBE_GAP_NANOS, LONGEST_PROBE_GAP_NANOS);
+  }
+
+  private void report() {
+    if (delays.hasReport()) {
+      var _ = out();
+    }
+  }
+
+  private int transmit(Packet.Builder packet, int times) {
+    Measures.Builder measures =
+        Measures.newBuilder().setCopies(times).setWantedCopies(losses.wantedCopies());
+    delays.stamp(measures, loop.nanos());
+    byte[] frame = links.seal(peer, packet.setProtocol(PROTOCOL).setMeasures(measures).build());
+    if (frame == null) {
+      return 0;
+    }
+    links.send(peer, frame);
+    if (times >= 2) {
+      links.send(peer, frame);
+    }
+    if (times >= 3) {
+      loop.schedule(roundTripNanos() / 3, () -> links.send(peer, frame));
+    }
+    return frame.length;
+  }
+}

@@ -1,0 +1,98 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.Arrays;
+
+/**
+ * Sets the rate of bulk traffic by the delay that it causes. The relay is first in, first out, so
+ * any queue that bulk builds is one that keystrokes wait in. The rate falls as soon as a queue
+ * shows, and otherwise grows, faster the longer it has not had to fall.
+ */
+final class Pacer {
+  private static final double LEAST_BYTES_PER_SECOND = 32 << 10;
+  private static final long TOLERATED_NANOS = 6 * MILLI;
+  private static final long FORGET_NANOS = 10 * SECOND;
+  private static final int BURST_BYTES = 32 << 10;
+  private static final double CUT = 0.7;
+  private static final int CAUTIOUS_ROUND_TRIPS = 40;
+
+  private final double firstRate;
+  private final double growthPerRoundTrip;
+
+  /** A queue delays every frame and jitter only some, so the least of a few tells them apart. */
+  private final long[] queues = new long[8];
+
+  private int reports;
+  private double rate;
+  private long readyNanos;
+  private long lastSentNanos;
+  private long lastLimitedNanos;
+  private long lastCutNanos;
+  private long lastReportNanos;
+
+  Pacer(double firstBytesPerSecond, double growthPerRoundTrip, long now) {
+    this.firstRate = firstBytesPerSecond;
+    this.growthPerRoundTrip = growthPerRoundTrip;
+    restart(now);
+  }
+
+  double bytesPerSecond() {
+    return rate;
+  }
+
+  /** How long a sender must wait. */
+  long waitNanos(long now) {
+    if (now - lastSentNanos > FORGET_NANOS) {
+      restart(now);
+    }
+    if (readyNanos - now <= 0) {
+      return 0;
+    }
+    lastLimitedNanos = now;
+    return readyNanos - now;
+  }
+
+  void sent(int bytes, long now) {
+    long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
+    readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
+    lastSentNanos = now;
+  }
+
+  void reported(long queueNanos, long roundTripNanos, long now) {
+    queues[reports++ & (queues.length - 1)] = queueNanos;
+    long queue = Long.MAX_VALUE;
+    for (long sample : queues) {
+      queue = Math.min(queue, sample);
+    }
+    long roundTrip = Math.max(roundTripNanos, 10 * MILLI);
+    long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
+    if (queue > tolerated) {
+      if (now - lastCutNanos > roundTrip + queue) {
+        rate = Math.max(LEAST_BYTES_PER_SECOND, rate * CUT);
+        lastCutNanos = now;
+      }
+    } else if (now - lastLimitedNanos < 2 * roundTrip) {
+      double boldness =
+          Math.min(1, (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS);
+      double roundTrips = Math.min(1, (double) (now - lastReportNanos) / roundTrip);
+      rate *= 1 + growthPerRoundTrip * boldness * roundTrips;
+    }
+    lastReportNanos = now;
+  }
+
+  private void restart(long now) {
+    rate = firstRate;
+    Arrays.fill(queues, 0);
+    readyNanos = now - SECOND;
+    lastSentNanos = now;
+    lastReportNanos = now;
+    lastLimitedNanos = now - 3600 * SECOND;
+    lastCutNanos = lastLimitedNanos;
+  }
+
+  private long cost(int bytes) {
+    return (long) (bytes * (SECOND / rate));
+  }
+}

@@ -1,0 +1,68 @@
+package org.lattice.domain.schedule;
+
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Loop;
+
+/**
+ * A task with at most one deadline. Moving the deadline later, or clearing it, touches no timer, so
+ * it is cheap enough to do for every keystroke.
+ */
+public final class Alarm {
+  private final Loop loop;
+  private final Runnable task;
+  private boolean set;
+  private long deadline;
+  private Loop.@Nullable Timer timer;
+  private long timerDeadline;
+
+  public Alarm(Loop loop, Runnable task) {
+    this.loop = loop;
+    this.task = task;
+  }
+
+  /** Rings after the delay, whatever was asked before. */
+  public void after(long delayNanos) {
+    set = true;
+    deadline = loop.nanos() + delayNanos;
+    if (timer == null || deadline - timerDeadline < 0) {
+      arm(delayNanos);
+    }
+  }
+
+  /** Rings after the delay, or sooner if that was asked before. */
+  public void within(long delayNanos) {
+    if (!set || loop.nanos() + delayNanos - deadline < 0) {
+      after(delayNanos);
+    }
+  }
+
+  public void clear() {
+    set = false;
+  }
+
+  public boolean isSet() {
+    return set;
+  }
+
+  private void arm(long delayNanos) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerDeadline = deadline;
+    timer = loop.schedule(Math.max(0, delayNanos), this::ring);
+  }
+
+  private void ring() {
+    timer = null;
+    if (!set) {
+      return;
+    }
+    long left = deadline - loop.nanos();
+    if (left > 0) {
+      arm(left);
+    } else {
+      set = false;
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.lattice.domain.schedule;
+
+import org.lattice.platform.Loop;
+
+/**
+ * Runs a flush at the end of the turn when idle, and at most once per gap when busy. Each flush
+ * costs socket writes, so the gap bounds that cost however fast work arrives.
+ */
+public final class Batcher {
+  private final Loop loop;
+  private final long gapNanos;
+  private final Runnable flush;
+  private final Runnable run = this::run;
+  private boolean requested;
+  private long lastNanos;
+
+  public Batcher(Loop loop, long gapNanos, Runnable flush) {
+    this.loop = loop;
+    this.gapNanos = gapNanos;
+    this.flush = flush;
+    this.lastNanos = loop.nanos() - gapNanos;
+  }
+
+  public void request() {
+    if (requested) {
+      return;
+    }
+    requested = true;
+    long wait = gapNanos == 0 ? 0 : lastNanos + gapNanos - loop.nanos();
+    if (wait <= 0) {
+      loop.execute(run);
+    } else {
+      loop.schedule(wait, run);
+    }
+  }
+
+  private void run() {
+    requested = false;
+    lastNanos = loop.nanos();
+    flush.run();
+  }
+}

@@ -1,0 +1,55 @@
+package org.lattice.domain.schedule;
+
+import static org.lattice.domain.schedule.Nanos.MICRO;
+
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import org.lattice.platform.Loop;
+
+/**
+ * Long work, done in steps so that a keystroke never waits for more than one. Chores take turns,
+ * and the loop rests between slices in proportion to what each slice took.
+ */
+public final class Chores {
+  private static final long SLICE_NANOS = 800 * MICRO;
+  private static final int SLICE_STEPS = 64;
+  private static final long LEAST_REST_NANOS = 50 * MICRO;
+
+  private final Loop loop;
+  private final double restPerWork;
+  private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>();
+  private boolean scheduled;
+
+  /** Uses at most {@code share} of the thread's time. */
+  public Chores(Loop loop, double share) {
+    this.loop = loop;
+    this.restPerWork = (1 - share) / share;
+  }
+
+  /** The step returns whether more remains. It should take about a millisecond at most. */
+  public void add(BooleanSupplier step) {
+    queue.add(step);
+    if (!scheduled) {
+      scheduled = true;
+      loop.execute(this::slice);
+    }
+  }
+
+  private void slice() {
+    long start = loop.nanos();
+    long took = 0;
+    for (int i = 0; i < SLICE_STEPS && took < SLICE_NANOS && !queue.isEmpty(); i++) {
+      BooleanSupplier step = queue.remove();
+      if (step.getAsBoolean()) {
+        queue.add(step);
+      }
+      took = loop.nanos() - start;
+    }
+    scheduled = !queue.isEmpty();
+    if (scheduled) {
+      // A pause of the whole process is not work to rest from.
+      long work = Math.min(took, 8 * SLICE_NANOS);
+      loop.schedule(Math.max(LEAST_REST_NANOS, (long) (work * restPerWork)), this::slice);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package org.lattice.domain.schedule;
+
+import java.util.random.RandomGenerator;
+import org.lattice.platform.Loop;
+
+/** A loop whose waiting tasks can all be dropped at once, as when a leadership ends. */
+public final class Scope implements Loop {
+  private final Loop loop;
+  private boolean closed;
+
+  public Scope(Loop loop) {
+    this.loop = loop;
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  /** The task, made to do nothing once this scope is closed. */
+  public Runnable guard(Runnable task) {
+    return () -> {
+      if (!closed) {
+        task.run();
+      }
+    };
+  }
+
+  @Override
+  public long nanos() {
+    return loop.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return loop.wallMillis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(guard(task));
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return loop.schedule(delayNanos, guard(task));
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return loop.random();
+  }
+}

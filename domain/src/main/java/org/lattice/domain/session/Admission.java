@@ -1,0 +1,165 @@
+package org.lattice.domain.session;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.lattice.document.Conversation;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.session.Viewer.State;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Resumed;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Snapshot;
+
+/**
+ * Takes a view's new viewers from Open to live. Each starts no earlier than the domain's latest
+ * commit, so a reload through another node never goes back.
+ */
+final class Admission {
+  private static final long ASK_AGAIN_NANOS = SECOND;
+  private static final long UNREAD_BYTES = 1 << 20;
+  private static final long READER_PAUSE_NANOS = 20 * MILLI;
+
+  private final Views views;
+  private final View view;
+  private final Book book;
+  private final Set<Viewer> waiting = new LinkedHashSet<>(2);
+  private final Alarm askAgain;
+
+  Admission(Views views, View view) {
+    this.views = views;
+    this.view = view;
+    this.book = view.book();
+    this.askAgain = new Alarm(views.loop(), this::askHost);
+  }
+
+  /** How many viewers have been shown nothing yet. */
+  int waiting() {
+    return waiting.size();
+  }
+
+  void add(Viewer viewer) {
+    waiting.add(viewer);
+    if (views.leadership().health().getBehindList().contains(book.host())) {
+      views.leadership().want(book.id());
+    }
+    views.barrier(
+        () -> {
+          if (viewer.state == State.SYNCING) {
+            viewer.state = State.WAITING;
+            viewer.needs = Math.max(book.version(), viewer.open.getVersion());
+            admit(viewer);
+            if (viewer.state == State.WAITING && viewer.needs > book.version()) {
+              askHost();
+            }
+          }
+        });
+  }
+
+  void remove(Viewer viewer) {
+    waiting.remove(viewer);
+  }
+
+  void hostHas(long version) {
+    for (Viewer viewer : waiting) {
+      if (viewer.state == State.INQUIRING) {
+        viewer.state = State.WAITING;
+        viewer.needs = Math.max(viewer.needs, version);
+      }
+    }
+    admitAll();
+  }
+
+  void historyCut() {
+    for (Viewer viewer : waiting) {
+      viewer.needs = Math.max(Math.min(viewer.needs, book.version()), viewer.open.getVersion());
+    }
+  }
+
+  void admitAll() {
+    if (!waiting.isEmpty()) {
+      List.copyOf(waiting).forEach(this::admit);
+    }
+  }
+
+  private void admit(Viewer viewer) {
+    Conversation document = view.document();
+    if (viewer.state == State.SYNCING || document == null || document.version() < viewer.needs) {
+      return;
+    }
+    boolean creating = viewer.open.getCreate() && book.hosted() && document.version() == 0;
+    if (creating || document.role(viewer.session.address()) != null) {
+      waiting.remove(viewer);
+      start(viewer, document);
+    } else if (!book.hosted() && !viewer.hostAsked) {
+      viewer.hostAsked = true;
+      viewer.state = State.INQUIRING;
+      askHost();
+    } else if (viewer.state != State.INQUIRING) {
+      boolean hadIt = viewer.resumes() && viewer.open.getVersion() > 0;
+      viewer.close(hadIt ? Closed.Cause.REMOVED : Closed.Cause.NOT_FOUND);
+    }
+  }
+
+  private void start(Viewer viewer, Conversation document) {
+    if (!viewer.resumes()) {
+      Snapshot.Builder snapshot =
+          Snapshot.newBuilder()
+              .setConversation(book.id())
+              .setVersion(document.version())
+              .setHash(document.hash())
+              .setContent(document.content());
+      viewer.session.sendSnapshot(
+          Messages.encode(ServerMessage.newBuilder().setSnapshot(snapshot)));
+      viewer.state = State.LIVE;
+      return;
+    }
+    long version = viewer.open.getVersion();
+    if (!views.ledger().histories().hashAt(book, version).equals(viewer.open.getHash())) {
+      viewer.close(Closed.Cause.DIVERGED);
+      return;
+    }
+    viewer.session.send(
+        ServerMessage.newBuilder()
+            .setResumed(Resumed.newBuilder().setConversation(book.id()).setVersion(version)));
+    viewer.position = version;
+    viewer.state = version == view.shown() ? State.LIVE : State.RESUMING;
+    if (viewer.state == State.RESUMING) {
+      views.chores().add(() -> resume(viewer));
+    }
+  }
+
+  /** Sends one more segment of what the viewer missed, as fast as it reads. */
+  private boolean resume(Viewer viewer) {
+    if (viewer.state != State.RESUMING) {
+      return false;
+    }
+    if (viewer.session.unreadBytes() > UNREAD_BYTES || book.version() < view.shown()) {
+      views.loop().schedule(READER_PAUSE_NANOS, () -> views.chores().add(() -> resume(viewer)));
+      return false;
+    }
+    List<Version> next =
+        views.ledger().histories().after(book, viewer.position).versionsAfter(viewer.position);
+    next = next.subList(0, (int) Math.min(next.size(), view.shown() - viewer.position));
+    viewer.session.send(Messages.encodeUpdate(book.id(), next));
+    viewer.position = next.getLast().number();
+    if (viewer.position == view.shown()) {
+      viewer.state = State.LIVE;
+    }
+    return viewer.state == State.RESUMING;
+  }
+
+  private void askHost() {
+    if (!book.hosted()
+        && waiting.stream()
+            .anyMatch(viewer -> viewer.state == State.INQUIRING || viewer.needs > book.version())) {
+      views.leadership().want(book.id());
+      askAgain.after(ASK_AGAIN_NANOS);
+    }
+  }
+}

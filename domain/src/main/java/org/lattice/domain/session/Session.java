@@ -1,0 +1,241 @@
+package org.lattice.domain.session;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.MalformedException;
+import org.lattice.document.Names;
+import org.lattice.domain.ClientLink;
+import org.lattice.domain.Connection;
+import org.lattice.protocol.proto.ClientProto.ClientFrame;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Hello;
+import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Submit;
+
+/** One client's connection: reads its messages, and gathers those for it into one write. */
+final class Session implements Connection {
+  private static final int PROTOCOL = 1;
+  private static final int MOST_OPEN = 2000;
+  private static final int MOST_EARLY_BYTES = 1 << 20;
+  private static final long MOST_UNREAD_BYTES = 8 << 20;
+
+  private final Sessions sessions;
+  private final ClientLink link;
+  private final Map<String, Viewer> viewers = new LinkedHashMap<>(4);
+
+  /** Its submitted deltas that have no answer yet. */
+  final Set<Lane> lanes = new LinkedHashSet<>(4);
+
+  long laneBytes;
+  long lastWriteNanos;
+
+  private boolean greeted;
+  private boolean closed;
+  private String address = "";
+  private ByteString tokenKey = ByteString.EMPTY;
+
+  /** Messages that followed Hello while its token was being looked up. */
+  private @Nullable List<ClientMessage> early;
+
+  private int earlyBytes;
+  private ByteString unsent = ByteString.EMPTY;
+  private long snapshotBytes;
+
+  Session(Sessions sessions, ClientLink link) {
+    this.sessions = sessions;
+    this.link = link;
+  }
+
+  String address() {
+    return address;
+  }
+
+  ByteString tokenKey() {
+    return tokenKey;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  long unreadBytes() {
+    return link.queuedBytes() + unsent.size();
+  }
+
+  @Override
+  public void receive(ByteString frame) {
+    try {
+      for (ClientMessage message : ClientFrame.parseFrom(frame).getMessagesList()) {
+        receive(message);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      goodbye(Goodbye.Cause.BAD_REQUEST, "the frame is not a ClientFrame");
+    }
+  }
+
+  @Override
+  public void closed() {
+    if (!closed) {
+      closed = true;
+      // Later, because a caller may be walking the very lists that this changes.
+      sessions.later(this::release);
+    }
+  }
+
+  void welcome(String signedInAs, ByteString key) {
+    address = signedInAs;
+    tokenKey = key;
+    List<ClientMessage> waiting = early;
+    early = null;
+    if (waiting != null) {
+      waiting.forEach(this::receive);
+    }
+  }
+
+  void send(ServerMessage.Builder message) {
+    send(Messages.encode(message));
+  }
+
+  void send(ByteString encoded) {
+    if (!closed) {
+      if (unsent.isEmpty()) {
+        sessions.flushSoon(this);
+      }
+      unsent = unsent.concat(encoded);
+    }
+  }
+
+  /** A document may be larger than what a client is otherwise allowed to leave unread. */
+  void sendSnapshot(ByteString encoded) {
+    snapshotBytes += encoded.size();
+    send(encoded);
+  }
+
+  /** With nothing to send, this is a heartbeat. */
+  void flush() {
+    if (closed) {
+      return;
+    }
+    long queued = link.queuedBytes();
+    if (queued > MOST_UNREAD_BYTES + snapshotBytes) {
+      unsent = ByteString.EMPTY;
+      goodbye(Goodbye.Cause.TOO_SLOW, "the client is not reading");
+      return;
+    }
+    if (queued == 0) {
+      snapshotBytes = Math.min(snapshotBytes, unsent.size());
+    }
+    link.send(unsent);
+    unsent = ByteString.EMPTY;
+  }
+
+  void goodbye(Goodbye.Cause cause, String reason) {
+    if (!closed) {
+      Goodbye.Builder goodbye = Goodbye.newBuilder().setCause(cause).setReason(reason);
+      link.send(unsent.concat(Messages.encode(ServerMessage.newBuilder().setGoodbye(goodbye))));
+      link.close();
+      closed();
+    }
+  }
+
+  void forget(String conversation) {
+    viewers.remove(conversation);
+  }
+
+  void sendClosed(String conversation, Closed.Cause cause) {
+    send(
+        ServerMessage.newBuilder()
+            .setClosed(Closed.newBuilder().setConversation(conversation).setCause(cause)));
+  }
+
+  private void receive(ClientMessage message) {
+    if (closed) {
+      return;
+    }
+    if (early != null) {
+      early.add(message);
+      earlyBytes += message.getSerializedSize() + 64;
+      if (earlyBytes > MOST_EARLY_BYTES) {
+        goodbye(Goodbye.Cause.UNAVAILABLE, "the token is still being checked");
+      }
+      return;
+    }
+    if (greeted == message.hasHello()) {
+      goodbye(Goodbye.Cause.BAD_REQUEST, "Hello must come first, and once");
+      return;
+    }
+    switch (message.getKindCase()) {
+      case HELLO -> hello(message.getHello());
+      case OPEN -> open(message.getOpen());
+      case CLOSE -> close(message.getClose());
+      case SUBMIT -> submit(message.getSubmit());
+      case CURSORS, WATCH_INBOX, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void release() {
+    List.copyOf(viewers.values()).forEach(Viewer::leave);
+    List.copyOf(lanes).forEach(Lane::close);
+    sessions.remove(this);
+  }
+
+  private void hello(Hello hello) {
+    greeted = true;
+    if (hello.getProtocol() != PROTOCOL) {
+      goodbye(Goodbye.Cause.BAD_REQUEST, "this server speaks protocol " + PROTOCOL);
+    } else {
+      early = new ArrayList<>(0);
+      sessions.signIn(this, hello.getToken());
+    }
+  }
+
+  private void open(Open open) {
+    String conversation = open.getConversation();
+    close(conversation);
+    if (!Names.isConversation(conversation) || open.getVersion() < 0) {
+      sendClosed(conversation, Closed.Cause.NOT_FOUND);
+    } else if (viewers.size() >= MOST_OPEN) {
+      sendClosed(conversation, Closed.Cause.TOO_MANY);
+    } else {
+      View view = sessions.views().of(conversation);
+      Viewer viewer = new Viewer(this, view, open);
+      viewers.put(conversation, viewer);
+      view.add(viewer);
+    }
+  }
+
+  private void close(String conversation) {
+    Viewer viewer = viewers.get(conversation);
+    if (viewer != null) {
+      viewer.leave();
+    }
+  }
+
+  private void submit(Submit submit) {
+    Delta delta;
+    try {
+      delta = Delta.parse(submit.getDelta());
+    } catch (MalformedException e) {
+      goodbye(Goodbye.Cause.BAD_REQUEST, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (!Names.isConversation(submit.getConversation())) {
+      goodbye(Goodbye.Cause.BAD_REQUEST, "a conversation's id is host-domain/name");
+    } else if (!delta.writer().author().equals(address)) {
+      goodbye(Goodbye.Cause.BAD_REQUEST, "the delta's author is not " + address);
+    } else {
+      sessions.views().of(submit.getConversation()).submissions().submit(this, delta);
+    }
+  }
+}

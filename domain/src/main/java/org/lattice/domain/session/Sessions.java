@@ -1,0 +1,182 @@
+package org.lattice.domain.session;
+
+import static org.lattice.domain.schedule.Nanos.MICRO;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.lattice.domain.ClientLink;
+import org.lattice.domain.Connection;
+import org.lattice.domain.Settings;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Tokens;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Welcome;
+
+/** This node's clients: who may connect, and when their sockets are written. */
+public final class Sessions implements Ledger.Listener {
+  /** A client on a paused node must have moved to another within 5 s. */
+  private static final int SILENCE_MILLIS = 3600;
+
+  private static final long HEARTBEAT_NANOS = 2400 * MILLI;
+  private static final long HEARTBEAT_SLACK_NANOS = 50 * MILLI;
+  private static final int HEARTBEATS_PER_TURN = 64;
+
+  /** After writing to many sockets, wait in proportion: the next writes then carry more each. */
+  private static final long REST_PER_WRITE_NANOS = 60 * MICRO;
+
+  private static final long LONGEST_REST_NANOS = 25 * MILLI;
+
+  private final Settings settings;
+  private final Loop loop;
+  private final Views views;
+  private final Alarm heartbeat;
+
+  /** Longest without a write first. */
+  private final LinkedHashSet<Session> all = new LinkedHashSet<>();
+
+  private List<Session> unflushed = new ArrayList<>();
+  private long restUntilNanos;
+  private boolean serving;
+
+  public Sessions(Settings settings, Loop loop, Views views) {
+    this.settings = settings;
+    this.loop = loop;
+    this.views = views;
+    this.heartbeat = new Alarm(loop, this::heartbeat);
+    this.restUntilNanos = loop.nanos();
+  }
+
+  public Connection connect(ClientLink link) {
+    Session session = new Session(this, link);
+    session.lastWriteNanos = loop.nanos();
+    all.add(session);
+    heartbeat.within(HEARTBEAT_NANOS);
+    if (!serving) {
+      session.goodbye(Goodbye.Cause.UNAVAILABLE, "this node is not serving");
+    }
+    return session;
+  }
+
+  /** A node that may be behind its domain sends its clients to another. */
+  public void setServing(boolean now) {
+    serving = now;
+    if (!serving) {
+      all.forEach(
+          session -> session.goodbye(Goodbye.Cause.UNAVAILABLE, "this node is not serving"));
+    }
+  }
+
+  public int count() {
+    return all.size();
+  }
+
+  /** Ends the sessions whose token has been revoked. */
+  @Override
+  public void applied(Command command) {
+    Set<ByteString> revoked = new HashSet<>();
+    for (Row row : command.getRows().getRowsList()) {
+      if (!row.hasValue() && Tokens.isKey(row.getKey())) {
+        revoked.add(row.getKey());
+      }
+    }
+    if (!revoked.isEmpty()) {
+      all.stream()
+          .filter(session -> revoked.contains(session.tokenKey()))
+          .forEach(session -> session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token was revoked"));
+    }
+  }
+
+  Views views() {
+    return views;
+  }
+
+  void later(Runnable task) {
+    loop.execute(task);
+  }
+
+  void remove(Session session) {
+    all.remove(session);
+  }
+
+  void signIn(Session session, String token) {
+    if (!welcome(session, token)) {
+      // It may have been issued a moment ago, through another node.
+      views.barrier(
+          () -> {
+            if (!session.isClosed() && !welcome(session, token)) {
+              session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token is not valid");
+            }
+          });
+    }
+  }
+
+  void flushSoon(Session session) {
+    if (unflushed.isEmpty()) {
+      long rest = restUntilNanos - loop.nanos();
+      if (rest > MILLI / 2) {
+        loop.schedule(rest, this::flush);
+      } else {
+        loop.execute(this::flush);
+      }
+    }
+    unflushed.add(session);
+  }
+
+  private boolean welcome(Session session, String token) {
+    ByteString key = Tokens.key(token);
+    String name = Tokens.owner(views.ledger().store(), key);
+    if (name == null) {
+      return false;
+    }
+    String address = name + "@" + settings.domain();
+    Welcome.Builder welcome =
+        Welcome.newBuilder()
+            .setAddress(address)
+            .setSilenceMs(SILENCE_MILLIS)
+            .addAllNodes(settings.nodeUrls());
+    session.send(ServerMessage.newBuilder().setWelcome(welcome));
+    session.welcome(address, key);
+    return true;
+  }
+
+  private void flush() {
+    List<Session> due = unflushed;
+    unflushed = new ArrayList<>();
+    long now = loop.nanos();
+    due.forEach(session -> write(session, now));
+    restUntilNanos = now + Math.min(LONGEST_REST_NANOS, due.size() * REST_PER_WRITE_NANOS);
+  }
+
+  private void write(Session session, long now) {
+    if (all.remove(session)) {
+      all.add(session);
+      session.lastWriteNanos = now;
+      session.flush();
+    }
+  }
+
+  private void heartbeat() {
+    long now = loop.nanos();
+    for (int i = 0; i < HEARTBEATS_PER_TURN && !all.isEmpty(); i++) {
+      long left = all.getFirst().lastWriteNanos + HEARTBEAT_NANOS - now;
+      if (left > 0) {
+        heartbeat.after(Math.max(left, HEARTBEAT_SLACK_NANOS));
+        return;
+      }
+      write(all.getFirst(), now);
+    }
+    if (!all.isEmpty()) {
+      heartbeat.after(MILLI);
+    }
+  }
+}

@@ -1,0 +1,258 @@
+package org.lattice.domain.session;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Op;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Status;
+
+/**
+ * One conversation as this node shows it. {@code shown} only ever moves forward, one version after
+ * another, and never past the checked document; every live viewer stands exactly there.
+ */
+final class View {
+  /** More than this is checked in the background. */
+  private static final int PROMPT_VERSIONS = 256;
+
+  private static final long LINGER_NANOS = SECOND;
+
+  private final Views views;
+  private final Ledger ledger;
+  private final Book book;
+  private final Submissions submissions;
+  private final Admission admission;
+  private final Set<Viewer> viewers = new LinkedHashSet<>(4);
+  private final Alarm housekeeping;
+
+  /** -1 until the document is loaded. */
+  private long shown = -1;
+
+  private ByteString shownHash = ByteString.EMPTY;
+  private boolean working;
+  private Documents.@Nullable FailedCheck failure;
+  private Status status;
+
+  View(Views views, Book book) {
+    this.views = views;
+    this.ledger = views.ledger();
+    this.book = book;
+    this.submissions = new Submissions(views, this);
+    this.admission = new Admission(views, this);
+    this.housekeeping = new Alarm(views.loop(), this::keepHouse);
+    this.status = views.status(book);
+    book.pin();
+    housekeeping.after(LINGER_NANOS);
+    work();
+  }
+
+  Book book() {
+    return book;
+  }
+
+  Submissions submissions() {
+    return submissions;
+  }
+
+  long shown() {
+    return shown;
+  }
+
+  /** The document at the version shown, or null while it is being loaded. */
+  @Nullable Conversation document() {
+    Conversation document = shown < 0 ? null : ledger.documents().of(book);
+    return document != null && document.version() == shown ? document : null;
+  }
+
+  void add(Viewer viewer) {
+    viewers.add(viewer);
+    if (status.getState() != Status.State.LIVE) {
+      viewer.session.send(ServerMessage.newBuilder().setStatus(status));
+    }
+    admission.add(viewer);
+  }
+
+  void remove(Viewer viewer) {
+    viewers.remove(viewer);
+    admission.remove(viewer);
+    mayBeUnused();
+  }
+
+  void mayBeUnused() {
+    housekeeping.within(LINGER_NANOS);
+  }
+
+  void hostHas(long version) {
+    admission.hostHas(version);
+  }
+
+  /** The history grew. */
+  void refresh() {
+    if (working) {
+      return;
+    }
+    if (book.unchecked() > PROMPT_VERSIONS) {
+      work();
+      return;
+    }
+    while (check()) {
+      // A round's segments are checked together, and shown as one update.
+    }
+    show();
+  }
+
+  void stopChanged() {
+    failure = null;
+    admission.historyCut();
+    showStatus();
+    refresh();
+  }
+
+  void showStatus() {
+    Status now = views.status(book);
+    if (!now.equals(status)) {
+      status = now;
+      ByteString encoded = Messages.encode(ServerMessage.newBuilder().setStatus(now));
+      viewers.forEach(viewer -> viewer.session.send(encoded));
+    }
+  }
+
+  private void work() {
+    working = true;
+    views
+        .chores()
+        .add(
+            () -> {
+              working = book.pinned() && check();
+              if (book.pinned()) {
+                show();
+              }
+              return working;
+            });
+  }
+
+  /** Checks one more segment. Returns whether more remain. */
+  private boolean check() {
+    if (failure != null && ledger.documents().of(book).version() >= failure.goodVersion()) {
+      return false;
+    }
+    try {
+      return ledger.documents().advance(book);
+    } catch (Documents.FailedCheck failed) {
+      failure = failed;
+      views.leadership().send(failed.remedy());
+      housekeeping.within(LINGER_NANOS);
+      return true;
+    }
+  }
+
+  private void show() {
+    Conversation document = ledger.documents().of(book);
+    if (document.version() < shown) {
+      return;
+    }
+    boolean first = shown < 0;
+    if (first || (admission.waiting() == viewers.size() && submissions.isEmpty())) {
+      shown = document.version();
+      shownHash = document.hash();
+    }
+    List<Version> versions = new ArrayList<>();
+    while (shown < document.version()) {
+      Segment segment = ledger.histories().after(book, shown);
+      if (!segment.hashAt(shown).equals(shownHash)) {
+        // History that was shown here failed on another node, and the host then sent a different
+        // one.
+        List.copyOf(viewers).forEach(viewer -> viewer.close(Closed.Cause.DIVERGED));
+      }
+      List<Version> next = segment.versionsAfter(shown);
+      versions.addAll(next.subList(0, (int) Math.min(next.size(), document.version() - shown)));
+      Version last = versions.getLast();
+      shown = last.number();
+      shownHash = last.hash();
+      if (shown == document.version() || last.endsSegment() || versions.size() >= PROMPT_VERSIONS) {
+        publish(versions, document);
+        versions = new ArrayList<>();
+      }
+    }
+    submissions.shown(first);
+    admission.admitAll();
+  }
+
+  /** Only the last of the versions may remove anyone. */
+  private void publish(List<Version> versions, Conversation document) {
+    if (versions.getFirst().number() == 1) {
+      // A creator is let in before the conversation exists, and someone else may have been quicker.
+      String creator = versions.getFirst().writer().author();
+      for (Viewer viewer : List.copyOf(viewers)) {
+        String address = viewer.session.address();
+        if (viewer.state == Viewer.State.LIVE
+            && !address.equals(creator)
+            && document.role(address) == null) {
+          viewer.close(Closed.Cause.NOT_FOUND);
+        }
+      }
+    }
+    ByteString update = null;
+    for (Viewer viewer : viewers) {
+      if (viewer.state == Viewer.State.LIVE) {
+        update = update != null ? update : Messages.encodeUpdate(book.id(), versions);
+        viewer.session.send(update);
+      }
+    }
+    submissions.saved(versions);
+    for (Op op : versions.getLast().entry().ops()) {
+      if (op instanceof Op.RemoveParticipant removal) {
+        dismiss(removal.address(), document);
+      }
+    }
+  }
+
+  private void dismiss(String address, Conversation document) {
+    if (document.role(address) != null) {
+      return; // Added again since, so the whole history is theirs to read.
+    }
+    for (Viewer viewer : List.copyOf(viewers)) {
+      boolean reading = viewer.state == Viewer.State.LIVE || viewer.state == Viewer.State.RESUMING;
+      if (reading && viewer.session.address().equals(address)) {
+        viewer.close(Closed.Cause.REMOVED);
+      }
+    }
+  }
+
+  private void keepHouse() {
+    if (viewers.isEmpty() && submissions.isEmpty() && !working) {
+      retire();
+    } else if (failure != null || viewers.isEmpty()) {
+      if (failure != null) {
+        views.leadership().send(failure.remedy());
+      }
+      housekeeping.after(LINGER_NANOS);
+    }
+  }
+
+  private void retire() {
+    book.unpin();
+    views.remove(this);
+    if (!book.hosted() && shown > book.checked()) {
+      // No later check by another node may now cut what was shown here.
+      views
+          .leadership()
+          .send(Command.newBuilder().setConversation(book.id()).setChecked(shown).build());
+    }
+    ledger.library().keepDocument(book);
+  }
+}

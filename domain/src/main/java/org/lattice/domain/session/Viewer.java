@@ -1,0 +1,57 @@
+package org.lattice.domain.session;
+
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Open;
+
+/** One client's interest in one conversation. */
+final class Viewer {
+  /** A viewer passes through these in order, skipping those that do not apply. */
+  enum State {
+    /** Until this node has the domain's latest commit. */
+    SYNCING,
+    /** Until the document is checked up to what the viewer needs. */
+    WAITING,
+    /** Not a participant here, but an invitation may be on its way: the host is being asked. */
+    INQUIRING,
+    /** Being sent the versions that it missed. */
+    RESUMING,
+    LIVE,
+    GONE
+  }
+
+  final Session session;
+  final Open open;
+  private final View view;
+  State state = State.SYNCING;
+
+  /** The least version that it may be shown first. */
+  long needs;
+
+  boolean hostAsked;
+
+  /** While resuming, the last version sent. */
+  long position;
+
+  Viewer(Session session, View view, Open open) {
+    this.session = session;
+    this.view = view;
+    this.open = open;
+  }
+
+  boolean resumes() {
+    return !open.getHash().isEmpty();
+  }
+
+  void close(Closed.Cause cause) {
+    session.sendClosed(open.getConversation(), cause);
+    leave();
+  }
+
+  void leave() {
+    if (state != State.GONE) {
+      state = State.GONE;
+      session.forget(open.getConversation());
+      view.remove(this);
+    }
+  }
+}

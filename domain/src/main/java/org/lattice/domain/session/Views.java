@@ -1,0 +1,174 @@
+package org.lattice.domain.session;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.lattice.document.WriterId;
+import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.Scope;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.replication.ReplicatedLog;
+
+/**
+ * The conversations that this node's clients are using. It passes each the news that concerns it.
+ */
+public final class Views implements Ledger.Listener, Leadership.Listener {
+  private static final double CHORE_SHARE = 0.75;
+
+  /** A gap that one pull closes is not worth a word to the user. */
+  private static final int CATCHING_UP_FROM_VERSIONS = 200;
+
+  private final Scope loop;
+  private final Ledger ledger;
+  private final Leadership leadership;
+  private final ReplicatedLog log;
+  private final Chores chores;
+  private final Quotas quotas;
+  private final Map<String, View> views = new LinkedHashMap<>();
+
+  public Views(Scope loop, Ledger ledger, Leadership leadership, ReplicatedLog log) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.leadership = leadership;
+    this.log = log;
+    this.chores = new Chores(loop, CHORE_SHARE);
+    this.quotas = new Quotas(loop, ledger);
+  }
+
+  public int count() {
+    return views.size();
+  }
+
+  /** Runs a task once this node has applied the domain's latest commit. */
+  public void barrier(Runnable task) {
+    log.barrier(loop.guard(task));
+  }
+
+  /** For work that someone is waiting for. */
+  public Chores chores() {
+    return chores;
+  }
+
+  @Override
+  public void appended(Book book, Segment segment) {
+    if (book.pinned()) {
+      tell(book.id(), View::refresh);
+    }
+  }
+
+  @Override
+  public void held(Book book, WriterId writer) {
+    tell(book.id(), view -> view.submissions().pump(writer));
+  }
+
+  @Override
+  public void refused(Book book, Refusal refusal) {
+    tell(book.id(), view -> view.submissions().pump(Refusals.writer(refusal)));
+  }
+
+  @Override
+  public void stopChanged(Book book) {
+    tell(book.id(), View::stopChanged);
+  }
+
+  @Override
+  public void newLeader() {
+    List.copyOf(views.values()).forEach(view -> view.submissions().sendAgain());
+  }
+
+  @Override
+  public void reached(Head head) {
+    tell(head.getConversation(), view -> view.hostHas(head.getVersion()));
+  }
+
+  @Override
+  public void health(Health before, Health now) {
+    Set<String> newlyBehind = new HashSet<>(now.getBehindList());
+    before.getBehindList().forEach(newlyBehind::remove);
+    if (newlyBehind.isEmpty()
+        && before.getUnreachableList().equals(now.getUnreachableList())
+        && before.getUnreportedList().equals(now.getUnreportedList())) {
+      before.getTargetsList().forEach(target -> tell(target.getConversation(), View::showStatus));
+      now.getTargetsList().forEach(target -> tell(target.getConversation(), View::showStatus));
+      return;
+    }
+    for (View view : views.values()) {
+      view.showStatus();
+      if (newlyBehind.contains(view.book().host())) {
+        leadership.want(view.book().id());
+      }
+    }
+  }
+
+  View of(String conversation) {
+    return views.computeIfAbsent(
+        conversation, _ -> new View(this, ledger.library().get(conversation)));
+  }
+
+  void remove(View view) {
+    views.remove(view.book().id());
+  }
+
+  Status status(Book book) {
+    Health health = leadership.health();
+    Status.Builder status = Status.newBuilder().setConversation(book.id());
+    var stop = book.stop();
+    if (stop != null) {
+      return status.setState(Status.State.STOPPED).setReason(stop.getReason()).build();
+    }
+    if (book.hosted()) {
+      if (health.getUnreportedList().stream()
+          .anyMatch(peer -> book.version() == 0 || book.members().domains().contains(peer))) {
+        status.setState(Status.State.STOPPED).setReason("the server is recovering from a backup");
+      }
+    } else if (health.getUnreachableList().contains(book.host())) {
+      status.setState(Status.State.HOST_UNREACHABLE);
+    } else {
+      for (Head target : health.getTargetsList()) {
+        if (target.getConversation().equals(book.id())
+            && target.getVersion() - book.version() >= CATCHING_UP_FROM_VERSIONS) {
+          status
+              .setState(Status.State.CATCHING_UP)
+              .setVersion(book.version())
+              .setTarget(target.getVersion());
+        }
+      }
+    }
+    return status.build();
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  Leadership leadership() {
+    return leadership;
+  }
+
+  Quotas quotas() {
+    return quotas;
+  }
+
+  private void tell(String conversation, Consumer<View> news) {
+    View view = views.get(conversation);
+    if (view != null) {
+      news.accept(view);
+    }
+  }
+}

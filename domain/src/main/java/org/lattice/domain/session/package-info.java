@@ -1,0 +1,2 @@
+/** Clients: what they open, see and submit. */
+package org.lattice.domain.session;

@@ -1,0 +1,45 @@
+package org.lattice.protocol;
+
+import com.google.protobuf.ByteString;
+import java.util.function.LongFunction;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Refusal;
+
+/** Repeats a host's work on a segment: the chain, base hashes, numbering, rights and rebases. */
+public final class Replay {
+  private Replay() {}
+
+  /**
+   * Moves the document to the segment's end. On failure it may stand anywhere in between.
+   *
+   * @param earlierHashes the history hash at each version before the segment
+   */
+  public static void onto(
+      Conversation document, Segment segment, LongFunction<ByteString> earlierHashes)
+      throws BadHistoryException {
+    long start = document.version();
+    if (start < segment.after()
+        || start > segment.end()
+        || !segment.hashAt(start).equals(document.hash())) {
+      throw new BadHistoryException("the history does not continue from version " + start);
+    }
+    for (Version version : segment.versionsAfter(start)) {
+      Delta delta = version.entry().delta();
+      long base = delta.baseVersion();
+      if (base >= version.number()
+          || !delta
+              .baseHash()
+              .equals(base >= segment.after() ? segment.hashAt(base) : earlierHashes.apply(base))) {
+        throw new BadHistoryException(
+            "version " + version.number() + " was written against another history");
+      }
+      try {
+        document.replay(version.entry());
+      } catch (Refusal refusal) {
+        throw new BadHistoryException(
+            "version " + version.number() + " should have been refused: " + refusal.code());
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.lattice.protocol;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lattice.document.Entry;
+import org.lattice.document.Limits;
+import org.lattice.document.MalformedException;
+import org.lattice.document.Names;
+import org.lattice.document.WriterId;
+import org.lattice.protocol.proto.FederationProto;
+import org.lattice.protocol.proto.FederationProto.Run;
+import org.lattice.protocol.proto.FederationProto.SignedEntry;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/** A segment's bytes. */
+final class SegmentCodec {
+  private static final int MAX_RUN_BYTES = 2 * Limits.ENTRY_BYTES;
+  private static final int MAX_ENTRIES = 2048;
+
+  /** Below this, a run is mostly hashes and signatures, which do not compress. */
+  private static final int COMPRESS_FROM_BYTES = 1536;
+
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private SegmentCodec() {}
+
+  static ByteString encode(Segment segment) {
+    List<Version> versions = segment.versions();
+    SignedEntry[] entries = new SignedEntry[versions.size()];
+    Set<WriterId> vouched = new HashSet<>();
+    for (int i = entries.length - 1; i >= 0; i--) {
+      Version version = versions.get(i);
+      SignedEntry.Builder entry = SignedEntry.newBuilder().setEntry(version.entry().bytes());
+      Proof proof = version.proof();
+      if (proof != null && vouched.add(version.writer())) {
+        entry.setProof(proof);
+      }
+      entries[i] = entry.build();
+    }
+    byte[] run = Run.newBuilder().addAllEntries(Arrays.asList(entries)).build().toByteArray();
+    FederationProto.Segment.Builder out =
+        FederationProto.Segment.newBuilder()
+            .setConversation(segment.conversation())
+            .setAfter(segment.after())
+            .setAfterHash(segment.hashAt(segment.after()));
+    if (run.length >= COMPRESS_FROM_BYTES) {
+      out.setZstdRun(UnsafeByteOperations.unsafeWrap(COMPRESSOR.get().compress(run)));
+    } else {
+      out.setRun(UnsafeByteOperations.unsafeWrap(run));
+    }
+    Proof head = segment.head();
+    if (head != null) {
+      out.setHead(head);
+    }
+    return out.build().toByteString();
+  }
+
+  static Segment decode(ByteString bytes) throws BadHistoryException {
+    try {
+      FederationProto.Segment in = FederationProto.Segment.parseFrom(bytes);
+      Run run =
+          in.hasZstdRun() ? Run.parseFrom(inflate(in.getZstdRun())) : Run.parseFrom(in.getRun());
+      int count = run.getEntriesCount();
+      if (!Names.isConversation(in.getConversation())
+          || in.getAfter() < 0
+          || in.getAfter() > Limits.VERSIONS
+          || count == 0
+          || count > MAX_ENTRIES
+          || bytes.size() > MAX_RUN_BYTES) {
+        throw new BadHistoryException("a segment has a bad name, version or size");
+      }
+      List<Version> versions = new ArrayList<>(count);
+      long number = in.getAfter();
+      ByteString hash = in.getAfterHash();
+      for (SignedEntry signed : run.getEntriesList()) {
+        Entry entry = Entry.parse(signed.getEntry());
+        hash = entry.hashAfter(hash);
+        versions.add(
+            new Version(++number, entry, hash, signed.hasProof() ? signed.getProof() : null));
+      }
+      return new Segment(
+          in.getConversation(), in.getAfterHash(), versions, in.hasHead() ? in.getHead() : null);
+    } catch (InvalidProtocolBufferException | MalformedException | ZstdException e) {
+      throw new BadHistoryException("a segment cannot be read: " + e.getMessage());
+    }
+  }
+
+  private static byte[] inflate(ByteString compressed) throws BadHistoryException {
+    byte[] frame = compressed.toByteArray();
+    long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
+    if (size <= 0 || size > MAX_RUN_BYTES) {
+      throw new BadHistoryException("a compressed segment states a bad size");
+    }
+    return DECOMPRESSOR.get().decompress(frame, (int) size);
+  }
+}

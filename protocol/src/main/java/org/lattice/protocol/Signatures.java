@@ -1,0 +1,93 @@
+package org.lattice.protocol;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.WriterId;
+import org.lattice.trust.Signer;
+import org.lattice.trust.Verifier;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/** Which signatures a segment needs, and whether it has them. */
+public final class Signatures {
+  private final Function<ByteString, @Nullable Signer> signers;
+  private final Verifier verifier = new Verifier();
+
+  /**
+   * One signature that a segment needs.
+   *
+   * @param version the last entry that it covers, whose time its key must not predate
+   * @param head whether it is the host's signature of the history, or an author's of a delta
+   */
+  public record Claim(String domain, Proof proof, Version version, boolean head) {}
+
+  /** The function finds signer info by its id. */
+  public Signatures(Function<ByteString, @Nullable Signer> signers) {
+    this.signers = signers;
+  }
+
+  /** The signatures that together cover every entry. No cryptography runs but hashing. */
+  public static List<Claim> claims(Segment segment) throws BadHistoryException {
+    String host = Names.hostOf(segment.conversation());
+    List<Version> versions = segment.versions();
+    Proof head = segment.head();
+    if (head == null) {
+      throw new BadHistoryException("version " + segment.end() + " lacks the host's signature");
+    }
+    List<Claim> claims = new ArrayList<>();
+    claims.add(new Claim(host, head, versions.getLast(), true));
+    Map<WriterId, Delta> successors = new HashMap<>();
+    for (Version version : versions.reversed()) {
+      if (version.number() != segment.end() && version.endsSegment()) {
+        throw new BadHistoryException("a segment runs past the removal at " + version.number());
+      }
+      Delta delta = version.entry().delta();
+      Delta successor = successors.put(delta.writer(), delta);
+      if (successor != null) {
+        if (!successor.previous().equals(delta.link())) {
+          throw new BadHistoryException(
+              "version " + version.number() + " breaks its writer's chain");
+        }
+        continue;
+      }
+      String domain = Names.domainOf(delta.writer().author());
+      if (!domain.equals(host)) {
+        Proof proof = version.proof();
+        if (proof == null) {
+          throw new BadHistoryException(
+              "version " + version.number() + " lacks a signature of " + domain);
+        }
+        claims.add(new Claim(domain, proof, version, false));
+      }
+    }
+    return claims;
+  }
+
+  /** Checks each signature, and that it is the right domain's. Key lifetimes are the caller's. */
+  public void verify(Segment segment) throws BadHistoryException {
+    String conversation = segment.conversation();
+    for (Claim claim : claims(segment)) {
+      Version version = claim.version();
+      ByteString leaf =
+          claim.head()
+              ? Leaves.head(conversation, version.number(), version.hash())
+              : Leaves.delta(conversation, version.entry().delta());
+      if (!signed(claim.domain(), leaf, claim.proof())) {
+        throw new BadHistoryException(
+            "version " + version.number() + " was not signed by " + claim.domain());
+      }
+    }
+  }
+
+  /** Whether a known key of the domain signed the leaf. */
+  public boolean signed(String domain, ByteString leaf, Proof proof) {
+    Signer signer = signers.apply(proof.getSigner());
+    return signer != null && signer.domain().equals(domain) && verifier.verify(signer, leaf, proof);
+  }
+}

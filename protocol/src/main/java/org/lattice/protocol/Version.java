@@ -1,0 +1,30 @@
+package org.lattice.protocol;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Entry;
+import org.lattice.document.Op;
+import org.lattice.document.WriterId;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/**
+ * One entry in its place in a history.
+ *
+ * @param hash the history hash after the entry
+ * @param proof by the author's domain; through the writer's chain it covers earlier deltas too
+ */
+public record Version(long number, Entry entry, ByteString hash, @Nullable Proof proof) {
+  public WriterId writer() {
+    return entry.delta().writer();
+  }
+
+  /** A domain may read only up to a removal, so a segment must end, and be signed, at each one. */
+  public boolean endsSegment() {
+    for (Op op : entry.ops()) {
+      if (op instanceof Op.RemoveParticipant) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
