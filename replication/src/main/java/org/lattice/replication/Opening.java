@@ -1,0 +1,56 @@
+package org.lattice.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Storage;
+import org.lattice.replication.log.DiskLog;
+import org.lattice.replication.log.LogFiles;
+import org.lattice.replication.log.NodeState;
+import org.lattice.replication.log.Position;
+import org.lattice.replication.log.SettledMark;
+import org.lattice.replication.scope.Scope;
+
+/** The files that a replica has open. Its calls block, so the background worker makes them. */
+final class Opening {
+  private final Storage storage;
+  private @Nullable NodeState state;
+  private @Nullable LogFiles files;
+  private Running.@Nullable Recovered recovered;
+
+  Opening(Storage storage) {
+    this.storage = storage;
+  }
+
+  /** Closes whatever an earlier life left open, and reads the term and vote. */
+  void openState() {
+    recovered = null;
+    storage.store().close();
+    if (files != null) {
+      files.close();
+    }
+    if (state != null) {
+      state.close();
+    }
+    state = new NodeState(storage.disk());
+  }
+
+  void openAll(Scope scope, int segmentBytes, long seed) {
+    openState();
+    storage.store().open();
+    Position settled = SettledMark.recover(storage.store());
+    files = new LogFiles(storage.disk());
+    files.scan();
+    DiskLog log = new DiskLog(scope, files, settled, segmentBytes, new SplittableRandom(seed));
+    recovered = new Running.Recovered(state(), log, settled);
+  }
+
+  NodeState state() {
+    return requireNonNull(state);
+  }
+
+  Running.Recovered recovered() {
+    return requireNonNull(recovered);
+  }
+}

@@ -1,0 +1,289 @@
+package org.lattice.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Siblings;
+import org.lattice.platform.Storage;
+import org.lattice.platform.StorageException;
+import org.lattice.replication.copy.Rebuild;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.scope.Scope;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's copy of the replicated log. It opens and closes the store, and is used on the loop.
+ *
+ * <p>It has one way to handle trouble: close the state machine and start over from the disk, as a
+ * new process would.
+ *
+ * <ul>
+ *   <li><b>Opening</b> reads the disk, and leads to running.
+ *   <li><b>Running</b> leads to rebuilding if the leader's log is out of reach.
+ *   <li><b>Rebuilding</b> copies a sibling's store, and leads to opening.
+ *   <li>From any of them, damage leads to rebuilding, or stops a node that has no siblings. Any
+ *       other storage failure leads to opening, a second later.
+ * </ul>
+ */
+public final class Replica implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final long REOPEN_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * For operators. All are zero while the store is closed.
+   *
+   * @param siblingLagEntries how many entries each follower lacks, if this node leads
+   */
+  public record Figures(
+      long lastIndex,
+      long commitIndex,
+      long appliedIndex,
+      long settledIndex,
+      long logBytes,
+      Map<Integer, Long> siblingLagEntries) {}
+
+  private final ReplicaSettings settings;
+  private final Scope.World world;
+  private final Opening opening;
+  private @Nullable StateMachine machine;
+  private Scope scope;
+  private @Nullable Running running;
+  private @Nullable Rebuild rebuild;
+  private String state = "opening";
+  private long lastTerm;
+  private boolean warnedOfMessage;
+
+  public Replica(ReplicaSettings settings, Loop loop, Siblings siblings, Storage storage) {
+    this.settings = settings;
+    world = new Scope.World(settings.node(), settings.nodeCount(), loop, siblings, storage);
+    opening = new Opening(storage);
+    scope = new Scope(world, this::recover);
+  }
+
+  @Override
+  public void start(StateMachine machine) {
+    checkState(this.machine == null, "the log has been started already");
+    this.machine = machine;
+    world.siblings().listen(new Inbox());
+    open();
+  }
+
+  @Override
+  public boolean propose(byte[] entry) {
+    checkArgument(entry.length <= MAX_ENTRY_BYTES, "an entry of %s bytes", entry.length);
+    Running current = current();
+    try {
+      return current != null && current.member().propose(UnsafeByteOperations.unsafeWrap(entry));
+    } catch (StorageException e) {
+      scope.fail(e);
+      return false;
+    }
+  }
+
+  /** While the state machine is closed, the task is dropped. */
+  @Override
+  public void barrier(Runnable task) {
+    Running current = current();
+    if (current != null) {
+      current.member().barrier(task);
+    }
+  }
+
+  @Override
+  public void settled(long index) {
+    Running current = current();
+    if (current != null) {
+      current.settle(index);
+    }
+  }
+
+  @Override
+  public void stepDown() {
+    Running current = current();
+    if (current != null) {
+      scope.run(current.member()::resign);
+    }
+  }
+
+  @Override
+  public Status status() {
+    Running current = current();
+    if (current != null) {
+      return current.status();
+    }
+    long term = running != null ? running.member().term() : lastTerm;
+    return new Status(term, NO_LEADER, false, false, rebuild != null ? rebuild.describe() : state);
+  }
+
+  public Figures figures() {
+    Running current = current();
+    return current != null ? current.figures() : new Figures(0, 0, 0, 0, 0, Map.of());
+  }
+
+  /**
+   * Freezes the store as it is now. No log goes with it, so the state machine must have written
+   * everything.
+   *
+   * @throws IllegalStateException unless this node is serving
+   */
+  public Backup backup() {
+    checkState(status().serving(), "this node is not serving: %s", status().state());
+    return new Backup(requireNonNull(running).dump());
+  }
+
+  /**
+   * The operator's override: lets this node and its remaining sibling go on without hearing from
+   * the third. If either of their disks is old, what only it and the lost node held is lost. Should
+   * that node return, it is rebuilt.
+   *
+   * @throws IllegalStateException if the domain works, or this node's store is closed
+   */
+  public void proceedWithout(int lostNode) {
+    checkArgument(scope.peers().contains(lostNode), "node %s is not a sibling", lostNode);
+    checkState(!status().serving(), "this node is serving, so there is nothing to override");
+    Running current = current();
+    checkState(current != null, "this node cannot take part yet: %s", status().state());
+    try {
+      requireNonNull(current).member().excuse(lostNode);
+    } catch (StorageException e) {
+      scope.fail(e);
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  private @Nullable Running current() {
+    return scope.hasEnded() ? null : running;
+  }
+
+  private void open() {
+    Scope life = startOver();
+    long seed = life.random().nextLong();
+    afterWrites(
+        life,
+        () -> opening.openAll(life, settings.segmentBytes(), seed),
+        () -> {
+          state = "opening";
+          running =
+              new Running(
+                  life, settings, opening.recovered(), requireNonNull(machine), this::rebuild);
+          running.start();
+        });
+  }
+
+  private void rebuild(Rebuild.Need need) {
+    LOG.warn("Rebuilding the store from a sibling's, because {}", need.reason());
+    Scope life = startOver();
+    state = "rebuilding";
+    afterWrites(
+        life,
+        opening::openState,
+        () -> {
+          rebuild =
+              new Rebuild(
+                  life,
+                  opening.state(),
+                  need,
+                  () -> {
+                    LOG.info("The store is rebuilt");
+                    open();
+                  });
+          rebuild.start();
+        });
+  }
+
+  private void recover(StorageException cause) {
+    String reason = String.valueOf(cause.getMessage());
+    if (!cause.isDamage()) {
+      leave();
+      if (!state.endsWith(reason)) {
+        LOG.error("Storage failed; trying again every second: {}", reason);
+      }
+      state = "storage failed: " + reason;
+      world.loop().schedule(REOPEN_NANOS, this::open);
+    } else if (scope.peers().isEmpty()) {
+      state = "damaged: " + reason;
+      throw new IllegalStateException(
+          reason + "; with no sibling to repair it from, restore a backup", cause);
+    } else {
+      int leader = running != null ? running.member().leader() : NO_LEADER;
+      int donor = scope.peers().contains(leader) ? scope.third(leader) : scope.peers().getFirst();
+      rebuild(new Rebuild.Need(reason, donor, 0, opening.state().era()));
+    }
+  }
+
+  /** Lets the last life's log writes end, and then runs a job in the background. */
+  private static void afterWrites(Scope life, Runnable job, Runnable done) {
+    life.urgently(() -> {}, () -> life.inBackground(job, done));
+  }
+
+  private Scope startOver() {
+    leave();
+    Scope life = new Scope(world, this::recover);
+    scope = life;
+    // Until the store has been closed, its failures belong to the last life.
+    life.inBackground(() -> world.storage().store().onFailure(life::fail), () -> {});
+    return life;
+  }
+
+  private void leave() {
+    rebuild = null;
+    if (running != null) {
+      lastTerm = running.member().term();
+      running = null;
+      try {
+        requireNonNull(machine).close();
+      } catch (StorageException _) {
+        // The store is about to be reopened or replaced anyway.
+      }
+    }
+  }
+
+  private final class Inbox implements Siblings.Receiver {
+    @Override
+    public void receive(int peer, byte[] bytes) {
+      Envelope message = parse(bytes);
+      if (message == null || message.getFormat() != Scope.FORMAT) {
+        if (!warnedOfMessage) {
+          warnedOfMessage = true;
+          LOG.warn("Ignoring messages from node {} that this release cannot read", peer);
+        }
+        return;
+      }
+      scope.run(
+          () -> {
+            if (running != null) {
+              running.receive(peer, message);
+            } else if (rebuild != null) {
+              rebuild.receive(peer, message);
+            }
+          });
+    }
+
+    @Override
+    public void disconnected(int peer) {
+      Running current = current();
+      if (current != null) {
+        current.member().disconnected(peer);
+      }
+    }
+
+    private static @Nullable Envelope parse(byte[] bytes) {
+      try {
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+        input.enableAliasing(true);
+        return Envelope.parseFrom(input);
+      } catch (IOException _) {
+        return null;
+      }
+    }
+  }
+}

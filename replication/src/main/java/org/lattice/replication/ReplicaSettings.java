@@ -1,0 +1,31 @@
+package org.lattice.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * A node's place in its domain, and how much log it keeps.
+ *
+ * @param node this node's number, from 0
+ * @param nodeCount 1 or 3
+ * @param segmentBytes the size of a log file
+ * @param flushBytes how much log is settled between two flushes of the store, which bounds the
+ *     replay after a crash
+ * @param absenceBytes how much log is kept for a node that is away; past that it is rebuilt
+ * @param sliceBytes how much of a store one message carries in a rebuild
+ */
+public record ReplicaSettings(
+    int node, int nodeCount, int segmentBytes, long flushBytes, long absenceBytes, int sliceBytes) {
+  public ReplicaSettings {
+    checkArgument(nodeCount == 1 || nodeCount == 3, "a domain has 1 or 3 nodes, not %s", nodeCount);
+    checkArgument(node >= 0 && node < nodeCount, "there is no node %s of %s", node, nodeCount);
+  }
+
+  public static ReplicaSettings of(int node, int nodeCount) {
+    return new ReplicaSettings(node, nodeCount, 4 << 20, 16 << 20, 1L << 30, 512 << 10);
+  }
+
+  /** Sizes at which a short test sees compaction and rebuilds. */
+  public static ReplicaSettings small(int node, int nodeCount) {
+    return new ReplicaSettings(node, nodeCount, 8 << 10, 16 << 10, 96 << 10, 4 << 10);
+  }
+}

@@ -1,0 +1,147 @@
+package org.lattice.replication;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.replication.ReplicatedLog.StateMachine;
+import org.lattice.replication.ReplicatedLog.Status;
+import org.lattice.replication.copy.Donor;
+import org.lattice.replication.copy.Dump;
+import org.lattice.replication.copy.Rebuild;
+import org.lattice.replication.log.DiskLog;
+import org.lattice.replication.log.NodeState;
+import org.lattice.replication.log.Position;
+import org.lattice.replication.proto.ReplicationProto.DumpBlock;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.raft.Member;
+import org.lattice.replication.scope.Scope;
+
+/** A replica whose store is open: it joins consensus to the state machine. */
+final class Running implements Member.Owner {
+  /** What was found on disk. */
+  record Recovered(NodeState state, DiskLog log, Position settled) {}
+
+  private final Scope scope;
+  private final NodeState state;
+  private final DiskLog log;
+  private final StateMachine machine;
+  private final Consumer<Rebuild.Need> rebuild;
+  private final Applier applier;
+  private final Member member;
+  private final Donor donor;
+  private @Nullable Status published;
+  private boolean sliceScheduled;
+
+  /**
+   * @param rebuild runs after the scope has ended
+   */
+  Running(
+      Scope scope,
+      ReplicaSettings settings,
+      Recovered recovered,
+      StateMachine machine,
+      Consumer<Rebuild.Need> rebuild) {
+    this.scope = scope;
+    this.machine = machine;
+    this.rebuild = rebuild;
+    state = recovered.state;
+    log = recovered.log;
+    applier = new Applier(scope, settings, log, recovered.settled);
+    member = new Member(scope, state, log, this);
+    donor = new Donor(scope, settings.sliceBytes(), this::describeStore);
+  }
+
+  void start() {
+    machine.open(applier.applied());
+    member.start();
+  }
+
+  Member member() {
+    return member;
+  }
+
+  void settle(long index) {
+    applier.settle(index);
+  }
+
+  void receive(int peer, Envelope message) {
+    if (message.hasSliceRequest()) {
+      donor.onRequest(peer, message.getSliceRequest());
+    } else {
+      member.receive(peer, message);
+    }
+  }
+
+  Status status() {
+    return new Status(
+        member.term(), member.leader(), member.isLeading(), member.isServing(), member.describe());
+  }
+
+  Replica.Figures figures() {
+    return new Replica.Figures(
+        log.last(),
+        member.commitIndex(),
+        applier.applied(),
+        applier.settled().index(),
+        log.bytesBetween(log.first(), log.last()),
+        member.lags());
+  }
+
+  Dump dump() {
+    return new Dump(scope.storage().store().view(), describeStore());
+  }
+
+  private DumpBlock.Head describeStore() {
+    return DumpBlock.Head.newBuilder()
+        .setSettledIndex(applier.settled().index())
+        .setSettledTerm(applier.settled().term())
+        .setAppliedIndex(applier.applied())
+        .setEra(state.era())
+        .setOrigin(state.origin())
+        .build();
+  }
+
+  @Override
+  public long applied() {
+    return applier.applied();
+  }
+
+  @Override
+  public void advance() {
+    // First, so that a deposed leader hears of it before it sees another's entries.
+    publish();
+    applier.everywhere(member.everywhereIndex());
+    applier.applySlice(machine, member.commitIndex());
+    publish();
+    member.releaseBarriers();
+    if (applier.applied() < member.commitIndex() && !sliceScheduled) {
+      sliceScheduled = true;
+      scope.execute(
+          () -> {
+            sliceScheduled = false;
+            advance();
+          });
+    }
+  }
+
+  private void publish() {
+    if (!scope.hasEnded()
+        && (published == null
+            || published.term() != member.term()
+            || published.leader() != member.leader()
+            || published.leading() != member.isLeading()
+            || published.serving() != member.isServing())) {
+      published = status();
+      machine.changed(published);
+    }
+  }
+
+  @Override
+  public void needRebuild(int leader, long minIndex, int minEra) {
+    String reason =
+        minEra > state.era()
+            ? "the domain was restored or went on without this node"
+            : "the leader's log no longer reaches back to this node";
+    Rebuild.Need need = new Rebuild.Need(reason, scope.third(leader), minIndex, minEra);
+    scope.end(() -> rebuild.accept(need));
+  }
+}

@@ -1,0 +1,85 @@
+package org.lattice.replication.copy;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.lattice.platform.DurableStore;
+import org.lattice.replication.proto.ReplicationProto.DumpBlock;
+
+/** A view of a store, read as a dump. One thread at a time may use it, and its calls block. */
+public final class Dump implements AutoCloseable {
+  private final DurableStore.View view;
+  private final DumpBlock.Head head;
+  private ByteString unread;
+  private byte[] nextKey = DumpFormat.FIRST_KEY.toByteArray();
+  private int checksum;
+  private long rowCount;
+  private int blockBytes;
+  private boolean ended;
+
+  public Dump(DurableStore.View view, DumpBlock.Head head) {
+    this.view = view;
+    this.head = head;
+    ByteBuffer format = ByteBuffer.allocate(Integer.BYTES).putInt(DumpFormat.FORMAT).flip();
+    unread = DumpFormat.MAGIC.concat(unsafeWrap(format));
+    add(DumpBlock.newBuilder().setHead(head));
+  }
+
+  public DumpBlock.Head head() {
+    return head;
+  }
+
+  public long rowsRead() {
+    return rowCount;
+  }
+
+  public long estimatedBytes() {
+    return view.estimatedBytes();
+  }
+
+  /** The next bytes, or none at the end. */
+  public ByteString read(int maxBytes) {
+    while (unread.size() < maxBytes && !ended) {
+      readRows(maxBytes);
+    }
+    ByteString piece = unread.substring(0, Math.min(maxBytes, unread.size()));
+    unread = unread.substring(piece.size());
+    return piece;
+  }
+
+  private void readRows(int aboutBytes) {
+    DumpBlock.Rows.Builder rows = DumpBlock.Rows.newBuilder();
+    blockBytes = 0;
+    view.scan(
+        nextKey,
+        (key, value) -> {
+          rows.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
+          blockBytes += key.length + value.length;
+          return blockBytes < aboutBytes;
+        });
+    if (rows.getKeysCount() == 0) {
+      ended = true;
+      add(DumpBlock.newBuilder().setEnd(DumpBlock.End.newBuilder().setRows(rowCount)));
+    } else {
+      byte[] lastKey = rows.getKeys(rows.getKeysCount() - 1).toByteArray();
+      nextKey = Arrays.copyOf(lastKey, lastKey.length + 1);
+      rowCount += rows.getKeysCount();
+      add(DumpBlock.newBuilder().setRows(rows));
+    }
+  }
+
+  private void add(DumpBlock.Builder block) {
+    ByteString bytes = block.build().toByteString();
+    checksum = DumpFormat.checksum(checksum, bytes);
+    ByteBuffer blockHead =
+        ByteBuffer.allocate(DumpFormat.BLOCK_HEAD_BYTES).putInt(bytes.size()).putInt(checksum);
+    unread = unread.concat(unsafeWrap(blockHead.flip())).concat(bytes);
+  }
+
+  @Override
+  public void close() {
+    view.close();
+  }
+}

@@ -1,0 +1,104 @@
+package org.lattice.replication.log;
+
+import java.nio.ByteBuffer;
+import org.lattice.platform.Disk;
+
+/**
+ * A node's term, vote and era. They are saved to two sectors in turn, so a torn write leaves the
+ * earlier state. Losing them is no worse than an old disk.
+ *
+ * <p>An <i>era</i> is a block of 2^20 terms. A restore or an operator's override begins a new one,
+ * since history may have forked there: a node of an earlier era rebuilds before it follows. The
+ * <i>origin</i> tells apart restores that began the same era.
+ */
+public final class NodeState implements AutoCloseable {
+  public static final int NO_VOTE = -1;
+
+  private static final String FILE = "state";
+  private static final int FORMAT = 1;
+  private static final int SLOT_BYTES = 32 + Checksums.BYTES;
+  private static final int ERA_SHIFT = 20;
+
+  private final Disk.File file;
+  private long saves;
+  private int term;
+  private int vote = NO_VOTE;
+  private int era;
+  private long origin;
+  private boolean dirty;
+
+  /** Reads the state, or starts a new one. */
+  public NodeState(Disk disk) {
+    file = disk.open(FILE);
+    for (int slot = 0; slot < 2; slot++) {
+      ByteBuffer bytes = file.read((long) slot * Disk.SECTOR_BYTES, SLOT_BYTES);
+      if (Checksums.holds(bytes, 0, SLOT_BYTES)) {
+        Formats.check("the log's state file", bytes.getInt(), FORMAT);
+        long number = bytes.getLong();
+        if (number > saves) {
+          saves = number;
+          term = bytes.getInt();
+          vote = bytes.getInt();
+          era = bytes.getInt();
+          origin = bytes.getLong();
+        }
+      }
+    }
+    // A killed process may have left it in the page cache only.
+    file.sync();
+  }
+
+  public static int eraOf(int term) {
+    return term >> ERA_SHIFT;
+  }
+
+  public static int firstTermOf(int era) {
+    return Math.multiplyExact(era, 1 << ERA_SHIFT);
+  }
+
+  public int term() {
+    return term;
+  }
+
+  public int vote() {
+    return vote;
+  }
+
+  public int era() {
+    return era;
+  }
+
+  public long origin() {
+    return origin;
+  }
+
+  public void setTerm(int term, int vote) {
+    this.term = term;
+    this.vote = vote;
+    dirty = true;
+  }
+
+  public void setEra(int era, long origin) {
+    dirty |= era != this.era || origin != this.origin;
+    this.era = era;
+    this.origin = origin;
+  }
+
+  /** Blocks until any change is on disk. */
+  public void save() {
+    if (dirty) {
+      saves++;
+      ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES).putInt(FORMAT).putLong(saves);
+      slot.putInt(term).putInt(vote).putInt(era).putLong(origin);
+      Checksums.seal(slot, 0);
+      file.write(saves % 2 * Disk.SECTOR_BYTES, slot.flip());
+      file.sync();
+      dirty = false;
+    }
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

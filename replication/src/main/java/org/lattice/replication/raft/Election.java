@@ -1,0 +1,156 @@
+package org.lattice.replication.raft;
+
+import org.lattice.replication.log.Position;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Vote;
+import org.lattice.replication.proto.ReplicationProto.VoteRequest;
+import org.lattice.replication.scope.Alarm;
+import org.lattice.replication.scope.Scope;
+
+/**
+ * When a node campaigns, and which votes count. A campaign begins with a pre-vote, so a follower
+ * that is only slow, or cut off, cannot depose a leader that the other still hears.
+ */
+final class Election {
+  private static final int MAX_DOUBLINGS = 5;
+  private static final int NOBODY = -1;
+
+  private final Parts parts;
+  private final Scope scope;
+  private final RaftCore core;
+  private final Standing standing;
+  private final Runnable changed;
+  private final Alarm alarm;
+  private long leaseEndNanos;
+  private long ballot;
+  private boolean campaigning;
+  private boolean waitedForInput;
+  private int firstVoter = NOBODY;
+
+  /** Elections since the last leader. Each vote waits for two disks, which may be slow. */
+  private int elections;
+
+  Election(Parts parts, Standing standing, Runnable changed) {
+    this.parts = parts;
+    this.standing = standing;
+    this.changed = changed;
+    scope = parts.scope();
+    core = parts.core();
+    alarm = new Alarm(scope, this::timeOut);
+    leaseEndNanos = scope.nanos();
+    ballot = standing.nonce();
+  }
+
+  /** No leader is known. */
+  void campaignSoon() {
+    campaigning = false;
+    alarm.set(scope.random().nextLong(Timing.RETRY, 3 * Timing.RETRY));
+  }
+
+  void heardFrom(int leader) {
+    campaigning = false;
+    waitedForInput = false;
+    elections = 0;
+    leaseEndNanos = scope.nanos() + Timing.LEASE;
+    alarm.set(Timing.SUSPICION + stagger(leader));
+  }
+
+  /** The leader resigned, or its connection closed. */
+  void lost(int leader) {
+    leaseEndNanos = scope.nanos();
+    // The other follower needs a moment to hear the same news.
+    alarm.set(Timing.STAGGER / 10 + stagger(leader));
+  }
+
+  void won() {
+    campaigning = false;
+    elections = 0;
+    alarm.cancel();
+  }
+
+  /** Leaves the others time to elect someone else. */
+  void resigned() {
+    alarm.set(Timing.SUSPICION);
+  }
+
+  private long stagger(int leader) {
+    return (leader + 1) % 3 == scope.node() ? 0 : Timing.STAGGER;
+  }
+
+  private void timeOut() {
+    if (alarm.lateNanos() > Timing.STAGGER && !waitedForInput) {
+      // This node was paused itself, and the leader's messages may be waiting unread.
+      waitedForInput = true;
+      alarm.set(Timing.STAGGER);
+      return;
+    }
+    core.campaign();
+    requestVotes();
+    changed.run();
+  }
+
+  private void requestVotes() {
+    campaigning = true;
+    firstVoter = NOBODY;
+    Position last = parts.log().position(parts.log().last());
+    VoteRequest.Builder request =
+        VoteRequest.newBuilder()
+            .setBallot(++ballot)
+            .setTrial(!core.isCandidate())
+            .setLastIndex(last.index())
+            .setLastTerm(last.term());
+    parts.broadcast(Envelope.newBuilder().setVoteRequest(request));
+    awaitOutcome();
+  }
+
+  private void awaitOutcome() {
+    long patience = Timing.RETRY << Math.min(elections, MAX_DOUBLINGS);
+    alarm.set(scope.random().nextLong(patience, 2 * patience));
+  }
+
+  void onRequest(int candidate, int term, VoteRequest request) {
+    if (scope.nanos() - leaseEndNanos >= 0) {
+      core.expireLease();
+    }
+    int termBefore = core.term();
+    boolean granted = core.requestVote(candidate, term, request);
+    Vote.Builder vote =
+        Vote.newBuilder()
+            .setBallot(request.getBallot())
+            .setGranted(granted)
+            .setProven(standing.isProven());
+    parts.send(candidate, Envelope.newBuilder().setVote(vote));
+    if (core.term() > termBefore) {
+      campaigning = false;
+      elections++;
+    }
+    if (granted && !core.isLeader() && (!campaigning || candidate < scope.node())) {
+      // Of two nodes that campaign at once, one gives way.
+      campaigning &= core.isCandidate();
+      awaitOutcome();
+    }
+  }
+
+  void onVote(int voter, Vote vote) {
+    if (!campaigning || vote.getBallot() != ballot || !vote.getGranted()) {
+      return;
+    }
+    int third = scope.third(voter);
+    boolean unanimous = firstVoter == third || standing.isExcused(third);
+    if (!unanimous && !(vote.getProven() && standing.isProven())) {
+      firstVoter = voter;
+      return;
+    }
+    core.countVote(voter);
+    if (core.isCandidate()) {
+      elections++;
+      requestVotes();
+    }
+  }
+
+  /** A peer showed a higher term. Ignoring it in a pre-vote could stall the best node forever. */
+  void outdated() {
+    campaigning = false;
+    awaitOutcome();
+  }
+}

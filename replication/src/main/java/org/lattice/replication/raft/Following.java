@@ -1,0 +1,68 @@
+package org.lattice.replication.raft;
+
+import java.util.OptionalLong;
+import org.lattice.replication.proto.ReplicationProto.Append;
+import org.lattice.replication.proto.ReplicationProto.Appended;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Refused;
+
+/** One term under a leader. It acknowledges only what is on disk, and only when that is news. */
+final class Following {
+  private final Parts parts;
+  private final int leader;
+  private final int term;
+  private long matched;
+  private long acknowledged;
+
+  Following(Parts parts, int leader, int term) {
+    this.parts = parts;
+    this.leader = leader;
+    this.term = term;
+  }
+
+  int leader() {
+    return leader;
+  }
+
+  int term() {
+    return term;
+  }
+
+  /** How far this node's disk is known to match the leader's log. */
+  long held() {
+    return Math.min(matched, parts.log().durable());
+  }
+
+  /** Returns whether the entries fit. */
+  boolean onAppend(Append append) {
+    OptionalLong match = parts.core().append(leader, term, append);
+    if (match.isEmpty()) {
+      long last = parts.log().last();
+      Refused.Builder refusal =
+          Refused.newBuilder()
+              .setAttempt(append.getAttempt())
+              .setRetryAfterIndex(
+                  append.getPreviousIndex() > last ? last : parts.core().commitIndex());
+      parts.send(leader, Envelope.newBuilder().setRefused(refusal));
+      return false;
+    }
+    matched = Math.max(matched, match.getAsLong());
+    boolean repeated = append.getEntriesCount() > 0 && match.getAsLong() <= acknowledged;
+    if (append.getHeartbeat() || repeated) {
+      acknowledge();
+    }
+    return true;
+  }
+
+  void sendNews() {
+    if (held() > acknowledged) {
+      acknowledge();
+    }
+  }
+
+  private void acknowledge() {
+    acknowledged = held();
+    parts.send(
+        leader, Envelope.newBuilder().setAppended(Appended.newBuilder().setIndex(acknowledged)));
+  }
+}

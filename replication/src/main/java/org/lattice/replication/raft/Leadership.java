@@ -1,0 +1,111 @@
+package org.lattice.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.TreeMap;
+import org.lattice.replication.log.DiskLog;
+import org.lattice.replication.scope.Alarm;
+
+/** One term as leader. */
+final class Leadership {
+  /** The most that may wait to be committed, applied or written to this node's disk. */
+  private static final long MAX_BACKLOG_BYTES = 32 << 20;
+
+  private final Parts parts;
+  private final DiskLog log;
+  private final int term;
+  private final long openingIndex;
+  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final Alarm heartbeat;
+  private final Runnable unfit;
+
+  /**
+   * @param unfit runs if the leader has lost its majority, or its disk is far behind the others
+   */
+  Leadership(Parts parts, Runnable unfit) {
+    this.parts = parts;
+    this.unfit = unfit;
+    log = parts.log();
+    term = parts.core().term();
+    openingIndex = log.last();
+    heartbeat = new Alarm(parts.scope(), this::tick);
+    for (int peer : parts.scope().peers()) {
+      feeds.put(peer, new Feed(parts, this, peer, openingIndex - 1));
+      heartbeat.set(Timing.HEARTBEAT);
+    }
+  }
+
+  int term() {
+    return term;
+  }
+
+  /** The entry that opened the term. */
+  long openingIndex() {
+    return openingIndex;
+  }
+
+  Feed feed(int follower) {
+    return requireNonNull(feeds.get(follower));
+  }
+
+  /** No later entry has been committed, by this leader or an earlier one. */
+  long readIndex() {
+    return Math.max(openingIndex, parts.core().commitIndex());
+  }
+
+  long everywhereIndex() {
+    long index = log.durable();
+    for (Feed feed : feeds.values()) {
+      index = Math.min(index, feed.match());
+    }
+    return index;
+  }
+
+  /** For how long no follower has answered. */
+  long silentNanos() {
+    long now = parts.scope().nanos();
+    long least = feeds.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Feed feed : feeds.values()) {
+      least = Math.min(least, now - feed.heardNanos());
+    }
+    return least;
+  }
+
+  boolean isBacked() {
+    return silentNanos() < Timing.SUSPICION;
+  }
+
+  boolean propose(ByteString payload, long applied) {
+    if (log.last() - parts.core().commitIndex() >= RaftCore.MAX_UNCOMMITTED_ENTRIES
+        || log.bytesBetween(Math.min(applied, log.durable()), log.last()) >= MAX_BACKLOG_BYTES) {
+      return false;
+    }
+    parts.core().propose(payload);
+    feeds.values().forEach(Feed::sendEntries);
+    return true;
+  }
+
+  void sendNews() {
+    for (Feed feed : feeds.values()) {
+      feed.sendEntries();
+      feed.sendCommit();
+    }
+  }
+
+  void end() {
+    heartbeat.cancel();
+  }
+
+  private void tick() {
+    long committed = parts.core().commitIndex();
+    if (silentNanos() >= Timing.CONTACT
+        || log.bytesBetween(log.durable(), committed) >= MAX_BACKLOG_BYTES / 2) {
+      unfit.run();
+    } else {
+      feeds.values().forEach(Feed::tick);
+      heartbeat.set(Timing.HEARTBEAT);
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package org.lattice.replication.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lattice.replication.log.DiskLog;
+import org.lattice.replication.log.NodeState;
+import org.lattice.replication.proto.ReplicationProto.Append;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Refused;
+import org.lattice.replication.proto.ReplicationProto.Resigned;
+import org.lattice.replication.scope.Alarm;
+import org.lattice.replication.scope.Scope;
+
+/**
+ * A node's part in consensus, from one start until the next. It routes each message to the piece
+ * that handles it, and keeps a {@link Leadership} or a {@link Following} in step with the core.
+ */
+public final class Member {
+  /** What a member needs of its node. */
+  public interface Owner {
+    long applied();
+
+    /** Anything may have changed: apply what is committed, and call {@link #releaseBarriers}. */
+    void advance();
+
+    /** The leader's log no longer reaches this node, or belongs to a later era. */
+    void needRebuild(int leader, long minIndex, int minEra);
+  }
+
+  private final Parts parts;
+  private final Scope scope;
+  private final RaftCore core;
+  private final Owner owner;
+  private final Standing standing;
+  private final Election election;
+  private final Barriers barriers;
+  private final Alarm contactAlarm;
+  private @Nullable Leadership leadership;
+  private @Nullable Following following;
+  private boolean joined;
+  private long everywhereIndex;
+
+  /** Until when the last sign of a leader with a majority counts. */
+  private long contactEndNanos;
+
+  /** What was committed when contact began. */
+  private long catchUpIndex;
+
+  public Member(Scope scope, NodeState state, DiskLog log, Owner owner) {
+    this.scope = scope;
+    this.owner = owner;
+    core = new RaftCore(scope.node(), scope.peers().size() + 1, state, log);
+    parts = new Parts(scope, state, log, core);
+    standing = new Standing(parts);
+    election = new Election(parts, standing, this::advance);
+    barriers =
+        new Barriers(
+            parts,
+            standing.nonce(),
+            () -> leadership == null ? Barriers.NOT_LEADER : leadership.readIndex());
+    contactAlarm = new Alarm(scope, this::advance);
+    contactEndNanos = scope.nanos();
+    log.onDurable(this::advance);
+  }
+
+  public void start() {
+    standing.keepProbing();
+    advance();
+  }
+
+  public int term() {
+    return core.term();
+  }
+
+  public int leader() {
+    return core.leader();
+  }
+
+  public long commitIndex() {
+    return core.commitIndex();
+  }
+
+  /** Every node has the entries up to this one on disk. */
+  public long everywhereIndex() {
+    return everywhereIndex;
+  }
+
+  public boolean isLeading() {
+    return leadership != null && owner.applied() >= leadership.openingIndex();
+  }
+
+  public boolean isServing() {
+    return standing.isProven()
+        && hasContact()
+        && owner.applied() >= Math.max(catchUpIndex, standing.proofIndex());
+  }
+
+  private boolean hasContact() {
+    return scope.peers().isEmpty() || scope.nanos() - contactEndNanos < 0;
+  }
+
+  public String describe() {
+    if (standing.isSilent()) {
+      return standing.describeSilence();
+    } else if (!hasContact()) {
+      return standing.isProven() ? "no leader" : "no leader; an election needs all three nodes";
+    } else if (!isServing()) {
+      return "catching up";
+    } else if (core.leader() == RaftCore.NO_LEADER) {
+      return "electing";
+    }
+    return leadership == null ? "following" : "leading";
+  }
+
+  /** For a leader, how many entries each follower lacks. */
+  public Map<Integer, Long> lags() {
+    Map<Integer, Long> lags = new TreeMap<>();
+    if (leadership != null) {
+      for (int peer : scope.peers()) {
+        long match = Math.max(leadership.feed(peer).match(), parts.log().first());
+        lags.put(peer, parts.log().last() - match);
+      }
+    }
+    return lags;
+  }
+
+  public boolean propose(ByteString payload) {
+    return leadership != null && isLeading() && leadership.propose(payload, owner.applied());
+  }
+
+  public void barrier(Runnable task) {
+    if (barriers.add(task)) {
+      scope.execute(this::advance);
+    }
+  }
+
+  public void releaseBarriers() {
+    barriers.release(owner.applied());
+  }
+
+  public void resign() {
+    if (leadership != null) {
+      leadership.sendNews();
+      core.follow(core.term());
+      parts.broadcast(Envelope.newBuilder().setResigned(Resigned.getDefaultInstance()));
+      endLeadership();
+      scope.execute(this::advance);
+    }
+  }
+
+  public void excuse(int lost) {
+    standing.excuse(lost);
+    parts.state().save();
+    followCore();
+    scope.execute(this::advance);
+  }
+
+  public void disconnected(int peer) {
+    if (leadership != null) {
+      leadership.feed(peer).disconnected();
+    } else if (following != null && following.leader() == peer) {
+      election.lost(peer);
+    }
+  }
+
+  public void receive(int peer, Envelope message) {
+    int term = message.getTerm();
+    switch (message.getBodyCase()) {
+      case PROBE -> standing.onProbe(peer, message.getProbe(), isServing());
+      case REPORT -> standing.onReport(peer, term, message.getReport());
+      default -> {
+        if (!standing.isSilent()) {
+          receiveAsVoter(peer, term, message);
+        }
+      }
+    }
+    advance();
+  }
+
+  private void receiveAsVoter(int peer, int term, Envelope message) {
+    if (term > core.term() && (message.hasVote() || message.hasRefused())) {
+      core.follow(term);
+      followCore();
+      election.outdated();
+      return;
+    }
+    boolean current = term == core.term();
+    Feed feed = leadership != null && current ? leadership.feed(peer) : null;
+    switch (message.getBodyCase()) {
+      case APPEND -> onAppend(peer, term, message.getAppend());
+      case APPENDED -> {
+        if (feed != null) {
+          feed.onAppended(message.getAppended().getIndex());
+          renewContact(core.commitIndex());
+        }
+      }
+      case REFUSED -> {
+        if (feed != null) {
+          feed.onRefused(message.getRefused());
+        }
+      }
+      case RESIGNED -> {
+        if (current && leadership == null) {
+          election.lost(peer);
+        }
+      }
+      case VOTE_REQUEST -> election.onRequest(peer, term, message.getVoteRequest());
+      case VOTE -> election.onVote(peer, message.getVote());
+      case BARRIER_REQUEST -> barriers.onRequest(peer, message.getBarrierRequest());
+      case BARRIER_REPLY -> barriers.onReply(term, message.getBarrierReply());
+      default -> {}
+    }
+  }
+
+  private void onAppend(int leader, int term, Append append) {
+    if (term < core.term()) {
+      parts.send(leader, Envelope.newBuilder().setRefused(Refused.newBuilder().setAttempt(-1)));
+      return;
+    }
+    int era = NodeState.eraOf(term);
+    if (era > parts.state().era()) {
+      owner.needRebuild(leader, append.getFirstIndex(), era);
+      return;
+    }
+    if (following == null || following.term() != term) {
+      following = new Following(parts, leader, term);
+      if (!standing.isProven()) {
+        standing.probe(leader);
+      }
+    }
+    if (!following.onAppend(append) && append.getPreviousIndex() <= append.getFirstIndex()) {
+      owner.needRebuild(leader, append.getFirstIndex(), era);
+      return;
+    }
+    followCore();
+    election.heardFrom(leader);
+    everywhereIndex = append.getEverywhereIndex();
+    if (append.getBacked()) {
+      renewContact(append.getCommitIndex());
+    }
+  }
+
+  private void renewContact(long commitIndex) {
+    if (!hasContact()) {
+      catchUpIndex = commitIndex;
+    }
+    contactEndNanos = scope.nanos() + Timing.CONTACT;
+    contactAlarm.set(Timing.CONTACT);
+  }
+
+  /** Draws the consequences of an event. */
+  private void advance() {
+    followCore();
+    if (leadership != null) {
+      core.flushed(parts.log().durable());
+      standing.holds(core.term(), parts.log().durable());
+      everywhereIndex = leadership.everywhereIndex();
+    } else if (following != null) {
+      following.sendNews();
+      standing.holds(core.term(), following.held());
+    }
+    barriers.ask();
+    owner.advance();
+    // After applying, so that an entry proposed in response carries the commit.
+    if (leadership != null) {
+      leadership.sendNews();
+    }
+    if (isServing()
+        && NodeState.eraOf(parts.log().position(commitIndex()).term()) == parts.state().era()) {
+      standing.endExcuse();
+    }
+  }
+
+  private void followCore() {
+    if (!joined && !standing.isSilent()) {
+      joined = true;
+      election.campaignSoon();
+    }
+    if (following != null && following.term() != core.term()) {
+      following = null;
+    }
+    if (leadership != null && !core.isLeader()) {
+      endLeadership();
+    }
+    if (leadership == null && core.isLeader()) {
+      leadership = new Leadership(parts, this::resign);
+      election.won();
+      standing.aimAt(parts.log().position(parts.log().last()));
+      parts.state().setEra(NodeState.eraOf(core.term()), parts.state().origin());
+    }
+  }
+
+  private void endLeadership() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+      election.resigned();
+    }
+  }
+}

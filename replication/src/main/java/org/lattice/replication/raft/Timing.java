@@ -1,0 +1,26 @@
+package org.lattice.replication.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Every timeout of consensus, in nanoseconds. Safety depends on none of them. */
+final class Timing {
+  /** How often an idle leader shows that it lives. */
+  static final long HEARTBEAT = MILLISECONDS.toNanos(200);
+
+  /** The silence after which a follower would vote for another leader. */
+  static final long LEASE = MILLISECONDS.toNanos(550);
+
+  /** The silence after which a follower campaigns. */
+  static final long SUSPICION = MILLISECONDS.toNanos(750);
+
+  /** The head start of one follower over the other, which avoids split votes. */
+  static final long STAGGER = MILLISECONDS.toNanos(100);
+
+  /** The silence after which a leader resigns, and a node stops serving. */
+  static final long CONTACT = MILLISECONDS.toNanos(1500);
+
+  /** How soon an unanswered request is repeated. */
+  static final long RETRY = MILLISECONDS.toNanos(100);
+
+  private Timing() {}
+}

@@ -1,0 +1,132 @@
+package org.lattice.replication.scope;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Siblings;
+import org.lattice.platform.Storage;
+import org.lattice.platform.StorageException;
+import org.lattice.platform.Worker;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+
+/**
+ * The outside world for one life of a replica. A storage failure or a need to rebuild ends the
+ * life, and from then on none of its timers or callbacks runs and none of its messages is sent. So
+ * the code inside handles no failures and cancels nothing.
+ */
+public final class Scope {
+  /** The version of the messages. */
+  public static final int FORMAT = 1;
+
+  /** What outlives a scope. */
+  public record World(int node, int nodeCount, Loop loop, Siblings siblings, Storage storage) {}
+
+  private final World world;
+  private final List<Integer> peers;
+  private final Consumer<StorageException> failed;
+  private volatile boolean ended;
+
+  /**
+   * Begins a life.
+   *
+   * @param failed runs on the loop, as a task of its own, after a failure has ended the scope
+   */
+  public Scope(World world, Consumer<StorageException> failed) {
+    this.world = world;
+    this.failed = failed;
+    peers = IntStream.range(0, world.nodeCount).filter(n -> n != world.node).boxed().toList();
+  }
+
+  public int node() {
+    return world.node;
+  }
+
+  /** None, or two. */
+  public List<Integer> peers() {
+    return peers;
+  }
+
+  /** The node that is neither this one nor the given peer. */
+  public int third(int peer) {
+    return 3 - world.node - peer;
+  }
+
+  public Storage storage() {
+    return world.storage;
+  }
+
+  public long nanos() {
+    return world.loop.nanos();
+  }
+
+  public RandomGenerator random() {
+    return world.loop.random();
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Ends the scope, and has the loop run what comes next. Only the first call counts. */
+  public synchronized void end(Runnable next) {
+    if (!ended) {
+      ended = true;
+      world.loop.execute(next);
+    }
+  }
+
+  /** May be called on any thread. */
+  public void fail(StorageException cause) {
+    end(() -> failed.accept(cause));
+  }
+
+  /** Runs a task now. Any exception but a storage failure goes on to stop the process. */
+  public void run(Runnable task) {
+    if (ended) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (StorageException e) {
+      fail(e);
+    } catch (RuntimeException | Error e) {
+      ended = true;
+      throw e;
+    }
+  }
+
+  public void execute(Runnable task) {
+    world.loop.execute(() -> run(task));
+  }
+
+  public Loop.Timer schedule(long delayNanos, Runnable task) {
+    return world.loop.schedule(delayNanos, () -> run(task));
+  }
+
+  public void urgently(Runnable job, Runnable done) {
+    submit(world.storage.urgent(), job, done);
+  }
+
+  public void inBackground(Runnable job, Runnable done) {
+    submit(world.storage.background(), job, done);
+  }
+
+  private void submit(Worker worker, Runnable job, Runnable done) {
+    worker.submit(
+        job,
+        () -> run(done),
+        cause ->
+            run(
+                () -> {
+                  throw cause;
+                }));
+  }
+
+  public void send(int node, Envelope.Builder message) {
+    if (!ended) {
+      world.siblings.send(node, message.setFormat(FORMAT).build().toByteArray());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Timers, jobs and messages that end together when a replica starts over. */
+package org.lattice.replication.scope;

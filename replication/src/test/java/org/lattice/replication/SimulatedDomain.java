@@ -1,0 +1,132 @@
+package org.lattice.replication;
+
+import static com.google.common.base.Verify.verify;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.lattice.platform.Storage;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.platform.simulated.SimulatedNetwork;
+import org.lattice.platform.simulated.SimulatedProcess;
+import org.lattice.platform.simulated.SimulatedStorage;
+
+/** A domain's nodes in a simulation, and the words that tests tell their stories in. */
+final class SimulatedDomain {
+  record Node(int number, SimulatedProcess process, Replica log, CheckedMachine machine) {
+    boolean isRunning() {
+      return process.isAlive() && !process.isPaused();
+    }
+  }
+
+  final Scheduler scheduler;
+  final SimulatedNetwork network;
+  final History history = new History();
+  final List<SimulatedStorage> disks = new ArrayList<>();
+  final List<Node> nodes = new ArrayList<>();
+
+  SimulatedDomain(long seed, int nodeCount) {
+    scheduler = new Scheduler(seed);
+    network = new SimulatedNetwork(scheduler, nodeCount);
+    for (int node = 0; node < nodeCount; node++) {
+      disks.add(new SimulatedStorage(scheduler));
+    }
+    for (int node = 0; node < nodeCount; node++) {
+      nodes.add(boot(node));
+    }
+  }
+
+  private Node boot(int node) {
+    SimulatedProcess process = scheduler.newProcess("node " + node);
+    Storage storage = disks.get(node).mount(process);
+    Replica log =
+        new Replica(
+            ReplicaSettings.small(node, disks.size()),
+            process,
+            network.attach(node, 0, process),
+            storage);
+    CheckedMachine machine = new CheckedMachine(node, history, log, storage.store(), process);
+    log.start(machine);
+    return new Node(node, process, log, machine);
+  }
+
+  Node node(int number) {
+    return nodes.get(number);
+  }
+
+  void kill(int node) {
+    node(node).process.kill();
+  }
+
+  void losePower(int node) {
+    node(node).process.vanish();
+    disks.get(node).losePower();
+  }
+
+  void restart(int node) {
+    kill(node);
+    nodes.set(node, boot(node));
+  }
+
+  void restart(int node, SimulatedStorage disk) {
+    disks.set(node, disk);
+    restart(node);
+  }
+
+  SimulatedStorage emptyDisk() {
+    return new SimulatedStorage(scheduler);
+  }
+
+  Optional<Node> leader() {
+    return nodes.stream()
+        .filter(node -> node.isRunning() && node.log.status().leading())
+        .max((a, b) -> Long.compare(a.log.status().term(), b.log.status().term()));
+  }
+
+  int awaitLeader() {
+    await("a leader", () -> leader().isPresent());
+    return leader().orElseThrow().number;
+  }
+
+  /** Commits entries one after another. */
+  void commit(int count, int paddingBytes) {
+    for (int i = 0; i < count; i++) {
+      int size = history.size();
+      await("a proposal", () -> leader().map(l -> l.machine.propose(paddingBytes)).orElse(false));
+      await("a commit", () -> history.size() > size);
+    }
+  }
+
+  /** Waits until every running node serves, and has applied everything. */
+  void converge() {
+    await(
+        "convergence",
+        () ->
+            leader().isPresent()
+                && nodes.stream()
+                    .filter(Node::isRunning)
+                    .allMatch(
+                        node ->
+                            node.log.status().serving()
+                                && node.machine.applied() >= history.lastIndex()));
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    boolean reached = scheduler.runUntil(condition, Duration.ofSeconds(60));
+    verify(reached, "waited in vain for %s: %s", what, this);
+  }
+
+  void runFor(long millis) {
+    scheduler.runFor(Duration.ofMillis(millis));
+  }
+
+  @Override
+  public String toString() {
+    return nodes.stream()
+        .map(node -> "\n" + node.log.status() + " " + node.log.figures())
+        .collect(Collectors.joining());
+  }
+}
