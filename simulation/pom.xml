@@ -20,5 +20,10 @@
       <artifactId>lattice-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-relay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

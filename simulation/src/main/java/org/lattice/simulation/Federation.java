@@ -1,0 +1,137 @@
+package org.lattice.simulation;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import org.lattice.client.ClientListener;
+import org.lattice.client.Credentials;
+import org.lattice.document.Names;
+import org.lattice.domain.Settings;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.relay.fault.Impairment;
+import org.lattice.relay.fault.LinkDelays;
+import org.lattice.replication.ReplicaSettings;
+import org.lattice.trust.testing.TestFederation;
+
+/** Domains, a relay and clients, all production logic, on one thread and one seed. */
+public final class Federation {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Options options;
+  private final Scheduler scheduler;
+  private final TestFederation trust;
+  private final SimulatedRelay relay;
+  private final Map<String, SimulatedDomain> domains = new LinkedHashMap<>();
+  private final Map<String, Credentials> accounts = new LinkedHashMap<>();
+
+  /** How nodes differ from production's. */
+  public record Options(UnaryOperator<Settings> settings, IntFunction<ReplicaSettings> replica) {
+    public static final Options PRODUCTION =
+        new Options(settings -> settings, node -> ReplicaSettings.of(node, SimulatedDomain.NODES));
+  }
+
+  public Federation(long seed, Options options, List<String> names) {
+    this.options = options;
+    this.scheduler = new Scheduler(seed);
+    this.trust = new TestFederation(seed);
+    this.relay = new SimulatedRelay(scheduler);
+    names.forEach(trust::keyring);
+    names.forEach(name -> domains.put(name, new SimulatedDomain(this, name)));
+    domains.values().forEach(SimulatedDomain::start);
+  }
+
+  /** Production settings, over a relay with 35 ms of delay, jitter, loss and duplicates. */
+  public static Federation of(long seed, String... names) {
+    Federation federation = new Federation(seed, Options.PRODUCTION, List.of(names));
+    Impairment usual =
+        new Impairment(
+            LinkDelays.of(List.of(names), (_, _) -> 35),
+            10,
+            new Impairment.Loss(0.01, 0),
+            0.01,
+            new Impairment.Reorder(0, 0),
+            1000);
+    federation.relay.change(faults -> faults.impair(usual));
+    return federation;
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public TestFederation trust() {
+    return trust;
+  }
+
+  public SimulatedRelay relay() {
+    return relay;
+  }
+
+  public Collection<SimulatedDomain> domains() {
+    return domains.values();
+  }
+
+  public SimulatedDomain domain(String name) {
+    SimulatedDomain domain = domains.get(name);
+    checkArgument(domain != null, "no domain %s", name);
+    return domain;
+  }
+
+  /** A new client. Its account is created if need be. */
+  public User user(String address) {
+    return user(address, accounts.size() % SimulatedDomain.NODES, new ClientListener() {});
+  }
+
+  public User user(String address, int firstNode, ClientListener listener) {
+    return new User(this, account(address), firstNode, listener);
+  }
+
+  public Credentials account(String address) {
+    Credentials credentials = accounts.get(address);
+    if (credentials == null) {
+      String name = address.substring(0, address.indexOf('@'));
+      String token = name + ".a-secret-for-the-simulation";
+      domain(Names.domainOf(address))
+          .call(
+              domain -> domain.accounts().put(List.of(new Accounts.NewAccount(name, null, token))));
+      credentials = new Credentials(address, token);
+      accounts.put(address, credentials);
+    }
+    return credentials;
+  }
+
+  public void linkDown(String domain) {
+    relay.change(faults -> faults.linkDown(List.of(domain), false));
+  }
+
+  public void heal(String domain) {
+    relay.change(faults -> faults.heal(List.of(domain)));
+  }
+
+  public void runFor(Duration duration) {
+    scheduler.runFor(duration);
+  }
+
+  /** Runs until the condition holds. Fails if it does not within two simulated minutes. */
+  public void await(String what, BooleanSupplier condition) {
+    await(what, PATIENCE, condition);
+  }
+
+  public void await(String what, Duration limit, BooleanSupplier condition) {
+    if (!scheduler.runUntil(condition, limit)) {
+      throw new AssertionError("waited " + limit + " in vain until " + what);
+    }
+  }
+
+  Options options() {
+    return options;
+  }
+}

@@ -1,0 +1,105 @@
+package org.lattice.simulation;
+
+import org.lattice.domain.Domain;
+import org.lattice.domain.Settings;
+import org.lattice.platform.Storage;
+import org.lattice.platform.simulated.SimulatedProcess;
+import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.Replica;
+
+/** One node of a simulated domain, through all its lives. */
+public final class SimulatedNode {
+  private static final int LOG_CHANNEL = 0;
+  private static final int DOMAIN_CHANNEL = 1;
+
+  private final Federation federation;
+  private final SimulatedDomain owner;
+  private final Settings settings;
+  private SimulatedStorage storage;
+  private Life life;
+
+  private record Life(SimulatedProcess process, Replica replica, Domain domain) {}
+
+  SimulatedNode(Federation federation, SimulatedDomain owner, Settings settings) {
+    this.federation = federation;
+    this.owner = owner;
+    this.settings = settings;
+    this.storage = new SimulatedStorage(federation.scheduler());
+    this.life = boot();
+  }
+
+  public int number() {
+    return settings.node();
+  }
+
+  public SimulatedProcess process() {
+    return life.process();
+  }
+
+  public Replica replica() {
+    return life.replica();
+  }
+
+  public Domain domain() {
+    return life.domain();
+  }
+
+  public SimulatedStorage storage() {
+    return storage;
+  }
+
+  public boolean isServing() {
+    return process().isAlive() && !process().isPaused() && replica().status().serving();
+  }
+
+  public boolean isLeading() {
+    return isServing() && replica().status().leading();
+  }
+
+  public void kill() {
+    process().kill();
+  }
+
+  /** Unsynced writes are lost or torn, and nobody is told. */
+  public void losePower() {
+    process().vanish();
+    storage.losePower();
+  }
+
+  public void restart() {
+    restart(storage);
+  }
+
+  /** Starts on another disk: a new one is empty, an earlier copy is old. */
+  public void restart(SimulatedStorage disk) {
+    if (process().isAlive()) {
+      kill();
+    }
+    storage = disk;
+    life = boot();
+  }
+
+  private Life boot() {
+    int node = settings.node();
+    SimulatedProcess process = federation.scheduler().newProcess(settings.domain() + "/" + node);
+    Storage mounted = storage.mount(process);
+    Replica replica =
+        new Replica(
+            federation.options().replica().apply(node),
+            process,
+            owner.network().attach(node, LOG_CHANNEL, process),
+            mounted);
+    Domain domain =
+        new Domain(
+            settings,
+            new Domain.Parts(
+                process,
+                mounted.store(),
+                replica,
+                owner.network().attach(node, DOMAIN_CHANNEL, process),
+                federation.relay().attach(settings.domain(), process),
+                federation.trust().keyring(settings.domain())));
+    process.execute(domain::start);
+    return new Life(process, replica, domain);
+  }
+}

@@ -1,0 +1,107 @@
+package org.lattice.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.RelayPort;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.platform.simulated.SimulatedProcess;
+import org.lattice.relay.fault.Counters;
+import org.lattice.relay.fault.Downlink;
+import org.lattice.relay.fault.Faults;
+import org.lattice.relay.fault.Parcel;
+import org.lattice.relay.fault.Uplink;
+
+/** The production relay's faults, without its sockets. */
+public final class SimulatedRelay {
+  private static final long MOST_BYTES = 256 << 20;
+
+  private final Uplink uplink;
+  private final Downlink downlink;
+  private final Map<String, List<Port>> claimants = new HashMap<>();
+  private Faults faults = Faults.NONE;
+  private Predicate<Parcel> passes = _ -> true;
+
+  SimulatedRelay(Scheduler scheduler) {
+    SimulatedProcess process = scheduler.newProcess("relay");
+    Counters counters = new Counters();
+    downlink = new Downlink(process, counters, MOST_BYTES, this::deliver);
+    uplink = new Uplink(process, counters, MOST_BYTES, downlink);
+  }
+
+  public void change(UnaryOperator<Faults> change) {
+    faults = change.apply(faults);
+    downlink.setFaults(faults);
+    uplink.setFaults(faults);
+  }
+
+  /** Sees every frame that a port sends, and drops those that it does not pass. */
+  public void intercept(Predicate<Parcel> filter) {
+    passes = filter;
+  }
+
+  /** Sends a frame as if a domain had. */
+  public void inject(Parcel parcel) {
+    uplink.send(parcel);
+  }
+
+  /** Connects a process as one of a domain's nodes. */
+  public RelayPort attach(String domain, SimulatedProcess process) {
+    return new Port(domain, process);
+  }
+
+  private void deliver(Parcel parcel) {
+    List<Port> ports = claimants.getOrDefault(parcel.to(), new ArrayList<>());
+    ports.removeIf(port -> !port.process.isAlive());
+    ports.stream()
+        .max((a, b) -> Long.compare(a.term, b.term))
+        .ifPresent(port -> port.deliver(parcel));
+  }
+
+  private final class Port implements RelayPort {
+    private final String domain;
+    private final SimulatedProcess process;
+    private @Nullable Receiver receiver;
+    private long term;
+
+    Port(String domain, SimulatedProcess process) {
+      this.domain = domain;
+      this.process = process;
+    }
+
+    @Override
+    public void send(String to, byte[] frame) {
+      Parcel parcel = new Parcel(domain, to, frame);
+      if (passes.test(parcel)) {
+        uplink.send(parcel);
+      }
+    }
+
+    @Override
+    public void claim(long claimedTerm, Receiver claimant) {
+      release();
+      term = claimedTerm;
+      receiver = claimant;
+      claimants.computeIfAbsent(domain, _ -> new ArrayList<>()).add(this);
+    }
+
+    @Override
+    public void release() {
+      receiver = null;
+      claimants.getOrDefault(domain, new ArrayList<>()).remove(this);
+    }
+
+    void deliver(Parcel parcel) {
+      process.execute(
+          () -> {
+            if (receiver != null) {
+              receiver.receive(parcel.from(), parcel.frame());
+            }
+          });
+    }
+  }
+}
