@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       UpCommand.class,
+      NodeCommand.class,
       RelayCommand.class,
       BenchCommand.class,
       ReplayCommand.class,

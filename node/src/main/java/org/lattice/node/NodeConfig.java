@@ -25,7 +25,7 @@ public record NodeConfig(
   public record Member(URI url, InetSocketAddress address) {}
 
   /** Where the node's files are. */
-  public record Paths(Path data, Path keys, Path adminSecret) {}
+  public record Paths(Path data, Path keys, Path adminSecret, @Nullable Path metricsSecret) {}
 
   /**
    * This node's own sockets.
@@ -60,7 +60,8 @@ public record NodeConfig(
             new Paths(
                 file.path("data"),
                 file.path("keys", "keys"),
-                file.path("admin_secret", "admin.secret")),
+                file.path("admin_secret", "admin.secret"),
+                file.has("metrics_secret") ? file.path("metrics_secret") : null),
             readListening(file.table("listen"), nodes.get(index), tls),
             file.bool("fault_injection", false));
     file.finish();

@@ -1,8 +1,10 @@
 package org.lattice.node;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -18,7 +20,7 @@ public final class NodeData {
   /**
    * What a {@link DataFolder} holds. Without its log a store counts for nothing, so that is first.
    */
-  static final List<String> PARTS = List.of("log", "store");
+  private static final List<String> PARTS = List.of("log", "store");
 
   private NodeData() {}
 
@@ -47,9 +49,21 @@ public final class NodeData {
     }
   }
 
-  /** The caller holds the folder's lock. */
-  static Optional<Path> moveAside(Path folder) throws IOException {
-    if (!Files.exists(folder.resolve(OWNER)) && isEmpty(folder.resolve("store"))) {
+  /** Sets a folder's data aside and moves another's in. The caller holds the first one's lock. */
+  static Optional<Path> replace(Path folder, Path replacement) throws IOException {
+    Optional<Path> aside = moveAside(folder);
+    for (String part : PARTS.reversed()) {
+      Files.move(replacement.resolve(part), folder.resolve(part), StandardCopyOption.ATOMIC_MOVE);
+    }
+    try (FileChannel entries = FileChannel.open(folder)) {
+      entries.force(true);
+    }
+    return aside;
+  }
+
+  private static Optional<Path> moveAside(Path folder) throws IOException {
+    if (isEmpty(folder.resolve("log")) && isEmpty(folder.resolve("store"))) {
+      Files.deleteIfExists(folder.resolve(OWNER));
       return Optional.empty();
     }
     String time = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "");

@@ -14,7 +14,13 @@ public final class Admin {
   /** An account to create or change. A token has the form {@code name.secret}. */
   public record NewAccount(String name, @Nullable String password, @Nullable String token) {}
 
-  /** How much of a conversation a node holds: version 0 and an empty hash if nothing. */
+  /** An account without its secrets. */
+  public record Account(String name, boolean hasPassword, boolean disabled) {}
+
+  /** The only time that a token is shown. */
+  public record IssuedToken(String id, String token) {}
+
+  /** How much of a conversation a node holds: version 0 if nothing. */
   public record Head(String conversation, long version, ByteString hash) {}
 
   /** A conversation after the node has checked all of its history. */

@@ -15,10 +15,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.lattice.domain.admin.Accounts;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin.Checked;
@@ -51,7 +52,7 @@ public final class AdminClient {
 
   /** Reaches any node of the domain that a configuration describes. */
   public static AdminClient of(NodeConfig config, int node) throws IOException {
-    String secret = Files.readString(config.paths().adminSecret()).strip();
+    String secret = AdminApi.readSecret(config.paths().adminSecret());
     HttpClient http =
         config.listening().tls() ? builder().sslContext(ClientTls.forJdk(config)).build() : PLAIN;
     return new AdminClient(http, config.nodes().get(node).url(), secret);
@@ -79,6 +80,39 @@ public final class AdminClient {
     for (List<NewAccount> batch : Lists.partition(accounts, Admin.MAX_BATCH)) {
       send(post("/admin/accounts", batch)).close();
     }
+  }
+
+  /** A page of accounts, in order. Start after the empty string; an empty page is the end. */
+  public List<Admin.Account> accounts(String after) throws IOException {
+    return List.of(read(request("/admin/accounts?after=" + encode(after)), Admin.Account[].class));
+  }
+
+  public Optional<Admin.Account> account(String name) throws IOException {
+    try {
+      return Optional.of(read(request(accountPath(name)), Admin.Account.class));
+    } catch (RefusedException e) {
+      if (e.status() == 404) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  public void disable(String name) throws IOException {
+    command(accountPath(name) + "/disable");
+  }
+
+  public List<Accounts.Token> tokens(String name) throws IOException {
+    return List.of(read(request(accountPath(name) + "/tokens"), Accounts.Token[].class));
+  }
+
+  public Admin.IssuedToken issueToken(String name, String label) throws IOException {
+    String path = accountPath(name) + "/tokens?label=" + encode(label);
+    return read(request(path).POST(BodyPublishers.noBody()), Admin.IssuedToken.class);
+  }
+
+  public void revokeToken(String name, String id) throws IOException {
+    send(request(accountPath(name) + "/tokens/" + encode(id)).DELETE()).close();
   }
 
   /** A page of every conversation's head, in order. Start after the empty string. */
@@ -117,6 +151,32 @@ public final class AdminClient {
     try (InputStream in = send(request("/admin/export?conversation=" + encode(conversation)))) {
       in.transferTo(out);
     }
+  }
+
+  /** Writes a backup of the whole domain. Unless this returns, what was written is not one. */
+  public void backup(OutputStream out) throws IOException {
+    try (InputStream in = send(request("/admin/backup"))) {
+      in.transferTo(out);
+    }
+  }
+
+  public void stepDown() throws IOException {
+    command("/admin/step-down");
+  }
+
+  /** Lets two nodes start the domain although the third cannot vouch for their disks. */
+  public void proceedWithout(int lostNode) throws IOException {
+    command("/admin/proceed-without?node=" + lostNode);
+  }
+
+  /** Stops waiting for the peers that have not reported since a restore. */
+  public void endRecovery() throws IOException {
+    command("/admin/end-recovery");
+  }
+
+  /** Follows a stopped conversation again. */
+  public void resume(String conversation) throws IOException {
+    command("/admin/resume?conversation=" + encode(conversation));
   }
 
   /** Drops all traffic between the node and its siblings, if its configuration allows faults. */
@@ -181,6 +241,10 @@ public final class AdminClient {
     } catch (JacksonException e) {
       throw new IOException(url + " gave an unreadable answer: " + e.getOriginalMessage(), e);
     }
+  }
+
+  private static String accountPath(String name) {
+    return "/admin/accounts/" + encode(name);
   }
 
   private static String encode(String value) {

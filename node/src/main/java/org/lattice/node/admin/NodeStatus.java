@@ -1,9 +1,17 @@
 package org.lattice.node.admin;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.lead.PeerStatus;
+import org.lattice.replication.Replica;
+
 /**
- * One node's view of its domain.
+ * One node's view of its domain. Only the leader knows the peers.
  *
  * @param leader -1 if the node knows of none
+ * @param problems what an operator should look into
+ * @param unreported the peers that a recovery from backup still waits for
  */
 public record NodeStatus(
     String domain,
@@ -12,4 +20,47 @@ public record NodeStatus(
     int leader,
     boolean leading,
     boolean serving,
-    String state) {}
+    String state,
+    List<String> problems,
+    Inspector.Counters counters,
+    Replica.Figures log,
+    List<PeerStatus> peers,
+    List<Inspector.Stopped> stopped,
+    List<String> unreported) {
+
+  static NodeStatus of(Machinery node) {
+    Inspector.Status status = node.domain().inspector().status();
+    return new NodeStatus(
+        node.config().domain(),
+        node.config().index(),
+        status.log().term(),
+        status.log().leader(),
+        status.log().leading(),
+        status.log().serving(),
+        status.log().state(),
+        problemsOf(node),
+        status.counters(),
+        node.log().figures(),
+        status.peers(),
+        status.stopped(),
+        status.unreported());
+  }
+
+  private static List<String> problemsOf(Machinery node) {
+    List<String> problems = new ArrayList<>();
+    for (int sibling = 0; sibling < node.config().nodes().size(); sibling++) {
+      if (sibling != node.config().index() && !node.siblings().isConnected(sibling)) {
+        problems.add("not connected to node " + sibling);
+      }
+    }
+    String relay = node.relay().problem();
+    if (relay != null) {
+      problems.add("not connected to the relay: " + relay);
+    }
+    String keys = node.keysProblem().get();
+    if (keys != null) {
+      problems.add("keys: " + keys);
+    }
+    return problems;
+  }
+}

@@ -27,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.UnavailableException;
 import org.lattice.network.NettyLoop;
 import org.lattice.platform.Loop;
 import org.slf4j.Logger;
@@ -127,18 +128,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       byte[] body = ByteBufUtil.getBytes(message.content());
       var source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
       return router.route(new Request(message, body, source));
-    } catch (HttpException e) {
+    } catch (HttpException | IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
   private static Response explain(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (cause instanceof HttpException refusal) {
-      return refusal.toResponse();
-    }
-    LOG.error("A request failed", cause);
-    return new HttpException(500, "internal", "The server failed; its log says why.").toResponse();
+    HttpException answer =
+        switch (cause) {
+          case HttpException e -> e;
+          case UnavailableException e -> HttpException.unavailable(String.valueOf(e.getMessage()));
+          case IllegalArgumentException e ->
+              HttpException.badRequest(String.valueOf(e.getMessage()));
+          case null, default -> {
+            LOG.error("A request failed", cause);
+            yield new HttpException(500, "internal", "The server failed; its log says why.");
+          }
+        };
+    return answer.toResponse();
   }
 
   private void respond(FullHttpRequest request, Response response) {

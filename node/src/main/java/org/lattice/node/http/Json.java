@@ -30,6 +30,13 @@ public final class Json {
 
   private Json() {}
 
+  /** Does the slow first use of each type now, so that it does not stall the loop later. */
+  public static void prepare(Class<?>... types) {
+    for (Class<?> type : types) {
+      MAPPER.readerFor(type).readValue(MAPPER.writerFor(type).writeValueAsBytes(null));
+    }
+  }
+
   static String nameOf(String javaName) {
     return CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, javaName);
   }

@@ -14,7 +14,9 @@ public final class Router {
 
   /**
    * Runs on the loop, and its future completes there. It may throw, or fail with, an {@link
-   * HttpException}. Anything else that it throws stops the node.
+   * HttpException}, or an IllegalArgumentException (400), which the domain throws before it changes
+   * anything. A call that fails as unavailable answers 503. Anything else that it throws stops the
+   * node.
    */
   public interface Handler {
     CompletableFuture<Response> handle(Request request);

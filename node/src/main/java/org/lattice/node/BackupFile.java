@@ -1,0 +1,62 @@
+package org.lattice.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import org.lattice.domain.admin.Restore;
+import org.lattice.platform.local.DataFolder;
+import org.lattice.replication.Backup;
+
+/** A backup as a file: a line that names its domain, and then the store's checksummed dump. */
+public final class BackupFile {
+  private BackupFile() {}
+
+  public static Backup.Summary write(String domain, Backup backup, OutputStream out)
+      throws IOException {
+    out.write(firstLine(domain));
+    return backup.writeTo(out);
+  }
+
+  /**
+   * Restores a stopped node. Its present data is touched only once the whole backup has been read
+   * and checked, and is then set aside; the result says where.
+   */
+  public static Optional<Path> restore(NodeConfig config, InputStream in) throws IOException {
+    byte[] expected = firstLine(config.domain());
+    if (!Arrays.equals(in.readNBytes(expected.length), expected)) {
+      throw new IOException("that is not a backup of " + config.domain());
+    }
+    Path folder = config.paths().data();
+    Path staged = folder.resolve("restoring");
+    try (DataFolder _ = DataFolder.open(folder, Runnable::run)) {
+      delete(staged);
+      try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
+        Backup.restore(in, data.storage(), Restore::prepare);
+      } catch (IOException e) {
+        delete(staged);
+        throw e;
+      }
+      Optional<Path> aside = NodeData.replace(folder, staged);
+      delete(staged);
+      return aside;
+    }
+  }
+
+  private static byte[] firstLine(String domain) {
+    return ("lattice backup 1 of " + domain + "\n").getBytes(US_ASCII);
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package org.lattice.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.lattice.domain.Domain;
+import org.lattice.domain.Settings;
+import org.lattice.network.NettyLoop;
+import org.lattice.network.TcpSiblings;
+import org.lattice.node.admin.AdminApi;
+import org.lattice.node.admin.Machinery;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.HttpServer;
+import org.lattice.node.http.Response;
+import org.lattice.node.http.Router;
+import org.lattice.node.http.StaticFiles;
+import org.lattice.node.session.ClientSocket;
+import org.lattice.node.session.PasswordHasher;
+import org.lattice.node.session.SignIn;
+import org.lattice.platform.local.DataFolder;
+import org.lattice.relay.RelayClient;
+import org.lattice.replication.Replica;
+import org.lattice.replication.ReplicaSettings;
+import org.lattice.replication.ReplicatedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts a {@link Domain} on real sockets and a real disk, all served by one event loop. */
+final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final int LOG_CHANNEL = 0;
+  private static final int DOMAIN_CHANNEL = 1;
+  private static final long HANDOVER_NANOS = SECONDS.toNanos(3);
+
+  private final NodeConfig config;
+  private final NodeKeys keys;
+  private final NettyLoop loop;
+  private final DataFolder data;
+  private final TcpSiblings siblings;
+  private final RelayClient relay;
+  private final Replica log;
+  private final Domain domain;
+  private volatile boolean stopping;
+
+  private record Server(String domain, List<URI> nodes) {}
+
+  private record Health(String state) {}
+
+  Node(NodeConfig config) throws IOException {
+    this.config = config;
+    keys = new NodeKeys(config);
+    loop = new NettyLoop("loop", NettyLoop::halt);
+    data = NodeData.open(config, loop::execute);
+    var addresses = config.nodes().stream().map(NodeConfig.Member::address).toList();
+    siblings =
+        new TcpSiblings(
+            loop,
+            keys.siblings(),
+            new TcpSiblings.Members(
+                config.domain(), config.index(), addresses, config.listening().siblings()));
+    relay =
+        new RelayClient(
+            loop, keys.relay(), new RelayClient.Target(config.domain(), config.relay()));
+    log =
+        new Replica(
+            ReplicaSettings.of(config.index(), config.nodes().size()),
+            loop,
+            siblings.channel(LOG_CHANNEL),
+            data.storage());
+    var urls = config.urls().stream().map(URI::toString).toList();
+    domain =
+        new Domain(
+            Settings.of(config.domain(), config.index(), urls),
+            new Domain.Parts(
+                loop,
+                data.storage().store(),
+                log,
+                siblings.channel(DOMAIN_CHANNEL),
+                relay,
+                keys.keyring()));
+  }
+
+  void start() throws IOException {
+    Router router = new Router();
+    HttpServer server = new HttpServer(loop, router);
+    PasswordHasher passwords = new PasswordHasher(loop);
+    router
+        .add("GET", "/health", _ -> Response.json(new Health(log.status().state())).now())
+        .add("GET", "/ready", _ -> ready().now())
+        .add(
+            "GET",
+            "/v1/server",
+            _ -> Response.json(new Server(config.domain(), config.urls())).now())
+        .add("GET", "/v1/socket", _ -> ClientSocket.accept(domain).now());
+    new SignIn(loop, domain, passwords).addTo(router);
+    AdminApi.addTo(
+        router,
+        new Machinery(config, loop, domain, log, siblings, relay, server.traffic(), keys::problem),
+        passwords);
+    String web = System.getProperty("lattice.web");
+    if (web != null) {
+      router.add("GET", "/*", new StaticFiles(loop, Path.of(web), config.urls()));
+    }
+
+    loop.execute(domain::start);
+    server.listen(config.listening().clients(), keys.clients());
+    siblings.start();
+    keys.followChanges();
+    LOG.info(
+        "Node {} of {} is listening at {}", config.index(), config.domain(), config.self().url());
+  }
+
+  /** Hands over the leadership first, so that the domain does not have to miss it and elect. */
+  void stop() throws IOException, InterruptedException {
+    stopping = true;
+    LOG.info("Stopping");
+    long deadline = System.nanoTime() + HANDOVER_NANOS;
+    if (loop.call(() -> leads() && hasSuccessor())) {
+      loop.execute(log::stepDown);
+      while (loop.call(() -> leads() || log.status().leader() == ReplicatedLog.NO_LEADER)
+          && System.nanoTime() - deadline < 0) {
+        Thread.sleep(5);
+      }
+    }
+    loop.close();
+    data.close();
+    LOG.info("Stopped");
+  }
+
+  private boolean leads() {
+    return log.status().leader() == config.index();
+  }
+
+  /** With one sibling left, the domain has no majority once this node goes, whoever leads. */
+  private boolean hasSuccessor() {
+    return config.nodes().size() > 1
+        && IntStream.range(0, config.nodes().size())
+            .allMatch(node -> node == config.index() || siblings.isConnected(node));
+  }
+
+  private Response ready() {
+    ReplicatedLog.Status status = log.status();
+    if (stopping || !status.serving()) {
+      throw HttpException.unavailable(stopping ? "stopping" : status.state());
+    }
+    return Response.json(new Health(status.state()));
+  }
+}

@@ -1,0 +1,38 @@
+package org.lattice.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.lattice.network.NettyLoop;
+import org.lattice.network.config.ConfigException;
+
+/** The node process. */
+public final class NodeMain {
+  private NodeMain() {}
+
+  /** For the launcher, which has no use for the command line's parser. */
+  public static void main(String[] arguments) {
+    try {
+      run(NodeConfig.read(Path.of(arguments[0])));
+    } catch (ConfigException | IOException e) {
+      System.err.println("lattice: " + e.getMessage());
+      System.exit(1);
+    }
+  }
+
+  /** Returns once the node listens. Its threads keep the process alive until a signal comes. */
+  public static void run(NodeConfig config) throws IOException {
+    // A thread that has died has left its work undone, and the siblings can do without this node.
+    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> NettyLoop.halt(cause));
+    Node node = new Node(config);
+    node.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+  }
+
+  private static void stop(Node node) {
+    try {
+      node.stop();
+    } catch (IOException | InterruptedException e) {
+      NettyLoop.halt(e);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package org.lattice.node.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.document.Names;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Request;
+import org.lattice.node.http.Response;
+import org.lattice.node.session.PasswordHasher;
+
+/** The admin API's calls about accounts and their tokens. */
+final class AccountCalls {
+  private static final int LEAST_PASSWORD_LENGTH = 8;
+
+  private final Accounts accounts;
+  private final PasswordHasher passwords;
+
+  AccountCalls(Accounts accounts, PasswordHasher passwords) {
+    this.accounts = accounts;
+    this.passwords = passwords;
+  }
+
+  CompletableFuture<Response> put(Request request) {
+    List<Admin.NewAccount> given = Batches.read(request, Admin.NewAccount[].class);
+    List<Accounts.NewAccount> hashed = new ArrayList<>();
+    for (Admin.NewAccount account : given) {
+      if (account.password() != null && account.password().length() < LEAST_PASSWORD_LENGTH) {
+        throw HttpException.badRequest(
+            "The password of %s needs at least %d characters."
+                .formatted(account.name(), LEAST_PASSWORD_LENGTH));
+      }
+    }
+    // One after another, so that users' sign-ins get their turns in between.
+    CompletableFuture<?> done = completedFuture(true);
+    for (Admin.NewAccount account : given) {
+      String password = account.password();
+      done =
+          done.thenCompose(_ -> password == null ? completedFuture(null) : passwords.hash(password))
+              .thenAccept(
+                  hash ->
+                      hashed.add(new Accounts.NewAccount(account.name(), hash, account.token())));
+    }
+    return done.thenCompose(_ -> accounts.put(hashed)).thenApply(_ -> Response.empty(204));
+  }
+
+  CompletableFuture<Response> list(Request request) {
+    int limit = (int) request.number("limit", 1, Admin.MAX_BATCH, Admin.MAX_BATCH);
+    return accounts
+        .list(request.query("after", ""), limit)
+        .thenApply(page -> Response.json(page.stream().map(AccountCalls::describe).toList()));
+  }
+
+  CompletableFuture<Response> get(Request request) {
+    return existing(request).thenApply(account -> Response.json(describe(account)));
+  }
+
+  CompletableFuture<Response> disable(Request request) {
+    return existing(request)
+        .thenCompose(account -> accounts.disable(account.name()))
+        .thenApply(_ -> Response.empty(204));
+  }
+
+  CompletableFuture<Response> tokens(Request request) {
+    return existing(request)
+        .thenCompose(account -> accounts.tokens(account.name()))
+        .thenApply(Response::json);
+  }
+
+  CompletableFuture<Response> issueToken(Request request) {
+    String label = request.query("label", "");
+    return existing(request)
+        .thenCompose(
+            account -> {
+              if (account.disabled()) {
+                throw HttpException.conflict(account.name() + " is disabled.");
+              }
+              return accounts.issueToken(account.name(), label);
+            })
+        .thenApply(token -> Response.json(new Admin.IssuedToken(Accounts.tokenId(token), token)));
+  }
+
+  CompletableFuture<Response> revokeToken(Request request) {
+    return existing(request)
+        .thenCompose(account -> accounts.revokeToken(account.name(), request.parameter("id")))
+        .thenApply(
+            found -> {
+              if (!found) {
+                throw HttpException.notFound("The account has no token with that id.");
+              }
+              return Response.empty(204);
+            });
+  }
+
+  private CompletableFuture<Accounts.Account> existing(Request request) {
+    String name = request.parameter("name");
+    HttpException missing = HttpException.notFound("There is no account named " + name + ".");
+    if (!Names.isAddress(name + "@domain")) {
+      throw missing;
+    }
+    return accounts.find(name).thenApply(account -> account.orElseThrow(() -> missing));
+  }
+
+  private static Admin.Account describe(Accounts.Account account) {
+    return new Admin.Account(account.name(), account.passwordHash() != null, account.disabled());
+  }
+}

@@ -1,0 +1,56 @@
+package org.lattice.node.admin;
+
+import java.util.concurrent.CompletableFuture;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Request;
+import org.lattice.node.http.Response;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The admin API's calls that change how the domain runs. Each leaves a line in the log. */
+final class ControlCalls {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlCalls.class);
+
+  private final Machinery node;
+
+  ControlCalls(Machinery node) {
+    this.node = node;
+  }
+
+  CompletableFuture<Response> stepDown() {
+    node.log().stepDown();
+    return done("asked this node to step down").now();
+  }
+
+  CompletableFuture<Response> proceedWithout(Request request) {
+    int lost = (int) request.number("node", 0, node.config().nodes().size() - 1, -1);
+    try {
+      node.log().proceedWithout(lost);
+    } catch (IllegalStateException e) {
+      throw HttpException.conflict(String.valueOf(e.getMessage()));
+    }
+    return done("told this node to proceed without node " + lost).now();
+  }
+
+  CompletableFuture<Response> endRecovery() {
+    return node.domain().operator().overrideRecovery().thenApply(_ -> done("ended the recovery"));
+  }
+
+  CompletableFuture<Response> resume(Request request) {
+    String id = request.query("conversation");
+    return node.domain().operator().resume(id).thenApply(_ -> done("resumed " + id));
+  }
+
+  CompletableFuture<Response> setCut(boolean cut) {
+    if (!node.config().faultInjection()) {
+      throw new HttpException(403, "forbidden", "This node's fault_injection is false.");
+    }
+    node.siblings().setCut(cut);
+    return done(cut ? "cut this node off from its siblings" : "healed the cut").now();
+  }
+
+  private static Response done(String what) {
+    LOG.info("The operator {}", what);
+    return Response.empty(204);
+  }
+}

@@ -1,0 +1,22 @@
+package org.lattice.node.admin;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.Domain;
+import org.lattice.network.TcpSiblings;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.http.Traffic;
+import org.lattice.platform.Loop;
+import org.lattice.relay.RelayClient;
+import org.lattice.replication.Replica;
+
+/** The parts of a node that an operator can look at or act on. */
+public record Machinery(
+    NodeConfig config,
+    Loop loop,
+    Domain domain,
+    Replica log,
+    TcpSiblings siblings,
+    RelayClient relay,
+    Traffic traffic,
+    Supplier<@Nullable String> keysProblem) {}

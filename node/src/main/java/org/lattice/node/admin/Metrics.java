@@ -1,0 +1,128 @@
+package org.lattice.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.lattice.domain.lead.PeerStatus;
+import org.lattice.node.http.Request;
+import org.lattice.node.http.Response;
+import org.lattice.node.http.Router;
+import org.lattice.node.http.Traffic;
+import org.lattice.node.http.Worker;
+
+/** A node's figures in Prometheus's text format. They cost nothing until they are asked for. */
+final class Metrics implements Router.Handler {
+  private final Machinery node;
+  private final Worker worker;
+
+  Metrics(Machinery node) {
+    this.node = node;
+    this.worker = new Worker(node.loop(), "metrics", 10);
+  }
+
+  @Override
+  public CompletableFuture<Response> handle(Request request) {
+    Page page = new Page();
+    NodeStatus status = NodeStatus.of(node);
+    addDomain(page, status);
+    addPeers(page, status.peers());
+    addTraffic(page, node.traffic());
+    return worker.run(
+        () -> {
+          addProcess(page);
+          return Response.bytes("text/plain; version=0.0.4", page.text.toString().getBytes(UTF_8));
+        });
+  }
+
+  private static void addDomain(Page page, NodeStatus status) {
+    page.add("lattice_serving", "1 if the node serves clients.", bit(status.serving()));
+    page.add("lattice_leading", "1 if the node leads its domain.", bit(status.leading()));
+    page.add("lattice_term", "Rises with each election.", status.term());
+    page.add("lattice_problems", "Problems that lattice status shows.", status.problems().size());
+    page.add("lattice_log_applied_index", "The last entry applied.", status.log().appliedIndex());
+    page.add("lattice_log_bytes", "The replicated log on disk.", status.log().logBytes());
+    page.add("lattice_versions_total", "Edits added to histories.", status.counters().entries());
+    page.add("lattice_clients", "Connected clients.", status.counters().clients());
+    page.add(
+        "lattice_open_conversations", "Open on this node.", status.counters().openConversations());
+    page.add(
+        "lattice_outbox_bytes", "Edits held for other hosts.", status.counters().outboxBytes());
+    page.add("lattice_stopped_conversations", "Failed a check.", status.stopped().size());
+    page.add(
+        "lattice_recovery_peers", "Yet to report after a restore.", status.unreported().size());
+  }
+
+  private static void addPeers(Page page, List<PeerStatus> peers) {
+    page.add("lattice_peer_reachable", "1 if the peer answers.", peers, p -> bit(p.reachable()));
+    page.add(
+        "lattice_peer_round_trip_seconds",
+        "Through the relay.",
+        peers,
+        p -> p.roundTripMillis() / 1000);
+    page.add("lattice_peer_loss_ratio", "Of its recent frames.", peers, PeerStatus::loss);
+    page.add("lattice_peer_outbox", "Edits that it has not answered.", peers, PeerStatus::outbox);
+    page.add(
+        "lattice_peer_missing", "Its conversations in which we lag.", peers, PeerStatus::missing);
+  }
+
+  private static void addTraffic(Page page, Traffic traffic) {
+    page.add("lattice_http_connections", "WebSockets included.", traffic.connections());
+    page.add("lattice_http_requests_total", "HTTP requests.", traffic.requests());
+    page.add(
+        "lattice_http_shed_total", "Connections closed at a limit.", traffic.connectionsShed());
+    page.add("lattice_frames_received_total", "From clients.", traffic.framesReceived());
+    page.add("lattice_frames_sent_total", "To clients.", traffic.framesSent());
+    page.add("lattice_unread_bytes", "Queued for clients.", traffic.queuedOutputBytes());
+  }
+
+  private void addProcess(Page page) throws IOException {
+    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    long gcMillis =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
+    Runtime runtime = Runtime.getRuntime();
+    long free = Files.getFileStore(node.config().paths().data()).getUsableSpace();
+    page.add("lattice_disk_free_bytes", "On the data folder's disk.", free);
+    page.add(
+        "lattice_heap_bytes", "Garbage included.", runtime.totalMemory() - runtime.freeMemory());
+    page.add("lattice_gc_seconds_total", "Spent collecting garbage.", gcMillis / 1000.0);
+    page.add("process_cpu_seconds_total", "User and system time.", cpu.toMillis() / 1000.0);
+  }
+
+  private static int bit(boolean value) {
+    return value ? 1 : 0;
+  }
+
+  private static final class Page {
+    final StringBuilder text = new StringBuilder();
+
+    void add(String name, String help, Number value) {
+      describe(name, help);
+      text.append(name).append(' ').append(value).append('\n');
+    }
+
+    /** A domain's name has no character that a label would need escaped. */
+    void add(String name, String help, List<PeerStatus> peers, Function<PeerStatus, Number> value) {
+      describe(name, help);
+      for (PeerStatus peer : peers) {
+        text.append(name).append("{peer=\"").append(peer.domain()).append("\"} ");
+        text.append(value.apply(peer)).append('\n');
+      }
+    }
+
+    private void describe(String name, String help) {
+      text.append("# HELP ").append(name).append(' ').append(help).append('\n');
+      text.append("# TYPE ")
+          .append(name)
+          .append(name.endsWith("_total") ? " counter\n" : " gauge\n");
+    }
+  }
+}

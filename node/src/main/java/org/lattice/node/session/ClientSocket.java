@@ -1,0 +1,46 @@
+package org.lattice.node.session;
+
+import com.google.protobuf.ByteString;
+import org.lattice.domain.ClientLink;
+import org.lattice.domain.Connection;
+import org.lattice.domain.Domain;
+import org.lattice.node.http.Response;
+import org.lattice.node.http.WebSocket;
+
+/** Joins a client's WebSocket to the domain, which does all the rest. */
+public final class ClientSocket {
+  private ClientSocket() {}
+
+  public static Response accept(Domain domain) {
+    return Response.webSocket(socket -> new Inward(domain.connect(new Outward(socket))));
+  }
+
+  private record Inward(Connection connection) implements WebSocket.Listener {
+    @Override
+    public void receive(ByteString frame) {
+      connection.receive(frame);
+    }
+
+    @Override
+    public void closed() {
+      connection.closed();
+    }
+  }
+
+  private record Outward(WebSocket socket) implements ClientLink {
+    @Override
+    public void send(ByteString frame) {
+      socket.send(frame);
+    }
+
+    @Override
+    public void close() {
+      socket.close();
+    }
+
+    @Override
+    public long queuedBytes() {
+      return socket.queuedBytes();
+    }
+  }
+}

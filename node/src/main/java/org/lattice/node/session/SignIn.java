@@ -1,0 +1,135 @@
+package org.lattice.node.session;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.document.Names;
+import org.lattice.domain.Domain;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Request;
+import org.lattice.node.http.Response;
+import org.lattice.node.http.Router;
+import org.lattice.platform.Loop;
+
+/** Exchanges a password for a token, and a token for the name of its account. */
+public final class SignIn {
+  /** Marks the tokens that came from a password. */
+  public static final String LABEL = "sign-in";
+
+  /** Past this many, signing in ends the account's oldest sign-in. */
+  private static final int MOST_SIGN_INS = 200;
+
+  private final Accounts accounts;
+  private final String suffix;
+  private final PasswordHasher passwords;
+  private final Attempts attempts;
+
+  private record Credentials(String name, String password) {}
+
+  private record SignedIn(String token, String address) {}
+
+  public SignIn(Loop loop, Domain domain, PasswordHasher passwords) {
+    this.accounts = domain.accounts();
+    this.suffix = "@" + domain.settings().domain();
+    this.passwords = passwords;
+    this.attempts = new Attempts(loop::nanos);
+  }
+
+  public void addTo(Router router) {
+    router.add("POST", "/v1/sign-in", this::signIn).add("POST", "/v1/sign-out", this::signOut);
+  }
+
+  /** The name of the account whose token the request bears. Otherwise the answer is 401. */
+  public CompletableFuture<String> authenticate(Request request) {
+    return accounts
+        .authenticate(request.bearer())
+        .thenApply(
+            name -> name.orElseThrow(() -> HttpException.unauthorized("The token is not valid.")));
+  }
+
+  private CompletableFuture<Response> signIn(Request request) {
+    Credentials credentials = request.json(Credentials.class);
+    String name = nameIn(credentials.name());
+    InetAddress source = request.source();
+    attempts.charge(name, source);
+    return check(name, credentials.password())
+        .whenComplete(
+            (right, _) -> {
+              if (!Objects.equals(right, false)) {
+                attempts.refund(name, source);
+              }
+            })
+        .thenCompose(
+            right -> {
+              if (!right) {
+                throw wrong();
+              }
+              return makeRoom(name).thenCompose(_ -> accounts.issueToken(name, LABEL));
+            })
+        .thenApply(token -> Response.json(new SignedIn(token, name + suffix)));
+  }
+
+  private CompletableFuture<Response> signOut(Request request) {
+    String id = Accounts.tokenId(request.bearer());
+    return authenticate(request)
+        .thenCompose(name -> accounts.revokeToken(name, id))
+        .thenApply(_ -> Response.empty(204));
+  }
+
+  /** People type their whole address, and phones capitalise it. */
+  private String nameIn(String typed) {
+    String text = typed.strip().toLowerCase(Locale.ROOT);
+    String address = text.contains("@") ? text : text + suffix;
+    if (!Names.isAddress(address)) {
+      throw wrong();
+    }
+    if (!address.endsWith(suffix)) {
+      throw HttpException.unauthorized(
+          "This server has only addresses that end in " + suffix + ". Sign in at your own.");
+    }
+    return address.substring(0, address.length() - suffix.length());
+  }
+
+  /** Looks twice, so that a password that is changed during the hashing does not get in. */
+  private CompletableFuture<Boolean> check(String name, String password) {
+    return hashOf(name)
+        .thenCompose(
+            hash ->
+                passwords
+                    .matches(password, hash.orElse(null))
+                    .thenCompose(
+                        right ->
+                            right ? hashOf(name).thenApply(hash::equals) : completedFuture(false)));
+  }
+
+  private CompletableFuture<Optional<String>> hashOf(String name) {
+    return accounts.find(name).thenApply(account -> account.map(Accounts.Account::passwordHash));
+  }
+
+  private CompletableFuture<Boolean> makeRoom(String name) {
+    return accounts
+        .tokens(name)
+        .thenCompose(
+            tokens -> {
+              List<Accounts.Token> signIns =
+                  tokens.stream()
+                      .filter(token -> token.label().equals(LABEL))
+                      .sorted(comparingLong(Accounts.Token::createdMillis))
+                      .toList();
+              return signIns.size() < MOST_SIGN_INS
+                  ? completedFuture(false)
+                  : accounts.revokeToken(name, signIns.getFirst().id());
+            });
+  }
+
+  private static HttpException wrong() {
+    return HttpException.unauthorized("The name or the password is wrong.");
+  }
+}
