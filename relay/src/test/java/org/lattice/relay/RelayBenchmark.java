@@ -3,6 +3,8 @@ package org.lattice.relay;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -22,13 +24,15 @@ import org.lattice.network.config.ConfigFile;
 import org.lattice.platform.RelayPort;
 import org.lattice.relay.fault.Impairment;
 import org.lattice.relay.fault.LinkDelays;
+import org.lattice.trust.folder.FederationFolders;
+import org.lattice.trust.folder.TlsKeys;
 
 /**
  * Measures what a relay process adds to a fixed delay, and its CPU time, under open-loop traffic
  * between random pairs of domains. Every frame is sent twice, and both copies count in the rates.
  *
  * <p>Arguments: shards, domains, 500-byte frames/s, 5,000-byte frames/s, delay in ms, and then any
- * options for the relay's JVM.
+ * options for the relay's JVM. With {@code -Dtls=true}, every connection uses TLS.
  */
 public final class RelayBenchmark {
   private static final int DOMAINS_PER_THREAD = 5;
@@ -36,6 +40,9 @@ public final class RelayBenchmark {
   private static final int SECONDS = 10;
   private static final long BUCKET_NANOS = 10_000;
 
+  private static final boolean TLS = Boolean.getBoolean("tls");
+
+  private final Path dir = Files.createTempDirectory("relay");
   private final int shards;
   private final int threads;
   private final List<String> domains;
@@ -45,7 +52,7 @@ public final class RelayBenchmark {
   private final List<Generator> generators = new ArrayList<>();
   private volatile boolean measuring;
 
-  private RelayBenchmark(String[] arguments) {
+  private RelayBenchmark(String[] arguments) throws IOException {
     shards = Integer.parseInt(arguments[0]);
     domains =
         IntStream.range(0, Integer.parseInt(arguments[1]))
@@ -66,7 +73,7 @@ public final class RelayBenchmark {
     Path config = writeConfig(addresses);
     Process relay = launch(config, jvmOptions);
     try {
-      impair(addresses);
+      impair(addresses, RelayConfig.read(config).security());
       for (int thread = 0; thread < threads; thread++) {
         generators.add(new Generator(thread, addresses));
       }
@@ -79,7 +86,7 @@ public final class RelayBenchmark {
     } finally {
       generators.forEach(generator -> generator.loop.close());
       relay.destroy();
-      Files.delete(config);
+      MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
@@ -91,7 +98,19 @@ public final class RelayBenchmark {
     for (int d = 0; d < domains.size(); d++) {
       text.append(ConfigFile.quote(domains.get(d))).append(" = ").append(d % shards).append('\n');
     }
-    return Files.writeString(Files.createTempFile("relay", ".toml"), text);
+    if (TLS) {
+      FederationFolders.generate(dir, domains, List.of());
+      text.insert(0, "keys = 'relay'\n");
+    }
+    return Files.writeString(dir.resolve("relay.toml"), text);
+  }
+
+  private Security securityOf(String domain) throws IOException {
+    if (!TLS) {
+      return Security.loopbackOnly();
+    }
+    TlsKeys keys = TlsKeys.open(dir.resolve(domain), FederationFolders.nodeName(0));
+    return Security.tls(keys.keyManager(), keys.relay());
   }
 
   private static Process launch(Path config, List<String> jvmOptions) throws IOException {
@@ -104,11 +123,11 @@ public final class RelayBenchmark {
     return new ProcessBuilder(command).inheritIO().start();
   }
 
-  private void impair(List<InetSocketAddress> addresses) throws IOException {
+  private void impair(List<InetSocketAddress> addresses, Security security) throws IOException {
     LinkDelays delays = LinkDelays.of(domains, (_, _) -> delayMs);
     Impairment none = Impairment.NONE;
     for (InetSocketAddress address : addresses) {
-      try (RelayControl control = new RelayControl(address, Security.loopbackOnly())) {
+      try (RelayControl control = new RelayControl(address, security)) {
         control.impair(new Impairment(delays, 0, none.loss(), 0, none.reorder(), 10_000));
       }
     }
@@ -152,11 +171,11 @@ public final class RelayBenchmark {
     long small;
     long large;
 
-    Generator(int thread, List<InetSocketAddress> addresses) {
+    Generator(int thread, List<InetSocketAddress> addresses) throws IOException {
       this.thread = thread;
       for (int d = thread; d < domains.size(); d += threads) {
         var target = new RelayClient.Target(domains.get(d), addresses.get(d % shards));
-        ports.add(new RelayClient(loop, Security.loopbackOnly(), target));
+        ports.add(new RelayClient(loop, securityOf(domains.get(d)), target));
       }
       loop.execute(() -> ports.forEach(port -> port.claim(1, this)));
       loop.execute(this::sendWhatIsDue);
