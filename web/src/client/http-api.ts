@@ -160,7 +160,7 @@ export class HttpApi {
 }
 
 async function errorOf(response: Response): Promise<HttpError> {
-  const body = (await response.json().catch(() => ({}))) as { error?: { message?: string } };
-  const message = body.error?.message ?? `Your server answered with status ${response.status}.`;
+  const body = (await response.json().catch(() => ({}))) as { message?: string };
+  const message = body.message ?? `Your server answered with status ${response.status}.`;
   return new HttpError(response.status, message);
 }

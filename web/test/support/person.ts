@@ -177,7 +177,6 @@ export class Person {
     await this.page.screenshot({
       path: `test-output/${name}.png`,
       caret: "initial",
-      animations: "disabled",
     });
   }
 

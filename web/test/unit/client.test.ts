@@ -120,6 +120,16 @@ test("leaves a silent node, and backs off only after trying them all", async () 
   expect(node().url).toContain("one.example");
 });
 
+test("waits longer each time for a snapshot that is slow to arrive", async () => {
+  client.open("host.example/large");
+  await tick(3001);
+  node().accept(NODES);
+  await tick(5900);
+  expect(sockets).toHaveLength(2);
+  await tick(200);
+  expect(sockets).toHaveLength(3);
+});
+
 test("after a refusal, keeps the text and carries on as a new writer", async () => {
   await type("ok lost wordz");
   conversation.edit((edits) => edits.delete(message(), message().items.slice(13)));

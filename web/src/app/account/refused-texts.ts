@@ -1,39 +1,57 @@
-import { signal } from "@preact/signals";
-import type { HttpApi, RefusedText } from "../../client";
-import type { DeviceStore } from "./device-store";
+import { computed, signal } from "@preact/signals";
+import type { HttpApi, Refusal, RefusedText } from "../../client";
+import type { DeviceStore, KeptRefusal } from "./device-store";
 
-export type Recoverable = RefusedText & { readonly discard: () => Promise<void> };
+export type Recoverable = RefusedText & { readonly discard: () => Promise<unknown> };
 
 /** Text that a host refused: what this device kept, and what the server kept while it was away. */
 export class RefusedTexts {
-  readonly all = signal<readonly Recoverable[]>([]);
+  /** Newest first. Text that both have kept is listed once. */
+  readonly all = computed(() => {
+    const copies = [...this.onDevice.value, ...this.onServer.value].filter(({ text }) =>
+      text.trim(),
+    );
+    const same = Map.groupBy(copies, ({ conversation, text }) => `${conversation} ${text.trim()}`);
+    return [...same.values()]
+      .flatMap((group) => {
+        const discard = () => Promise.all(group.map((copy) => copy.discard()));
+        return group.slice(0, 1).map((first): Recoverable => ({ ...first, discard }));
+      })
+      .sort((a, b) => b.timeMs - a.timeMs);
+  });
+
+  private readonly onDevice = signal<readonly Recoverable[]>([]);
+  private readonly onServer = signal<readonly Recoverable[]>([]);
 
   constructor(
     private readonly api: HttpApi,
     private readonly store: DeviceStore,
   ) {}
 
-  async refresh(): Promise<void> {
-    const here = await this.store.refusals();
-    const there = await this.api.refused().catch(() => []);
-    const copies = [
-      ...here.map((kept) => ({
-        ...kept,
-        id: String(kept.writer),
-        discard: () => this.store.discardRefusal(kept.writer),
-      })),
-      ...there.map((kept) => ({ ...kept, discard: () => this.api.discardRefused(kept.id) })),
-    ].filter(({ text }) => text.trim() !== "");
-    const same = Map.groupBy(copies, ({ conversation, text }) => `${conversation} ${text.trim()}`);
-    this.all.value = [...same.values()]
-      .flatMap((group) =>
-        group.slice(0, 1).map((first) => ({ ...first, discard: () => this.discard(group) })),
-      )
-      .sort((a, b) => b.timeMs - a.timeMs);
+  async loadFromDevice(): Promise<void> {
+    for (const kept of await this.store.refusals()) this.keep(kept);
   }
 
-  private async discard(copies: readonly Recoverable[]): Promise<void> {
-    await Promise.all(copies.map((copy) => copy.discard()));
-    await this.refresh();
+  /** If the server cannot be asked, the next connection asks again. */
+  async loadFromServer(): Promise<void> {
+    const list = await this.api.refused().catch(() => undefined);
+    const discard = (id: string) => this.api.discardRefused(id).then(() => this.loadFromServer());
+    if (list)
+      this.onServer.value = list.map((kept) => ({ ...kept, discard: () => discard(kept.id) }));
+  }
+
+  /** Shows it at once, so that the page never calls it saved in between. */
+  add(refusal: Refusal): void {
+    this.keep({ ...refusal, timeMs: Date.now() });
+    void this.loadFromServer();
+  }
+
+  private keep(kept: KeptRefusal): void {
+    const id = String(kept.writer);
+    const discard = () => {
+      this.onDevice.value = this.onDevice.value.filter((other) => other.id !== id);
+      return this.store.discardRefusal(kept.writer);
+    };
+    this.onDevice.value = [...this.onDevice.value, { ...kept, id, discard }];
   }
 }

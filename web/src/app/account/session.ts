@@ -28,6 +28,7 @@ export class Session {
 
   static async start(credentials: Credentials): Promise<Session> {
     const session = new Session(credentials, await DeviceStore.open(credentials.address));
+    await session.refused.loadFromDevice();
     await session.store.adoptOrphans((submissions) => session.client.resend(submissions));
     return session;
   }
@@ -49,9 +50,9 @@ export class Session {
     this.refused = new RefusedTexts(this.api, store);
     this.client.stateChanges.subscribe(() => this.connectionChanged());
     this.client.inboxChanges.subscribe(() => this.inbox.refresh());
-    this.client.refusals.subscribe(({ text, reason }) => {
-      if (text) void this.refused.refresh();
-      else toast(`Your change was not saved. ${reason}`);
+    this.client.refusals.subscribe((refusal) => {
+      if (refusal.text) this.refused.add(refusal);
+      else toast(`Your change was not saved. ${refusal.reason}`);
     });
     const { signal } = this.closing;
     addEventListener("online", () => this.client.retryNow(), { signal });
@@ -109,7 +110,7 @@ export class Session {
     if (state === "unauthorized") forgetToken(this.credentials.token);
     if (state === "connected") {
       this.inbox.refresh();
-      void this.refused.refresh();
+      void this.refused.loadFromServer();
     }
   }
 

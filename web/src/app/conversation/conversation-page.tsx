@@ -10,7 +10,7 @@ import { useMarkRead, usePrivateReplies, useStartingPoint } from "./reading";
 import { Stage } from "./stage";
 import { Notices } from "./status";
 import { Toolbar } from "./toolbar";
-import { useChanges } from "./use-changes";
+import { useChanges, useLive } from "./use-changes";
 
 const ABSENCES: Partial<Record<Access, string>> = {
   loading: "Opening…",
@@ -22,6 +22,7 @@ const ABSENCES: Partial<Record<Access, string>> = {
 export function ConversationPage({ id, route }: { id: string; route: Route }) {
   const session = useSession();
   const conversation = useMemo(() => session.open(id), [id]);
+  useLive(conversation);
   const { document } = conversation;
   const stage = useMemo(() => document && new Stage(session, document, conversation), [document]);
   useChanges(
@@ -64,19 +65,19 @@ function OpenConversation({
   conversation: Conversation;
   route: Route;
 }) {
+  useLive(conversation);
   const title = titleOf(stage.document.attributes.get("title"));
   useEffect(() => void (openTitle.value = title), [title]);
   useStartingPoint(stage, conversation, route);
   useMarkRead(stage, conversation);
   usePrivateReplies(stage, conversation);
-  // The toolbar does not depend on others' edits, so it need not render again for them.
-  const toolbar = useMemo(() => <Toolbar stage={stage} />, [stage]);
+
   return (
     <>
       <Header conversation={conversation} />
-      {stage.canEdit() && toolbar}
+      {stage.canEdit() && <Toolbar stage={stage} />}
       <Notices conversation={conversation} />
-      <Banners stage={stage} />
+      <Banners stage={stage} conversation={conversation} />
       <MessageList stage={stage} />
     </>
   );

@@ -23,6 +23,7 @@ import { plainText } from "./outline";
 import { PeopleDialog } from "./people-dialog";
 import type { Stage } from "./stage";
 import { SaveStatus } from "./status";
+import { useLive } from "./use-changes";
 
 const MAX_AVATARS = 4;
 const SUMMARY_CHARS = 400;
@@ -41,6 +42,7 @@ export function BackLink() {
 }
 
 export function Header({ conversation }: { conversation: Conversation }) {
+  useLive(conversation);
   const session = useSession();
   const participants = conversation.document?.participants;
   const here = [...new Set(conversation.presence.peers.map((peer) => peer.author))];
@@ -96,6 +98,7 @@ export function Header({ conversation }: { conversation: Conversation }) {
 
 /** Others' changes to the title wait while this person is typing one. */
 function Title({ conversation }: { conversation: Conversation }) {
+  useLive(conversation);
   const [typed, setTyped] = useState<string>();
   const title = conversation.document?.attributes.get("title") ?? "";
   const commit = () => {
@@ -124,7 +127,8 @@ function Title({ conversation }: { conversation: Conversation }) {
 }
 
 /** The pinned summary, and for a private reply the way back to what it answers. */
-export function Banners({ stage }: { stage: Stage }) {
+export function Banners({ stage, conversation }: { stage: Stage; conversation: Conversation }) {
+  useLive(conversation);
   const { attributes } = stage.document;
   const summary = stage.document.message(Number(attributes.get("summary")));
   const parent = parseParent(attributes.get("parent"));

@@ -5,7 +5,7 @@ import { useSession } from "../account/session";
 import { Address, Avatar, IconButton } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
 import { HISTORY_WARNING, parseAddresses } from "./addresses";
-import { useChanges } from "./use-changes";
+import { useLive } from "./use-changes";
 
 const ROLE_NAMES: Readonly<Record<Role, string>> = {
   owner: "Owner",
@@ -16,7 +16,7 @@ const MAX_LISTED = 100;
 
 /** Offers only what the host will accept: editors manage editors and readers, owners everyone. */
 export function PeopleDialog({ conversation }: { conversation: Conversation }) {
-  useChanges(conversation);
+  useLive(conversation);
   const me = useSession().address;
   const [error, setError] = useState<string>();
   const [filter, setFilter] = useState("");

@@ -1,5 +1,5 @@
 // Hooks that tie a conversation on screen to the inbox.
-import { useEffect, useLayoutEffect } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import type { Conversation } from "../../client";
 import { parseParent, type Route } from "../shell/route";
 import { Throttle } from "../ui/throttle";
@@ -16,7 +16,16 @@ export function useStartingPoint(
   conversation: Conversation,
   { message, query }: Route,
 ): void {
+  const shown = useRef(stage);
   useLayoutEffect(() => {
+    // A refusal replaces the document under someone who is typing.
+    const interrupted = shown.current === stage ? undefined : shown.current.lastUsed;
+    shown.current = stage;
+    if (interrupted) {
+      if (stage.document.message(interrupted.id)) stage.focus(interrupted.id);
+      else stage.actions.write(0);
+      return;
+    }
     const words = query?.toLowerCase().match(/[\p{L}\p{N}]+/gu);
     const matches = (text: string) => words?.filter((word) => text.includes(word)).length ?? 0;
     const scores = words ? stage.rows.map((row) => matches(row.message.text.toLowerCase())) : [];
@@ -27,7 +36,8 @@ export function useStartingPoint(
     if (stage.document.messages.length === 0 && stage.canEdit()) stage.actions.write(0);
     void findUnread(stage, conversation).then(() => {
       const first = stage.rows.find((row) => stage.unread.value.has(row.message.id));
-      if (first && !target && !stage.active.value) stage.list?.reveal(first.message.id);
+      const untouched = !stage.active.value && stage.list?.atEnd;
+      if (first && !target && untouched) stage.list?.reveal(first.message.id);
     });
   }, [stage, message, query]);
 }
@@ -35,7 +45,8 @@ export function useStartingPoint(
 async function findUnread(stage: Stage, { id }: Conversation): Promise<void> {
   const { inbox, api, address } = stage.session;
   const entry = inbox.entry(id);
-  if (!entry || entry.unread === 0) return;
+  // On a first visit everything is new, which is not worth marking.
+  if (!entry || entry.unread === 0 || entry.readVersion === 0) return;
   const changes = await api.changes(id, entry.readVersion, UNREAD_VERSIONS).catch(() => []);
   const ops = changes.flatMap((change) => (change.author === address ? [] : change.ops));
   stage.unread.value = new Set(ops.flatMap((op) => (op.kind === "edit" ? [op.message] : [])));

@@ -32,6 +32,8 @@ export class Stage implements EditorHost {
   readonly outline: Outline;
   readonly actions = new MessageActions(this);
   rows: readonly Row[] = [];
+  /** The message of the editor that was focused last, even after its row has gone. */
+  lastUsed: Message | undefined;
   list: VirtualList<Row> | undefined;
   private shownOutline = "";
   private newest: Message | undefined;
@@ -116,6 +118,7 @@ export class Stage implements EditorHost {
   focused(editor: MessageEditor): void {
     const previous = this.active.peek()?.editor;
     this.active.value = { editor, state: editor.view.state };
+    this.lastUsed = editor.message;
     this.used(editor, false);
     if (previous && previous !== editor) this.actions.tidyAfterClick(previous.message);
   }

@@ -4,6 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { type Conversation, domainOf, hostOf } from "../../client";
 import { useSession } from "../account/session";
 import { RefusedItem } from "../shell/refused-dialog";
+import { useLive } from "./use-changes";
 
 /** Most edits are saved, and most reconnections done, sooner than this. Saying more would flicker. */
 const PATIENCE_MS = 900;
@@ -21,6 +22,7 @@ function useLasting(condition: boolean): boolean {
 
 export function SaveStatus({ conversation }: { conversation: Conversation }) {
   const session = useSession();
+  useLive(conversation);
   const state = conversation.saveState;
   const slow = useLasting(state !== "saved");
   const refused = session.refused.all.value.some((kept) => kept.conversation === conversation.id);
@@ -48,6 +50,7 @@ export function SaveStatus({ conversation }: { conversation: Conversation }) {
   let shown: keyof typeof labels = state === "saved" || slow ? state : "saving";
   if (shown === "device" && session.store.failed.value) shown = "tab";
   if (shown === "saved" && refused) shown = "refused";
+  if (shown === "saved" && conversation.access !== "open") return null;
   const [Icon, label, detail] = labels[shown];
   return (
     <span class="save-status" data-state={shown} title={detail}>
@@ -59,6 +62,7 @@ export function SaveStatus({ conversation }: { conversation: Conversation }) {
 /** What stands between the person and a live conversation, and what becomes of their typing. */
 export function Notices({ conversation }: { conversation: Conversation }) {
   const session = useSession();
+  useLive(conversation);
   const offline = useLasting(session.connection.value !== "connected");
   const { host, access, deferral } = conversation;
   const catchingUp = useLasting(host.state === "catchingUp");

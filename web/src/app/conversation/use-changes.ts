@@ -1,16 +1,29 @@
-import { useLayoutEffect, useState } from "preact/hooks";
+import { type Signal, signal } from "@preact/signals";
+import { useLayoutEffect } from "preact/hooks";
 import type { Conversation } from "../../client";
 
 /** After showing changes for 10 ms, leave 30 ms to typing and scrolling. */
 const REST_PER_WORK = 3;
 const MAX_REST_MS = 250;
 
+const revisions = new WeakMap<Conversation, Signal<number>>();
+
+function revisionOf(conversation: Conversation): Signal<number> {
+  const revision = revisions.get(conversation) ?? signal(0);
+  revisions.set(conversation, revision);
+  return revision;
+}
+
+/** A conversation changes in place, so each component that reads it calls this to render again. */
+export function useLive(conversation: Conversation): number {
+  return revisionOf(conversation).value;
+}
+
 /**
- * Renders again, and calls `show`, after the conversation changes: on the next frame when things
+ * Drives `useLive`, and calls `show`, after the conversation changes: on the next frame when things
  * are quiet, and less often the more the last frame cost. Local typing never waits for this.
  */
-export function useChanges(conversation: Conversation, show?: () => void): void {
-  const [, setCount] = useState(0);
+export function useChanges(conversation: Conversation, show: () => void): void {
   useLayoutEffect(() => {
     let state: "idle" | "busy" | "again" = "idle";
     let frame = 0;
@@ -30,8 +43,8 @@ export function useChanges(conversation: Conversation, show?: () => void): void 
           Math.min(MAX_REST_MS, REST_PER_WORK * (performance.now() - startMs)),
         );
       });
-      setCount((count) => count + 1);
-      show?.();
+      revisionOf(conversation).value++;
+      show();
     };
     const changed = () => {
       if (state === "idle") frame = requestAnimationFrame(draw);

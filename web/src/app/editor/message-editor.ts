@@ -22,6 +22,8 @@ import { schema } from "./schema";
 
 /** Typing is undone in one piece unless it pauses this long. */
 const UNDO_PAUSE_MS = 1500;
+/** A larger change, such as a paste, is undone by itself. */
+const KEYSTROKE_ITEMS = 2;
 
 /** Outlives editors, which come and go as the list scrolls. */
 const histories = new WeakMap<Message, UndoHistory>();
@@ -50,7 +52,8 @@ export class MessageEditor {
   private shownRevision: number;
   private shownCursors: readonly Peer[] = [];
   private decorations = DecorationSet.empty;
-  private lastTypedMs = 0;
+  /** When typing last left the caret, and after which item. */
+  private typing: { timeMs: number; caret: Item | undefined } | undefined;
 
   constructor(
     element: HTMLElement,
@@ -128,7 +131,7 @@ export class MessageEditor {
     } else if (action === "undo" ? this.history.canUndo : this.history.canRedo) {
       let caret: Item | undefined;
       this.host.edit(this.message, (edits) => (caret = this.history[action](edits)));
-      this.lastTypedMs = 0;
+      this.typing = undefined;
       this.show(caret && { message: this.message, anchor: caret, head: caret });
       this.view.dispatch(this.view.state.tr.scrollIntoView());
     }
@@ -174,7 +177,7 @@ export class MessageEditor {
       this.show();
       return;
     }
-    if (!tr.docChanged && tr.selectionSet) this.lastTypedMs = 0;
+
     this.decorations = this.decorations.map(tr.mapping, tr.doc);
     this.view.updateState(this.view.state.apply(tr));
     this.host.used(this, tr.docChanged);
@@ -182,14 +185,16 @@ export class MessageEditor {
 
   private write(tr: Transaction): boolean {
     return this.host.edit(this.message, (edits) => {
-      new LocalEdits(edits, this.message, this.projection).apply(tr);
+      const { typing, projection } = this;
+      const goesOn =
+        typing && Date.now() - typing.timeMs < UNDO_PAUSE_MS && typing.caret === this.place.head;
+      new LocalEdits(edits, this.message, projection).apply(tr);
       const isTyping =
         this.view.composing ||
-        (!tr.getMeta("uiEvent") &&
-          edits.effects.every((it) => it.kind !== "format" && it.items.length < 3));
-      const join = isTyping && Date.now() - this.lastTypedMs < UNDO_PAUSE_MS;
-      this.history.record(edits.effects, join);
-      this.lastTypedMs = isTyping ? Date.now() : 0;
+        edits.effects.every((it) => it.kind !== "format" && it.items.length <= KEYSTROKE_ITEMS);
+      this.history.record(edits.effects, isTyping && goesOn === true);
+      const caret = projection.itemBefore(tr.selection.head);
+      this.typing = isTyping ? { timeMs: Date.now(), caret } : undefined;
     });
   }
 

@@ -19,11 +19,12 @@ export function cursorDecorations(
   projection: Projection,
   peers: readonly Peer[],
 ): DecorationSet {
-  const decorations = peers.flatMap(({ author, writer, place }) => {
+  const decorations = peers.flatMap(({ author, writer, place, movedMs }) => {
     const head = projection.positionAfter(place?.head);
     const anchor = place?.anchor === place?.head ? head : projection.positionAfter(place?.anchor);
     const caret = Decoration.widget(head, () => caretElement(author), {
-      key: String(writer),
+      // A new element for each move shows the name again.
+      key: `${writer} ${movedMs}`,
       side: 1,
       ignoreSelection: true,
     });

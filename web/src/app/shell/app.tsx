@@ -26,7 +26,9 @@ function SignedIn({ credentials }: { credentials: Credentials }) {
     const starting = Session.start(credentials);
     starting.then(setSession, (failure: unknown) => setError(describe(failure)));
     addEventListener("keydown", handlePageKey);
+    addEventListener("hashchange", closeDialog);
     return () => {
+      removeEventListener("hashchange", closeDialog);
       removeEventListener("keydown", handlePageKey);
       closeDialog();
       unreadConversations.value = 0;

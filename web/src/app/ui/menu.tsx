@@ -1,8 +1,10 @@
 import { Ellipsis, type LucideIcon } from "lucide-preact";
-import { useId, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { IconButton, moveFocus } from "./controls";
 
 const MARGIN_PX = 8;
+
+let menus = 0;
 
 export interface MenuItem {
   readonly label: string;
@@ -13,7 +15,8 @@ export interface MenuItem {
 
 /** `false` stands for an item that does not apply. */
 export function Menu({ label, items }: { label: string; items: () => (MenuItem | false)[] }) {
-  const id = useId();
+  // Each message row is a Preact root of its own, and useId is unique only within one.
+  const [id] = useState(() => `menu-${++menus}`);
   const ref = useRef<HTMLDivElement>(null);
   const [open, setOpen] = useState(false);
 

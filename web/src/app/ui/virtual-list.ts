@@ -27,7 +27,9 @@ export class VirtualList<Row> {
   private rows: readonly Row[] = [];
   private readonly heights = new Map<number, number>();
   private readonly mounted = new Map<number, HTMLElement>();
-  private readonly resizes = new ResizeObserver(() => this.schedule());
+  private readonly resizes = new ResizeObserver(() => this.resized());
+  private readonly onScroll = () => this.schedule();
+  private viewportTopPx: number | undefined;
   private spacers: HTMLElement[] = [];
   private frame = 0;
 
@@ -36,7 +38,7 @@ export class VirtualList<Row> {
     private readonly content: HTMLElement,
     private readonly renderer: RowRenderer<Row>,
   ) {
-    scroller.addEventListener("scroll", () => this.schedule(), { passive: true });
+    scroller.addEventListener("scroll", this.onScroll);
     this.resizes.observe(scroller);
     this.resizes.observe(content);
   }
@@ -76,8 +78,18 @@ export class VirtualList<Row> {
   destroy(): void {
     cancelAnimationFrame(this.frame);
     this.resizes.disconnect();
+    this.scroller.removeEventListener("scroll", this.onScroll);
     this.rows = [];
     this.layOut(undefined);
+  }
+
+  /** A notice that appears above the list covers its top, instead of pushing its rows down. */
+  private resized(): void {
+    const { top } = this.scroller.getBoundingClientRect();
+    const movedPx = top - (this.viewportTopPx ?? top);
+    if (movedPx !== 0 && this.scroller.scrollTop > 0) this.scroller.scrollTop += movedPx;
+    this.viewportTopPx = top;
+    this.schedule();
   }
 
   private schedule(): void {

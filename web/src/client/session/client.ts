@@ -38,6 +38,7 @@ export class Client {
       opened: () => this.restore(),
       received: (message) => this.receive(message),
       stateChanged: () => this.stateChanges.notify(),
+      isLoading: () => [...this.conversations.values()].some(({ access }) => access === "loading"),
     });
   }
 

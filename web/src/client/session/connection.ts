@@ -3,6 +3,7 @@ import * as wire from "../generated/lattice/client_pb";
 
 const PROTOCOL = 1;
 const WELCOME_TIMEOUT_MS = 4000;
+const MAX_PATIENCE = 64;
 const FIRST_RETRY_MS = 250;
 const MAX_RETRY_MS = 4000;
 /** A frame is sent once its deltas reach this size. */
@@ -34,6 +35,8 @@ export interface ConnectionListener {
   opened(): void;
   received(message: Incoming): void;
   stateChanged(): void;
+  /** Whether a snapshot is on its way. */
+  isLoading(): boolean;
 }
 
 /** A WebSocket to one node of the domain, which moves to the next node whenever it fails. */
@@ -45,6 +48,8 @@ export class Connection {
   private open = false;
   private failures = 0;
   private silenceMs = WELCOME_TIMEOUT_MS;
+  /** A browser cannot see a frame arriving, so a large one looks like silence. This allows for it. */
+  private patience = 1;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private queue: Outgoing[] = [];
   private queuedBytes = 0;
@@ -95,17 +100,26 @@ export class Connection {
       });
     }
     this.silenceMs = WELCOME_TIMEOUT_MS;
-    this.after(this.silenceMs, () => this.fail());
+    this.awaitFrame();
   }
 
   private receive(data: ArrayBuffer): void {
-    for (const { kind } of fromBinary(wire.ServerFrameSchema, new Uint8Array(data)).messages) {
+    const { messages } = fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
+    for (const { kind } of messages) {
       if (kind.case === "welcome") this.welcome(kind.value);
       this.listener.received(kind);
       if (kind.case === "goodbye") this.goodbye(kind.value);
       if (!this.socket) return;
     }
-    this.after(this.silenceMs, () => this.fail());
+    if (!this.listener.isLoading()) this.patience = 1;
+    this.awaitFrame();
+  }
+
+  private awaitFrame(): void {
+    this.after(this.silenceMs * this.patience, () => {
+      if (this.listener.isLoading()) this.patience = Math.min(MAX_PATIENCE, 2 * this.patience);
+      this.fail();
+    });
   }
 
   private welcome({ nodes, silenceMs }: wire.Welcome): void {

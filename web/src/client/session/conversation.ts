@@ -39,7 +39,8 @@ export class Conversation {
   host: HostStatus = { state: "live" };
   /** Each snapshot makes a new one. */
   document: LocalDocument | undefined;
-  private head: Head = { version: 0, hash: new Uint8Array() };
+  /** The last version of the host's that the document holds. */
+  head: Head = { version: 0, hash: new Uint8Array() };
   private writer: Writer;
   private place: Place | undefined;
   private cursorSentMs = 0;
@@ -58,7 +59,6 @@ export class Conversation {
     }
   }
 
-  /** The last version of the host's that the document holds. */
   get version(): number {
     return this.head.version;
   }

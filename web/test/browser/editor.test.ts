@@ -1,0 +1,222 @@
+import { expect, test } from "vitest";
+import { attributesOf, type Conversation, spansOf } from "../../src/client";
+import { ALICE, BOB, CAROL, startConversation } from "../support/federation";
+import { Person } from "../support/person";
+
+/** A message as the host has it, with each span's attributes in braces. */
+function markup(conversation: Conversation, index = 0): string {
+  const spans = spansOf(conversation.document?.messages[index]?.items.slice() ?? []);
+  const names = (attributes: ReadonlyMap<string, string>) =>
+    [...attributes]
+      .map(([key, value]) => (key === "line" ? value : value === "1" ? key : `${key}=${value}`))
+      .sort();
+  return spans
+    .map(({ text, attributes }) =>
+      attributes.size > 0 ? `{${names(attributes).join(" ")}:${text}}` : text,
+    )
+    .join("");
+}
+
+async function bobComposes() {
+  const conversation = await startConversation([BOB]);
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.composer.click();
+  return { bob, stored: () => markup(conversation) };
+}
+
+test("Markdown-style typing gives all the rich text", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.type(
+    "# Plan\n**b** _i_ ~~s~~ `c` [docs](example.org/d) https://example.org/x max_pool_size\n- one\n",
+  );
+  await bob.press("Tab");
+  await bob.type("two\n\n\n1. first\n\n[] todo\n\n> said\n\n```a **b**");
+  await expect
+    .poll(stored)
+    .toBe(
+      "{h1:\n}Plan\n{bold:b} {italic:i} {strike:s} {code:c} {link=https://example.org/d:docs} " +
+        "{link=https://example.org/x:https://example.org/x} max_pool_size{bullet:\n}one{bullet indent:\n}two" +
+        "{number:\n}first{check:\n}todo{quote:\n}said{code:\n}a **b**",
+    );
+  await bob.page.locator("[data-line=check]").click({ position: { x: 8, y: 10 } });
+  await expect.poll(stored).toContain("{check checked:\n}todo");
+});
+
+test("the toolbar, shortcuts and the link dialog format the selection", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.type("one two three");
+  await bob.point(0, "one", "select");
+  await bob.button("Bold").click();
+  await bob.press("Control+u");
+  expect(await bob.button("Underline").getAttribute("aria-pressed")).toBe("true");
+  await bob.point(0, "three", "select");
+  await bob.press("Control+k");
+  await bob.page.getByLabel("Address").fill("javascript:alert(1)");
+  await bob.press("Enter");
+  await bob.reads("Give a web address");
+  await bob.page.getByLabel("Address").fill("example.org");
+  await bob.press("Enter", "Control+Shift+Digit8");
+  await expect
+    .poll(stored)
+    .toBe("{bullet:\n}{bold underline:one} two {link=https://example.org:three}");
+});
+
+test("pasting keeps structure and styles, and nothing that could run", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.paste({
+    "text/plain": "unused",
+    "text/html": `<b style="font-weight:normal"><h2>Steps</h2>
+      <ol><li><p><span style="font-weight:700">Drain</span> it</p><ul><li>gently</li></ul></li></ol>
+      <pre>a\n  b</pre>
+      <p><a href="javascript:alert(1)">bad</a> <a href="https://example.org/">good</a><script>alert(1)</script></p></b>`,
+  });
+  await expect
+    .poll(stored)
+    .toBe(
+      "{h2:\n}Steps{number:\n}{bold:Drain} it{bullet indent:\n}gently{code:\n}a{code:\n}  b\nbad {link=https://example.org/:good}",
+    );
+});
+
+test("copying within the app, and pasting plain text, lose nothing", async () => {
+  const conversation = await startConversation([BOB]);
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.composer.click();
+  await bob.paste({ "text/plain": "<b>a</b>\n\n  b" });
+  await bob.sees("<b>a</b>\n\n  b");
+  await bob.type("\n[x] **done**\nnext");
+  await bob.press("Control+a", "Control+c", "Control+Enter", "Control+v");
+  await expect
+    .poll(() => markup(conversation, 1))
+    .toBe("<b>a</b>\n\n  b{check checked:\n}{bold:done}{check:\n}next");
+});
+
+test("a paste larger than one delta reaches everyone; one too large is refused once", async () => {
+  const conversation = await startConversation([BOB]);
+  const bob = await Person.arrive(BOB, conversation.id);
+  const log = `${"x".repeat(199)}\n`.repeat(2000) + "end";
+  await bob.composer.click();
+  await bob.paste({ "text/plain": log });
+  await expect.poll(() => conversation.document?.messages[0]?.text === log).toBe(true);
+  await bob.paste({ "text/plain": "y".repeat(4_000_000) });
+  await bob.reads("more text than one message can hold");
+  await bob.type("!");
+  await expect.poll(() => conversation.document?.messages[0]?.text.slice(-5)).toBe("\nend!");
+});
+
+test("other people's markup and unsafe links stay plain text", async () => {
+  const text = '<img src="x" onerror="alert(1)">';
+  const { id } = await startConversation([BOB], (edits) => {
+    const message = edits.post(text);
+    edits.setAttribute("title", text);
+    edits.format(message, message.items.slice(), attributesOf({ link: "javascript:alert(1)" }));
+  });
+  const bob = await Person.arrive(BOB, id);
+  await bob.sees(text);
+  expect(await bob.page.locator("main a[href^=javascript], img[src=x]").count()).toBe(0);
+});
+
+test("remote edits during composition", async () => {
+  const { id } = await startConversation([BOB], (edits) => {
+    edits.post("The city is .\nSecond");
+    edits.post("Other");
+  });
+  const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];
+  const inputMethod = await bob.context.newCDPSession(bob.page);
+  const compose = (text: string) =>
+    inputMethod.send("Input.imeSetComposition", {
+      text,
+      selectionStart: text.length,
+      selectionEnd: text.length,
+    });
+
+  await bob.point(0, "city is ");
+  await compose("t");
+  await compose("とう");
+  await alice.sees("The city is とう.\nSecond", "Other");
+  await alice.point(0, "Second");
+  await alice.type(" line");
+  await alice.point(1, "Other");
+  await alice.type(" message");
+  await alice.point(0, "The ");
+  await alice.type("big ");
+  await alice.hasStatus("Saved");
+  await bob.sees("The city is とう.\nSecond", "Other message");
+  await compose("とうきょう");
+  await alice.sees("The big city is とうきょう.\nSecond line", "Other message");
+  await inputMethod.send("Input.insertText", { text: "東京" });
+
+  await bob.sees("The big city is 東京.\nSecond line", "Other message");
+  await bob.type("!");
+  await alice.sees("The big city is 東京!.\nSecond line", "Other message");
+});
+
+test("emoji next to emoji", async () => {
+  const { id } = await startConversation([BOB], (edits) => edits.post("a😀b🇯🇵👨‍👩‍👧c"));
+  const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];
+  await alice.point(0, "a");
+  await bob.point(0, "🇯🇵");
+  await Promise.all([alice.type("😁"), bob.press("Backspace")]);
+  await bob.sees("a😁😀b👨‍👩‍👧c");
+  await alice.page.reload();
+  await alice.sees("a😁😀b👨‍👩‍👧c");
+});
+
+test("undo among others", async () => {
+  const { id } = await startConversation([BOB], (edits) => edits.post("Note: "));
+  const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];
+  await bob.point(0, "Note: ");
+  await bob.press("Control+z");
+  await bob.type("the disk is full");
+  await alice.sees("Note: the disk is full");
+  await alice.point(0, "the ");
+  await alice.type("backup ");
+  await bob.sees("Note: the backup disk is full");
+
+  await bob.press("Control+z");
+  await alice.sees("Note: backup ");
+  await bob.press("Control+Shift+z");
+  await alice.sees("Note: the backup disk is full");
+  await bob.sees("Note: the backup disk is full");
+});
+
+test("the page holds still", async () => {
+  const lines = Array.from({ length: 120 }, (_, i) => `Line ${i}.`).join("\n");
+  const conversation = await startConversation([BOB, CAROL], (edits) => {
+    for (let i = 0; i < 150; i++) edits.post(`Message ${i}`);
+    edits.post(lines);
+  });
+  const carol = await Person.arrive(CAROL, conversation.id, { cuttable: true });
+  const bob = await Person.arrive(BOB, conversation.id);
+  const last = -1;
+  await bob.point(last, "Line 118.");
+  await bob.type(" mine");
+  await bob.point(last, "mine", "select");
+  const reading = bob.page.getByText("Line 60.", { exact: true });
+  await reading.evaluate((line) => line.scrollIntoView({ block: "center" }));
+  const topOf = async () => (await reading.boundingBox())?.y;
+  const top = await topOf();
+
+  await carol.point(last, "Line 70.");
+  const caret = bob.page.locator(".remote-caret[data-name=carol]");
+  const caretLine = () => caret.evaluate((element) => element.parentElement?.textContent);
+  await expect.poll(caretLine).toBe("Line 70.");
+  conversation.edit((edits) => {
+    const { messages } = edits.document;
+    const [first, long] = [messages[0], messages.at(-1)];
+    if (!first || !long) return;
+    for (let i = 0; i < 40; i++) edits.post("A reply far above", first.id);
+    edits.delete(long, long.items.slice(8, 24));
+    edits.insert(long, long.items.before(32), [{ text: "New\n".repeat(9), attributes: new Map() }]);
+    edits.insert(long, long.items.before(long.items.length), [
+      { text: " The end.", attributes: new Map() },
+    ]);
+  });
+  await bob.reads("The end.");
+
+  expect(await topOf()).toBe(top);
+  expect(await bob.page.evaluate(() => getSelection()?.toString())).toBe("mine");
+  expect(await caretLine()).toBe("Line 70.");
+  carol.linked = false;
+  await caret.waitFor({ state: "detached" });
+  expect(await topOf()).toBe(top);
+});

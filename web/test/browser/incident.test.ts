@@ -1,0 +1,101 @@
+// Goes through a whole incident, checks each screen's accessibility, and leaves pictures of them in
+// test-output/.
+import axe from "axe-core";
+import { expect, test } from "vitest";
+import { ALICE, BOB, CAROL } from "../support/federation";
+import { Person } from "../support/person";
+
+async function inspect(person: Person, name: string): Promise<void> {
+  await person.screenshot(name);
+  await person.page.evaluate(axe.source);
+  const { violations } = await person.page.evaluate<axe.AxeResults>("axe.run()");
+  const problems = violations.flatMap(({ id, nodes }) =>
+    nodes.map(({ html }) => `${name}: ${id}: ${html.slice(0, 120)}`),
+  );
+  expect.soft(problems).toEqual([]);
+}
+
+test("an incident, in light, in dark and on a phone", async () => {
+  const alice = await Person.arrive(ALICE, "", {
+    signedOut: true,
+    viewport: { width: 1280, height: 900 },
+  });
+  await alice.reads("Sign in to alpha.test");
+  await inspect(alice, "sign-in");
+  await alice.signIn();
+  await alice.reads("Work it out together");
+  await inspect(alice, "welcome");
+
+  // From here on, Alice uses only the keyboard.
+  await alice.press("c");
+  await alice.page.getByLabel("Title").waitFor();
+  await alice.type("Checkout errors in eu-west");
+  await alice.press("Tab");
+  await alice.type(`${BOB}, ${CAROL}`);
+  await inspect(alice, "new-conversation");
+  await alice.press("Enter");
+  await alice.composer.waitFor();
+  await inspect(alice, "empty-conversation");
+  await alice.type("## 12% of card payments fail since 09:14 UTC\n");
+  await alice.type(
+    "Calls to `/v2/charges` time out after 30 s. Wallets are **not** affected. Graphs are on the [payments board](example.org/board).\n",
+  );
+  await alice.type(
+    "[x] Page the gateway team at beta.test\nRoll back release 412\nUpdate the status page",
+  );
+  await alice.press("Control+Enter");
+  await alice.type("Mitigated: retries are capped, and errors are under 1% and falling.");
+  const id = new URL(alice.page.url()).hash.slice(2);
+
+  const bob = await Person.arrive(BOB, id, { colorScheme: "dark" });
+  await bob.reads("and falling");
+  await bob.message(0).getByRole("button", { name: "Reply" }).click();
+  await bob.type(
+    "Our connection pool has been full since your deploy:\n```09:14:02 pool exhausted (200/200)\n09:14:03 retry storm from alpha.test",
+  );
+  await bob.point(0, "after 30 s.");
+  await bob.button("Reply inline").click();
+  await bob.type("That is our idle limit. I can lower it to 5 s.");
+  await bob.choose(3, "Pin as summary");
+
+  const carol = await Person.arrive(CAROL, id, {
+    viewport: { width: 390, height: 760 },
+    deviceScaleFactor: 2,
+    isMobile: true,
+    hasTouch: true,
+  });
+  await carol.point(0, "Update the status page");
+  await carol.type(" and tell support");
+  await bob.point(0, "release 412", "select");
+  await alice.reads("tell support");
+  await alice.page.locator(".remote-selection").waitFor();
+  await alice.hasStatus("Saved");
+  await inspect(alice, "conversation");
+  await inspect(bob, "conversation-dark");
+  await inspect(carol, "conversation-phone");
+  expect(await carol.page.evaluate(() => document.documentElement.scrollWidth)).toBe(390);
+
+  await alice.press("Alt+ArrowUp", "Control+Shift+Enter");
+  await alice.type("Please do.");
+  await bob.reads("Please do.");
+  await alice.press("Escape", "?");
+  await inspect(alice, "shortcuts");
+
+  await bob.button("People: 3").click();
+  await inspect(bob, "people-dark");
+  await bob.press("Escape");
+  await bob.button("Conversation actions").click();
+  await bob.page.getByRole("menuitem").first().waitFor();
+  await inspect(bob, "menu-dark");
+  await bob.press("Escape");
+  await bob.button("Play back the history").click();
+  await bob.reads(/Version \d+ of/);
+  await inspect(bob, "playback-dark");
+
+  await carol.button("People: 3").tap();
+  await inspect(carol, "people-phone");
+  await carol.button("Close").tap();
+  await carol.page.getByRole("link", { name: "Back to the inbox" }).tap();
+  await carol.reads("Checkout errors in eu-west");
+  await inspect(carol, "inbox-phone");
+});

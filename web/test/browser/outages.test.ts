@@ -1,0 +1,120 @@
+import { expect, test } from "vitest";
+import { ALICE, BOB, CAROL, freeze, homeOf, saved, startConversation } from "../support/federation";
+import { Person } from "../support/person";
+
+const startWith = (address: string) =>
+  startConversation([address], (edits) => edits.post("Start."));
+
+test("while the host is down, typing is held, and it is saved with nobody there", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id);
+  const wake = freeze(homeOf(ALICE).pids);
+  await bob.point(0, "Start.");
+  await bob.type(" Still here.");
+  await bob.hasStatus("Held by your server");
+  await bob.reads("alpha.test is unreachable");
+  await bob.screenshot("host-unreachable");
+  await bob.page.close();
+
+  wake();
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. Still here.");
+  bob.page = await bob.newTab(conversation.id);
+  await bob.sees("Start. Still here.");
+  await bob.hasStatus("Saved");
+});
+
+test("unsent typing survives a reload, and is saved once", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" Typed offline.");
+  await bob.hasStatus("On this device");
+  await bob.reads("Your server is unreachable");
+  await bob.screenshot("offline");
+  await bob.page.reload();
+  await bob.reads("What you typed earlier is waiting");
+  expect(await bob.page.locator(".kept-text").innerText()).toBe("Typed offline.");
+
+  bob.linked = true;
+  await bob.sees("Start. Typed offline.");
+  await bob.point(0, "offline.");
+  await bob.type(" More.");
+  await expect
+    .poll(() => conversation.document?.messages[0]?.text)
+    .toBe("Start. Typed offline. More.");
+});
+
+test("another tab sends the typing of one that was closed", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, "", { cuttable: true });
+  await bob.reads("Work it out together");
+  bob.page = await bob.newTab(conversation.id);
+  await bob.point(0, "Start.");
+  bob.linked = false;
+  await bob.type(" Last words.");
+  await bob.page.close();
+
+  bob.linked = true;
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. Last words.");
+});
+
+test("unsent typing belongs to its account, and waits for it", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" From Bob.");
+  await bob.choose("Account and settings", "Add another account");
+  await bob.reads("Continue as");
+  bob.linked = true;
+  await bob.signIn("carol@beta.test");
+  await bob.reads("Work it out together");
+  await bob.page.goto(`/#/${conversation.id}`);
+  await bob.reads("you are not in it");
+  expect(await bob.page.getByText("From Bob").count()).toBe(0);
+  expect(conversation.document?.messages[0]?.text).toBe("Start.");
+
+  await bob.choose("Account and settings", `Switch to ${BOB}`);
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. From Bob.");
+});
+
+test("someone removed with unsent edits is told, and can copy them", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" My careful analysis.");
+  conversation.edit((edits) => edits.removeParticipant(BOB));
+  conversation.edit((edits) => edits.post("After Bob left"));
+  await saved(conversation);
+
+  bob.linked = true;
+  await bob.reads("You are no longer in this conversation");
+  await bob.hasStatus("Not all saved");
+  await bob.screenshot("refused");
+  expect(await bob.page.getByText("After Bob left").count()).toBe(0);
+  await bob.page.goto("/");
+  await bob.page.getByRole("button", { name: "Unsaved text" }).click();
+  await bob.button("Copy text").click();
+  expect(await bob.page.evaluate(() => navigator.clipboard.readText())).toBe(
+    "My careful analysis.",
+  );
+  await bob.button("Discard").click();
+  await bob.reads("There is none left");
+});
+
+test("when its node stops answering, the page carries on through another", async () => {
+  const conversation = await startWith(CAROL);
+  const carol = await Person.arrive(CAROL, conversation.id);
+  await carol.point(0, "Start.");
+  await carol.type(" abc");
+  freeze(homeOf(CAROL).pids.slice(0, 1));
+  await carol.type("def");
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. abcdef");
+  await carol.hasStatus("Saved");
+  const next = await startConversation([CAROL], (edits) =>
+    edits.post("Listed through another node"),
+  );
+  await carol.page.locator(`a[href="#/${next.id}"]`).waitFor();
+});

@@ -1,0 +1,62 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Person } from "../support/person";
+
+const KEY_GAP_MS = 130;
+const WHEEL_GAP_MS = 16;
+
+export function summary(samples: readonly number[]): string {
+  const sorted = samples.toSorted((a, b) => a - b);
+  const at = (share: number) => (sorted[Math.ceil(share * sorted.length) - 1] ?? NaN).toFixed(0);
+  return `p50 ${at(0.5)}, p99 ${at(0.99)}, max ${at(1)} ms (${sorted.length} samples)`;
+}
+
+/**
+ * For each key, the time from the browser receiving it until the page has drawn the next frame.
+ * Keys are sent on schedule, without waiting for the page.
+ */
+export async function typingDelays({ page }: Person, seconds: number): Promise<number[]> {
+  const probe = await page.evaluateHandle(() => {
+    const delays: number[] = [];
+    const onKey = ({ timeStamp }: Event) =>
+      requestAnimationFrame(() => {
+        const { port1, port2 } = new MessageChannel();
+        port1.onmessage = () => delays.push(performance.now() - timeStamp);
+        port2.postMessage("after the frame");
+      });
+    addEventListener("keypress", onKey, true);
+    return () => (removeEventListener("keypress", onKey, true), delays);
+  });
+  const presses: Promise<void>[] = [];
+  for (let i = 0; i < (seconds * 1000) / KEY_GAP_MS; i++) {
+    presses.push(page.keyboard.press(i % 6 === 5 ? "Space" : "Q"));
+    await sleep(KEY_GAP_MS);
+  }
+  await Promise.all(presses);
+  return probe.evaluate((stop) => stop());
+}
+
+/** The time between the page's frames while the wheel turns. At 60 frames a second it is 17 ms. */
+export async function scrollingFrames(
+  { page }: Person,
+  seconds: number,
+  stepPx: number,
+): Promise<number[]> {
+  await page.mouse.move(800, 400);
+  const frames = page.evaluate(async (seconds) => {
+    const gaps: number[] = [];
+    const frame = () => new Promise<number>(requestAnimationFrame);
+    for (let last = await frame(), end = last + seconds * 1000; last < end;) {
+      const now = await frame();
+      gaps.push(now - last);
+      last = now;
+    }
+    return gaps;
+  }, seconds);
+  const turns: Promise<void>[] = [];
+  for (const end = Date.now() + seconds * 1000; Date.now() < end;) {
+    turns.push(page.mouse.wheel(0, stepPx));
+    await sleep(WHEEL_GAP_MS);
+  }
+  await Promise.all(turns);
+  return frames;
+}
