@@ -37,7 +37,7 @@ did well (1.56 / 2.42).
 Three runs with ZGC and a heap free to grow to 4 GB had a p99 of 550 ms or more. One of them probably
 overloaded the benchmark's own six threads with 200 domains; it now has a thread for every five. A
 repeat with GC logging showed neither the delay nor an allocation stall. We suspect the first touch of new heap
-pages on a busy VM. With fixed, pre-touched heaps the delay did not return in eleven loaded runs, but the cause
+pages on a busy VM. With fixed, pre-touched heaps the delay did not return in ten loaded runs, but the cause
 is not proven.
 
 ## The tick
