@@ -8,6 +8,7 @@ import org.lattice.platform.DurableStore;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.log.Position;
 import org.lattice.replication.log.SettledMark;
+import org.lattice.replication.raft.Member;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -20,6 +21,9 @@ final class Applier {
 
   private static final int SLICE_ENTRIES = 64;
 
+  /** A rebuild is wasted if the log has moved on when it ends, so it gets a longer allowance. */
+  private static final int CATCH_UP_FACTOR = 8;
+
   /** Bounds the log's index in memory when entries are tiny. */
   private static final long MAX_ABSENCE_ENTRIES = 2_000_000;
 
@@ -27,13 +31,14 @@ final class Applier {
   private final ReplicaSettings settings;
   private final DiskLog log;
   private final DurableStore store;
+  private final Member member;
   private long applied;
   private Position settled;
   private long flushed;
   private boolean flushing;
-  private long everywhereIndex;
 
-  Applier(Scope scope, ReplicaSettings settings, DiskLog log, Position settled) {
+  Applier(Scope scope, ReplicaSettings settings, DiskLog log, Member member, Position settled) {
+    this.member = member;
     this.scope = scope;
     this.settings = settings;
     this.log = log;
@@ -51,8 +56,8 @@ final class Applier {
     return settled;
   }
 
-  void applySlice(ReplicatedLog.StateMachine machine, long commitIndex) {
-    long end = Math.min(commitIndex, applied + SLICE_ENTRIES);
+  void applySlice(ReplicatedLog.StateMachine machine) {
+    long end = Math.min(member.commitIndex(), applied + SLICE_ENTRIES);
     long startNanos = scope.nanos();
     while (applied < end && !scope.hasEnded()) {
       ByteString payload = log.read(applied + 1).payload();
@@ -65,10 +70,6 @@ final class Applier {
       }
     }
     log.uncache(applied);
-  }
-
-  void everywhere(long index) {
-    everywhereIndex = index;
   }
 
   void settle(long index) {
@@ -98,9 +99,9 @@ final class Applier {
 
   private void compact() {
     // A margin lets a sibling whose disk lost a little be repaired from the log.
-    long unwanted = Math.min(everywhereIndex, log.indexBefore(settings.flushBytes() / 2));
-    long tooOld =
-        Math.max(log.indexBefore(settings.absenceBytes()), log.last() - MAX_ABSENCE_ENTRIES);
+    long unwanted = Math.min(member.everywhereIndex(), log.indexBefore(settings.flushBytes() / 2));
+    long allowance = settings.absenceBytes() * (member.expectsEveryone() ? CATCH_UP_FACTOR : 1);
+    long tooOld = Math.max(log.indexBefore(allowance), log.last() - MAX_ABSENCE_ENTRIES);
     log.compact(Math.min(flushed, Math.max(unwanted, tooOld)));
   }
 }

@@ -45,8 +45,8 @@ final class Running implements Member.Owner {
     this.rebuild = rebuild;
     state = recovered.state;
     log = recovered.log;
-    applier = new Applier(scope, settings, log, recovered.settled);
     member = new Member(scope, state, log, this);
+    applier = new Applier(scope, settings, log, member, recovered.settled);
     donor = new Donor(scope, settings.sliceBytes(), this::describeStore);
   }
 
@@ -109,8 +109,8 @@ final class Running implements Member.Owner {
   public void advance() {
     // First, so that a deposed leader hears of it before it sees another's entries.
     publish();
-    applier.everywhere(member.everywhereIndex());
-    applier.applySlice(machine, member.commitIndex());
+
+    applier.applySlice(machine);
     publish();
     member.releaseBarriers();
     if (applier.applied() < member.commitIndex() && !sliceScheduled) {

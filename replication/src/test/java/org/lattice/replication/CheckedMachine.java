@@ -46,6 +46,10 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
     return applied;
   }
 
+  long term() {
+    return status.term();
+  }
+
   boolean isServing() {
     return status.serving();
   }

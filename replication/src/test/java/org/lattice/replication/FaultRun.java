@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.replication.SimulatedDomain.Node;
@@ -26,6 +27,9 @@ final class FaultRun {
     PAUSE,
     ONE_WAY_CUT,
     ISOLATION,
+    LINK_CUT,
+    CLOG,
+    QUICK_ELECTION,
     BAD_NETWORK,
     FULL_DISK,
     SLOW_DISK,
@@ -55,6 +59,8 @@ final class FaultRun {
   /** Each seed uses some of the faults, so that those few meet often. */
   private final List<Fault> faults = new ArrayList<>();
 
+  private final Duration usualDiskLatency;
+  private final Duration usualDelay;
   private int bad = NOBODY;
   private long badDisks;
   private long barriers;
@@ -64,23 +70,23 @@ final class FaultRun {
     domain = new SimulatedDomain(seed, nodeCount);
     random = domain.scheduler.random();
     domain.disks.forEach(disk -> copies.add(disk.copy()));
-    while (faults.size() < 6) {
+    usualDiskLatency = Duration.ofNanos(1L << random.nextInt(18, 27));
+    usualDelay = Duration.ofNanos(1L << random.nextInt(16, 25));
+    int kinds = random.nextInt(3, 9);
+    while (faults.size() < kinds) {
       faults.add(Fault.values()[random.nextInt(Fault.values().length)]);
     }
   }
 
   Outcome run() {
+    healAll();
     work();
     for (int i = 0; i < FAULTS; i++) {
-      domain.scheduler.runFor(Duration.ofNanos(random.nextLong(1L << random.nextInt(20, 32))));
+      awaitMoment();
       if (bad != NOBODY && domain.node(bad).machine().isServing()) {
         bad = NOBODY;
       }
-      int node =
-          random.nextBoolean()
-              ? random.nextInt(nodeCount)
-              : domain.leader().map(Node::number).orElse(random.nextInt(nodeCount));
-      inject(faults.get(random.nextInt(faults.size())), node);
+      inject(faults.get(random.nextInt(faults.size())), pickNode());
       if (random.nextInt(3) == 0) {
         mend(random.nextInt(nodeCount));
       }
@@ -88,6 +94,40 @@ final class FaultRun {
         healAll();
       }
     }
+    expectRecovery();
+    if (nodeCount > 1) {
+      loseOneNodeForGood();
+    }
+    domain.nodes.forEach(node -> barriers += node.machine().barriersRun);
+    return new Outcome(domain.history.size(), barriers, badDisks, domain.scheduler.eventsRun());
+  }
+
+  /** Most bugs need a fault just after a commit or a vote, which random times seldom hit. */
+  private void awaitMoment() {
+    int size = domain.history.size();
+    long terms = sumOfTerms();
+    BooleanSupplier moment =
+        switch (random.nextInt(8)) {
+          case 0, 1 -> () -> domain.history.size() > size;
+          case 2, 3 -> () -> sumOfTerms() > terms;
+          case 4 -> () -> bad != NOBODY && domain.node(bad).machine().isServing();
+          case 5 -> () -> true;
+          default -> () -> false;
+        };
+    domain.scheduler.runUntil(
+        moment, Duration.ofNanos(random.nextLong(1L << random.nextInt(24, 32))));
+  }
+
+  private long sumOfTerms() {
+    return domain.nodes.stream().mapToLong(node -> node.machine().term()).sum();
+  }
+
+  private int pickNode() {
+    int any = random.nextInt(nodeCount);
+    return random.nextInt(3) == 0 ? domain.leader().map(Node::number).orElse(any) : any;
+  }
+
+  private void expectRecovery() {
     healAll();
     // Delayed messages and slow jobs are still on their way.
     domain.runFor(5000);
@@ -99,9 +139,29 @@ final class FaultRun {
       domain.await("a node", () -> machine.isServing() && machine.applied() >= committed);
       int passed = machine.barriersRun;
       domain.await("a barrier", () -> machine.barriersRun > passed);
-      barriers += machine.barriersRun;
     }
-    return new Outcome(domain.history.size(), barriers, badDisks, domain.scheduler.eventsRun());
+  }
+
+  /** Two proven nodes must get on alone, whatever terms and logs the elections left them. */
+  private void loseOneNodeForGood() {
+    List<Integer> openings = openings();
+    List<Fault> passing = List.of(Fault.STEP_DOWN, Fault.QUICK_ELECTION, Fault.ONE_WAY_CUT);
+    for (int i = 0; i < 6; i++) {
+      awaitMoment();
+      inject(passing.get(random.nextInt(passing.size())), pickNode());
+    }
+    int lost = pickNode();
+    domain.losePower(lost);
+    domain.network.heal();
+    domain.runFor(1000);
+    int size = domain.history.size();
+    // A node that fell out of the log's reach starts over, and then rightly waits for both peers.
+    domain.await(
+        "progress by two", () -> domain.history.size() > size || !openings().equals(openings));
+  }
+
+  private List<Integer> openings() {
+    return domain.nodes.stream().map(node -> node.machine().openings).toList();
   }
 
   private void work() {
@@ -136,6 +196,15 @@ final class FaultRun {
       }
       case PAUSE -> domain.node(node).process().pause();
       case ONE_WAY_CUT -> domain.network.cut(random.nextInt(nodeCount), node);
+      case LINK_CUT -> {
+        int other = random.nextInt(nodeCount);
+        domain.network.cut(node, other);
+        domain.network.cut(other, node);
+      }
+      case CLOG ->
+          domain.network.clog(
+              node, random.nextInt(nodeCount), Duration.ofMillis(random.nextInt(2000)));
+      case QUICK_ELECTION -> domain.fakeDeath(node);
       case ISOLATION -> domain.network.isolate(node);
       case BAD_NETWORK -> {
         domain.network.setLoss(random.nextDouble(0.3));
@@ -175,7 +244,7 @@ final class FaultRun {
   private void mend(int node) {
     SimulatedStorage disk = domain.disks.get(node);
     disk.setFull(false);
-    disk.setLatency(Duration.ofMillis(1));
+    disk.setLatency(usualDiskLatency);
     domain.node(node).process().resume();
     if (!domain.node(node).process().isAlive()) {
       restart(node, disk);
@@ -186,7 +255,7 @@ final class FaultRun {
     domain.network.heal();
     domain.network.setLoss(0);
     domain.network.setStrays(0, Duration.ZERO);
-    domain.network.setDelay(Duration.ZERO, Duration.ofMillis(1));
+    domain.network.setDelay(Duration.ZERO, usualDelay);
     for (int node = 0; node < nodeCount; node++) {
       mend(node);
     }

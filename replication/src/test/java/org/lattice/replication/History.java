@@ -54,6 +54,12 @@ final class History {
     return hashes.headMap(index, true).size();
   }
 
+  synchronized History copyUpTo(long index) {
+    History copy = new History();
+    copy.hashes.putAll(hashes.headMap(index, true));
+    return copy;
+  }
+
   /** An operator gave up the entries after an index. */
   synchronized void rollBackTo(long index) {
     hashes.tailMap(index, false).clear();

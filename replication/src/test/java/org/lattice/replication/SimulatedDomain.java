@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.lattice.platform.Siblings;
 import org.lattice.platform.Storage;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedNetwork;
@@ -28,26 +29,26 @@ final class SimulatedDomain {
   final List<SimulatedStorage> disks = new ArrayList<>();
   final List<Node> nodes = new ArrayList<>();
 
+  private final List<Tap> taps = new ArrayList<>();
+
   SimulatedDomain(long seed, int nodeCount) {
     scheduler = new Scheduler(seed);
     network = new SimulatedNetwork(scheduler, nodeCount);
     for (int node = 0; node < nodeCount; node++) {
       disks.add(new SimulatedStorage(scheduler));
+      taps.add(new Tap());
     }
     for (int node = 0; node < nodeCount; node++) {
-      nodes.add(boot(node));
+      nodes.add(boot(node, history));
     }
   }
 
-  private Node boot(int node) {
+  private Node boot(int node, History history) {
     SimulatedProcess process = scheduler.newProcess("node " + node);
     Storage storage = disks.get(node).mount(process);
+    Siblings siblings = taps.get(node).watch(network.attach(node, 0, process), process);
     Replica log =
-        new Replica(
-            ReplicaSettings.small(node, disks.size()),
-            process,
-            network.attach(node, 0, process),
-            storage);
+        new Replica(ReplicaSettings.small(node, disks.size()), process, siblings, storage);
     CheckedMachine machine = new CheckedMachine(node, history, log, storage.store(), process);
     log.start(machine);
     return new Node(node, process, log, machine);
@@ -68,12 +69,29 @@ final class SimulatedDomain {
 
   void restart(int node) {
     kill(node);
-    nodes.set(node, boot(node));
+    nodes.set(node, boot(node, history));
   }
 
   void restart(int node, SimulatedStorage disk) {
-    disks.set(node, disk);
+    if (!disk.equals(disks.set(node, disk))) {
+      taps.set(node, new Tap());
+    }
     restart(node);
+  }
+
+  /** Starts a dead node on a disk whose history is not the domain's. */
+  void startStranger(int node, SimulatedStorage disk, History own) {
+    disks.set(node, disk);
+    nodes.set(node, boot(node, own));
+  }
+
+  /** Tells the others that a node's connections closed, though it lives. */
+  void fakeDeath(int node) {
+    for (int other = 0; other < taps.size(); other++) {
+      if (other != node) {
+        taps.get(other).disconnect(node);
+      }
+    }
   }
 
   SimulatedStorage emptyDisk() {

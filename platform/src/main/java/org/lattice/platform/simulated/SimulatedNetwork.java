@@ -66,6 +66,12 @@ public final class SimulatedNetwork {
     cut[from][to] = true;
   }
 
+  /** Holds what one node sends to another for a while, and then delivers it in order. */
+  public void clog(int from, int to, Duration duration) {
+    lastArrivalNanos[from][to] =
+        Math.max(lastArrivalNanos[from][to], scheduler.nanos() + duration.toNanos());
+  }
+
   /** Cuts a node off from the others, both ways. */
   public void isolate(int node) {
     for (int other = 0; other < nodeCount; other++) {

@@ -13,6 +13,7 @@ import org.lattice.replication.log.Position;
 import org.lattice.replication.log.SettledMark;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Rebuilding;
 import org.lattice.replication.proto.ReplicationProto.Report;
 import org.lattice.replication.proto.ReplicationProto.Slice;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
@@ -81,6 +82,8 @@ public final class Rebuild {
       Envelope.Builder answer = report.toBuilder();
       answer.getReportBuilder().setNonce(message.getProbe().getNonce());
       scope.send(peer, answer);
+    } else if (message.getAppend().getHeartbeat()) {
+      scope.send(peer, report.toBuilder().setRebuilding(Rebuilding.getDefaultInstance()));
     } else if (message.hasSliceRequest()) {
       Donor.decline(scope, peer, message.getSliceRequest());
     } else if (message.hasSlice()) {

@@ -29,6 +29,7 @@ final class Feed {
   private long windowStart;
   private long commitSent;
   private long heardNanos;
+  private long rebuildingNanos;
   private int attempt;
   private boolean absent;
 
@@ -40,6 +41,7 @@ final class Feed {
     log = parts.log();
     windowStart = sent;
     heardNanos = parts.scope().nanos();
+    rebuildingNanos = heardNanos;
   }
 
   long match() {
@@ -48,6 +50,16 @@ final class Feed {
 
   long heardNanos() {
     return heardNanos;
+  }
+
+  /** Whether the follower has lately been taking entries, or getting ready to. */
+  boolean isExpected() {
+    long now = parts.scope().nanos();
+    return Math.min(now - heardNanos, now - rebuildingNanos) < Timing.EXPECTED;
+  }
+
+  void onRebuilding() {
+    rebuildingNanos = parts.scope().nanos();
   }
 
   void sendEntries() {
@@ -88,12 +100,8 @@ final class Feed {
     long silentNanos = parts.scope().nanos() - heardNanos;
     absent |= silentNanos > Timing.CONTACT;
     if (silentNanos >= Timing.HEARTBEAT / 2) {
-      sendHeartbeat();
+      send(begin().setHeartbeat(true));
     }
-  }
-
-  void sendHeartbeat() {
-    send(begin().setHeartbeat(true));
   }
 
   void disconnected() {

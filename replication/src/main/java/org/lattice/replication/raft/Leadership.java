@@ -63,6 +63,10 @@ final class Leadership {
     return index;
   }
 
+  boolean expectsEveryone() {
+    return feeds.values().stream().allMatch(Feed::isExpected);
+  }
+
   /** For how long no follower has answered. */
   long silentNanos() {
     long now = parts.scope().nanos();

@@ -87,6 +87,11 @@ public final class Member {
     return everywhereIndex;
   }
 
+  /** This node leads, and a follower that lags is busy catching up, rather than away. */
+  public boolean expectsEveryone() {
+    return leadership != null && leadership.expectsEveryone();
+  }
+
   public boolean isLeading() {
     return leadership != null && owner.applied() >= leadership.openingIndex();
   }
@@ -199,6 +204,11 @@ public final class Member {
       case REFUSED -> {
         if (feed != null) {
           feed.onRefused(message.getRefused());
+        }
+      }
+      case REBUILDING -> {
+        if (leadership != null) {
+          leadership.feed(peer).onRebuilding();
         }
       }
       case RESIGNED -> {

@@ -19,6 +19,9 @@ final class Timing {
   /** The silence after which a leader resigns, and a node stops serving. */
   static final long CONTACT = MILLISECONDS.toNanos(1500);
 
+  /** The silence after which a leader keeps less log for a follower. */
+  static final long EXPECTED = MILLISECONDS.toNanos(10_000);
+
   /** How soon an unanswered request is repeated. */
   static final long RETRY = MILLISECONDS.toNanos(100);
 

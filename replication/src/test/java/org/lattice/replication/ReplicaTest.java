@@ -1,0 +1,293 @@
+package org.lattice.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.VerifyException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lattice.platform.simulated.SimulatedStorage;
+
+/** Stories of three nodes. Every time here is simulated, and so exact. */
+class ReplicaTest {
+  private final SimulatedDomain domain = new SimulatedDomain(1, 3);
+  private int leader;
+  private int follower;
+  private int other;
+
+  @BeforeEach
+  void startDomain() {
+    domain.commit(10, 100);
+    domain.converge();
+    leader = domain.awaitLeader();
+    follower = (leader + 1) % 3;
+    other = (leader + 2) % 3;
+  }
+
+  private ReplicatedLog.Status status(int node) {
+    return domain.node(node).log().status();
+  }
+
+  private void expectNewLeaderWithin(long millis) {
+    domain.scheduler.runUntil(
+        () -> {
+          assertThat(status(follower).serving() && status(other).serving()).isTrue();
+          return status(follower).leading() || status(other).leading();
+        },
+        Duration.ofMillis(millis));
+    assertThat(status(follower).leading() || status(other).leading()).isTrue();
+  }
+
+  @Test
+  void aKilledLeaderIsReplacedAtOnce() {
+    domain.kill(leader);
+    expectNewLeaderWithin(50);
+  }
+
+  @Test
+  void aPausedLeaderIsReplacedWithinASecond() {
+    domain.node(leader).process().pause();
+    expectNewLeaderWithin(1000);
+    domain.commit(3, 100);
+    domain.node(leader).process().resume();
+    domain.converge();
+    assertThat(status(leader).leading()).isFalse();
+  }
+
+  @Test
+  void aCutLeaderIsReplacedAndStopsServing() {
+    domain.network.isolate(leader);
+    expectNewLeaderWithin(1000);
+    domain.runFor(1000);
+    assertThat(status(leader).serving()).isFalse();
+    assertThat(status(leader).leading()).isFalse();
+  }
+
+  @Test
+  void aLeaderThatCannotHearResigns() {
+    domain.network.cut(follower, leader);
+    domain.network.cut(other, leader);
+    expectNewLeaderWithin(1900);
+  }
+
+  @Test
+  void steppingDownHandsOver() {
+    domain.node(leader).log().stepDown();
+    assertThat(domain.node(leader).machine().propose(10)).isFalse();
+    expectNewLeaderWithin(50);
+  }
+
+  @Test
+  void aFollowersTroublesDeposeNobody() {
+    long term = status(leader).term();
+    domain.node(follower).process().pause();
+    domain.runFor(5000);
+    domain.node(follower).process().resume();
+    domain.runFor(1000);
+    domain.network.cut(leader, follower);
+    domain.runFor(5000);
+    assertThat(status(follower).serving()).isFalse();
+    domain.network.heal();
+    domain.restart(follower);
+    domain.converge();
+    assertThat(status(leader).term()).isEqualTo(term);
+  }
+
+  @Test
+  void aStallOfTheWholeMachineKeepsTheLeader() {
+    long term = status(leader).term();
+    domain.nodes.forEach(node -> node.process().pause());
+    domain.runFor(1100);
+    domain.nodes.forEach(node -> node.process().resume());
+    domain.runFor(3000);
+    assertThat(status(leader).term()).isEqualTo(term);
+  }
+
+  @Test
+  void anEntryCostsThreeMessagesForEachFollower() {
+    long before = domain.network.messagesSent();
+    for (int i = 0; i < 1000; i++) {
+      domain.node(leader).machine().propose(100);
+      domain.runFor(3);
+    }
+    assertThat(domain.network.messagesSent() - before).isLessThanOrEqualTo(6 * 1000 + 4);
+    assertThat(domain.node(other).machine().applied()).isEqualTo(domain.history.lastIndex());
+  }
+
+  @Test
+  void barriersMadeTogetherShareARoundTrip() {
+    domain.runFor(10);
+    long before = domain.network.messagesSent();
+    CheckedMachine machine = domain.node(follower).machine();
+    for (int i = 0; i < 100; i++) {
+      machine.barrier();
+    }
+    domain.await("the barriers", () -> machine.barriersRun == 100);
+    assertThat(domain.network.messagesSent() - before).isEqualTo(2);
+  }
+
+  @Test
+  void aLeaderWithoutAMajorityTakesOnlySoMuch() {
+    domain.network.isolate(leader);
+    int accepted = 0;
+    while (domain.node(leader).machine().propose(1 << 20)) {
+      accepted++;
+    }
+    assertThat(accepted).isEqualTo(32);
+    domain.network.heal();
+    domain.await("the backlog", () -> domain.history.size() == 10 + 32);
+  }
+
+  @Test
+  void theLargestEntryIsReplicated() {
+    domain.commit(1, ReplicatedLog.MAX_ENTRY_BYTES - History.HEAD_BYTES);
+    domain.converge();
+    assertThatThrownBy(() -> domain.node(leader).machine().propose(ReplicatedLog.MAX_ENTRY_BYTES))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void theLogStaysShortWhileEveryNodeKeepsUp() {
+    for (int round = 0; round < 4; round++) {
+      domain.commit(5000, 10);
+      domain.restart(domain.awaitLeader());
+      domain.converge();
+    }
+    assertThat(domain.nodes)
+        .allSatisfy(node -> assertThat(node.log().figures().logBytes()).isLessThan(48 << 10));
+  }
+
+  @Test
+  void aNodeThatWasBrieflyAwayCatchesUpFromTheLog() {
+    domain.kill(follower);
+    domain.runFor(20_000);
+    domain.commit(70, 1000);
+    domain.restart(follower);
+    domain.converge();
+    assertThat(domain.node(follower).machine().openings).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeThatWasLongAwayIsRebuiltByTheOtherFollower() {
+    domain.kill(follower);
+    domain.runFor(20_000);
+    domain.commit(1000, 200);
+    domain.restart(follower);
+    domain.await(
+        "a rebuild", () -> status(follower).state().startsWith("rebuilding from node " + other));
+    domain.converge();
+    assertThat(domain.node(follower).machine().openings).isEqualTo(2);
+  }
+
+  @Test
+  void aRebuildSurvivesACrashAtEveryStep() {
+    domain.commit(1500, 100);
+    for (int steps = 0; steps < 70; steps++) {
+      domain.restart(follower, domain.emptyDisk());
+      domain.await("a rebuild", () -> status(follower).state().startsWith("rebuilding from"));
+      long crashAt = domain.scheduler.eventsRun() + steps;
+      domain.await("the crash", () -> domain.scheduler.eventsRun() >= crashAt);
+      domain.losePower(follower);
+      domain.restart(follower);
+      domain.converge();
+    }
+    assertThat(domain.node(follower).machine().applied()).isEqualTo(domain.history.lastIndex());
+  }
+
+  @Test
+  void anOldDiskCannotOutvoteTheOnlyOtherCopy() {
+    SimulatedStorage old = domain.disks.get(follower).copy();
+    domain.network.isolate(other);
+    domain.commit(5, 100);
+    domain.network.heal();
+    // The leader is heard just long enough to report its term.
+    domain.node(leader).process().pause();
+    domain.restart(follower, old);
+    domain.restart(leader);
+    domain.await("reports", () -> !status(follower).state().matches("opening|waiting.*"));
+    domain.kill(leader);
+    domain.runFor(10_000);
+    assertThat(domain.leader()).isEmpty();
+    assertThat(status(follower).state()).contains("needs all three");
+    domain.restart(leader);
+    domain.converge();
+    assertThat(domain.awaitLeader()).isEqualTo(leader);
+  }
+
+  @Test
+  void anEmptyDiskCannotReviveADeposedLeader() {
+    domain.node(leader).process().pause();
+    domain.network.isolate(leader);
+    domain.fakeDeath(leader);
+    domain.commit(5, 100);
+    int successor = domain.awaitLeader();
+    int emptied = 3 - leader - successor;
+    domain.node(leader).process().resume();
+    domain.network.heal();
+    domain.network.cut(leader, successor);
+    domain.network.cut(successor, leader);
+    domain.restart(emptied, domain.emptyDisk());
+    domain.await("reports", () -> !status(emptied).state().matches("opening|waiting.*"));
+    domain.network.isolate(successor);
+    int committed = domain.history.size();
+    assertThat(domain.node(leader).machine().propose(100)).isTrue();
+    domain.runFor(5000);
+    assertThat(domain.history.size()).isEqualTo(committed);
+    domain.network.heal();
+    domain.converge();
+  }
+
+  @Test
+  void twoRestartedNodesWaitForTheThirdUntilAnOperatorExcusesIt() {
+    domain.nodes.forEach(node -> domain.losePower(node.number()));
+    domain.restart(follower);
+    domain.restart(other);
+    domain.runFor(10_000);
+    assertThat(status(follower).state()).isEqualTo("waiting to hear from node " + leader);
+    domain.node(follower).log().proceedWithout(leader);
+    domain.commit(5, 100);
+    domain.converge();
+
+    domain.restart(other);
+    domain.runFor(10_000);
+    assertThat(status(other).state()).isEqualTo("waiting to hear from node " + leader);
+  }
+
+  @Test
+  void anExcusedNodeThatReturnsLosesWhatOnlyItHeld() {
+    long common = domain.history.lastIndex();
+    SimulatedStorage old = domain.disks.get(follower).copy();
+    domain.network.isolate(other);
+    domain.commit(5, 100);
+    domain.node(leader).process().pause();
+    domain.network.heal();
+    domain.network.isolate(leader);
+    domain.history.rollBackTo(common);
+    domain.restart(follower, old);
+    domain.runFor(3000);
+    domain.node(other).log().proceedWithout(leader);
+    domain.commit(20, 100);
+
+    domain.network.heal();
+    domain.node(leader).process().resume();
+    domain.await("a rebuild", () -> domain.node(leader).machine().openings == 2);
+    domain.converge();
+    assertThat(domain.node(leader).machine().applied()).isEqualTo(domain.history.lastIndex());
+  }
+
+  @Test
+  void aWorkingDomainRefusesTheOverride() {
+    assertThatThrownBy(() -> domain.node(leader).log().proceedWithout(other))
+        .hasMessageContaining("nothing to override");
+    assertThatThrownBy(() -> domain.node(leader).log().proceedWithout(leader))
+        .hasMessageContaining("not a sibling");
+  }
+
+  @Test
+  void anExceptionFromApplyStopsTheNode() {
+    domain.node(leader).log().propose(new byte[History.HEAD_BYTES]);
+    assertThatThrownBy(() -> domain.runFor(100)).isInstanceOf(VerifyException.class);
+    assertThat(status(leader).serving()).isFalse();
+  }
+}

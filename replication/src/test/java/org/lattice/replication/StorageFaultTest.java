@@ -1,0 +1,126 @@
+package org.lattice.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+import org.lattice.platform.Disk;
+import org.lattice.platform.simulated.SimulatedStorage;
+
+class StorageFaultTest {
+  @Test
+  void nothingCommitsWhileTwoDisksAreFullAndTheyHealByThemselves() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commit(10, 100);
+    domain.converge();
+    int leader = domain.awaitLeader();
+    domain.disks.get((leader + 1) % 3).setFull(true);
+    domain.disks.get((leader + 2) % 3).setFull(true);
+    domain.node(leader).machine().propose(3000);
+    domain.runFor(500);
+    assertThat(domain.history.size()).isEqualTo(10);
+    assertThat(domain.node((leader + 1) % 3).log().status().state()).contains("No space left");
+
+    domain.runFor(5000);
+    domain.disks.forEach(disk -> disk.setFull(false));
+    domain.commit(10, 100);
+    domain.converge();
+  }
+
+  @Test
+  void aLoneNodeStartsAfterAHalfWrittenRecord() {
+    SimulatedDomain domain = new SimulatedDomain(1, 1);
+    domain.commit(10, 100);
+    domain.disks.getFirst().setFull(true);
+    domain.node(0).machine().propose(3000);
+    domain.runFor(100);
+    domain.kill(0);
+    domain.disks.getFirst().setFull(false);
+    domain.restart(0);
+    domain.converge();
+    assertThat(domain.history.size()).isEqualTo(10);
+  }
+
+  @Test
+  void aDamagedLengthIsRepairedByTheLeader() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commit(10, 100);
+    domain.converge();
+    domain.kill(1);
+    damageALength(domain.disks.get(1));
+    domain.restart(1);
+    domain.converge();
+    assertThat(domain.node(1).machine().applied()).isEqualTo(domain.history.lastIndex());
+  }
+
+  @Test
+  void aLoneNodeNamesTheDamagedRecord() {
+    SimulatedDomain domain = new SimulatedDomain(1, 1);
+    domain.commit(10, 100);
+    domain.kill(0);
+    damageALength(domain.disks.getFirst());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      domain.restart(0);
+      assertThatThrownBy(() -> domain.runFor(1000))
+          .hasMessageContaining("log file segment-0 has a damaged record at byte 80");
+    }
+  }
+
+  @Test
+  void aLeaderThatMeetsDamageInItsLogStartsOver() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commit(10, 100);
+    domain.converge();
+    int leader = domain.awaitLeader();
+    int follower = (leader + 1) % 3;
+    damageALength(domain.disks.get(leader));
+    domain.restart(follower, domain.emptyDisk());
+    domain.await("a new start", () -> domain.node(leader).machine().openings == 2);
+    domain.commit(1, 100);
+    domain.converge();
+  }
+
+  @Test
+  void aNodeThatMeetsDamageInItsStoreRebuilds() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commit(100, 100);
+    domain.converge();
+    int leader = domain.awaitLeader();
+    var store = domain.disks.get(leader).store();
+    store.damage(domain.scheduler.random());
+    domain
+        .node(leader)
+        .process()
+        .execute(() -> store.scan(new byte[0], new byte[] {2}, (_, _) -> true));
+    domain.await("a rebuild", () -> domain.node(leader).machine().openings == 2);
+    domain.commit(1, 100);
+    domain.converge();
+    assertThat(store.isDamaged()).isFalse();
+  }
+
+  @Test
+  void aDamagedStoreIsKeptUntilASiblingOffersAnother() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commit(2000, 10);
+    domain.nodes.forEach(node -> domain.kill(node.number()));
+    SimulatedStorage disk = domain.disks.getFirst().copy();
+    disk.store().damage(domain.scheduler.random());
+    domain.restart(0, disk);
+    domain.runFor(20_000);
+    assertThat(domain.node(0).log().status().state()).contains("checksum mismatch");
+    assertThat(disk.store().isDamaged()).isTrue();
+    domain.restart(1);
+    domain.restart(2);
+    domain.converge();
+  }
+
+  /** The first start wrote the log's base to one file. Later records follow a header in another. */
+  private static void damageALength(SimulatedStorage storage) {
+    Disk.File file = storage.disk().open("segment-0");
+    int header = 44;
+    int emptyRecord = 36;
+    file.write(header + emptyRecord + 8, ByteBuffer.allocate(4).putInt(0x00ff_0000).flip());
+    file.sync();
+  }
+}

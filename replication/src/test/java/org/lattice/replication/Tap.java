@@ -1,0 +1,48 @@
+package org.lattice.replication;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.function.IntConsumer;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Siblings;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+
+/** Watches what the processes on one disk send: a restart must never take their term back. */
+final class Tap {
+  private int highestTerm;
+  private IntConsumer disconnect = _ -> {};
+
+  Siblings watch(Siblings siblings, Loop loop) {
+    return new Siblings() {
+      @Override
+      public void send(int node, byte[] message) {
+        check(message);
+        siblings.send(node, message);
+      }
+
+      @Override
+      public void listen(Receiver receiver) {
+        disconnect = node -> loop.execute(() -> receiver.disconnected(node));
+        siblings.listen(receiver);
+      }
+    };
+  }
+
+  void disconnect(int node) {
+    disconnect.accept(node);
+  }
+
+  private void check(byte[] bytes) {
+    try {
+      Envelope message = Envelope.parseFrom(bytes);
+      if (!message.hasSlice() && !message.hasSliceRequest()) {
+        verify(
+            message.getTerm() >= highestTerm, "term %s after %s", message.getTerm(), highestTerm);
+        highestTerm = message.getTerm();
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
