@@ -178,10 +178,12 @@ public final class Client {
 
   /** Puts a writer's deltas ahead of whatever is sent next. */
   void sendDeltas(Writer writer) {
-    if (connection.isOpen()) {
-      writer.flush(connection);
-      flushSoon();
-    }
+    writer.flush(connection);
+    flushSoon();
+  }
+
+  void sendAllDeltas() {
+    writers.values().forEach(this::flushSoon);
   }
 
   void flushSoon(Writer writer) {
@@ -200,7 +202,7 @@ public final class Client {
 
   private void flush() {
     flushQueued = false;
-    for (int i = 0; i < due.size() && connection.isOpen(); i++) {
+    for (int i = 0; i < due.size(); i++) {
       due.get(i).flush(connection);
     }
     due.clear();
@@ -213,10 +215,8 @@ public final class Client {
     send(ClientMessage.newBuilder().setHello(hello));
     List<OpenConversation> open = List.copyOf(conversations.values());
     open.forEach(OpenConversation::subscribe);
-    for (Writer writer : writers.values()) {
-      writer.rewind();
-      flushSoon(writer);
-    }
+    writers.values().forEach(Writer::rewind);
+    sendAllDeltas();
     if (watchingInbox) {
       watchInbox();
     }

@@ -28,6 +28,9 @@ final class Connection {
   /** A frame closes once it passes this, so it holds at most this and one more delta. */
   private static final int FRAME_BYTES = 128 << 10;
 
+  /** A node keeps 1 MiB while it checks the token, and then gives up on the client. */
+  private static final int EARLY_BYTES = 256 << 10;
+
   /** A node that welcomes clients and drops them at once must not make them spin. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -72,6 +75,11 @@ final class Connection {
     return attempt != null && attempt.welcomed;
   }
 
+  /** Whether a delta can be sent now. A large backlog waits for the welcome. */
+  boolean takesDeltas() {
+    return attempt != null && attempt.open && (attempt.welcomed || attempt.sentBytes < EARLY_BYTES);
+  }
+
   /** Adds a message to the next frame. Without a socket it is dropped: a new one starts afresh. */
   void send(ClientMessage message) {
     Attempt current = attempt;
@@ -83,6 +91,7 @@ final class Connection {
     }
     current.frame.addMessages(message);
     current.frameBytes += message.getSerializedSize();
+    current.sentBytes += message.getSerializedSize();
     if (current.frameBytes >= FRAME_BYTES) {
       flush();
     }
@@ -142,6 +151,7 @@ final class Connection {
     long silenceNanos;
     ClientFrame.@Nullable Builder frame;
     int frameBytes;
+    long sentBytes;
 
     Attempt(URI node) {
       this.node = node;
@@ -208,6 +218,7 @@ final class Connection {
       if (silenceNanos > 0) {
         setTimer(silenceNanos, this::checkSilence);
       }
+      client.sendAllDeltas();
       listener.connected(node);
     }
 

@@ -193,7 +193,6 @@ public final class OpenConversation {
   void writerRefused(Writer refused) {
     if (refused == writer) {
       dropPresence();
-      unsubscribe();
       startLoading(Math.max(version, refused.savedVersion()));
     }
   }
@@ -218,7 +217,6 @@ public final class OpenConversation {
     if (isEditable()) {
       // Closing and reopening at once can bring an answer to each Open. Carry on from the first.
       if (snapshot.getVersion() != version) {
-        unsubscribe();
         subscribe();
       }
       return;

@@ -124,7 +124,7 @@ final class Writer {
     if (deferral != null) {
       return;
     }
-    for (Pending next; (next = nextInWindow()) != null; ) {
+    for (Pending next; connection.takesDeltas() && (next = nextInWindow()) != null; ) {
       nextToSend = next.delta.number() + 1;
       connection.send(
           ClientMessage.newBuilder()

@@ -57,6 +57,17 @@ class SavingTest {
   }
 
   @Test
+  void holdsBackALargeBacklogUntilTheWelcome() {
+    bob.client.disconnect();
+    String paste = "x".repeat(3_000_000);
+    bob.append(paste);
+    bob.client.connect();
+    world.pass(25);
+    assertThat(bob.submittedBytes).isBetween(1L, 512L << 10);
+    world.assertEveryoneSees(paste);
+  }
+
+  @Test
   void boundsWhatIsSentButUnanswered() {
     bob.wire.deaf = true;
     String paste = "語".repeat(3_000_000);

@@ -1,7 +1,5 @@
 package org.lattice.load.replay;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +28,6 @@ import org.lattice.protocol.proto.ClientProto.Closed;
 final class Playback implements ConversationListener {
   private static final long MESSAGE = 1;
   private static final int MAX_UNSAVED_DELTAS = 2000;
-  private static final long REOPEN_NANOS = MILLISECONDS.toNanos(20);
 
   private enum Stage {
     CREATING,
@@ -203,11 +200,7 @@ final class Playback implements ConversationListener {
   private void reopen(Stage next, List<Seat> where) {
     closeAll();
     stage = next;
-    where.forEach(this::open);
-  }
-
-  private void open(Seat seat) {
-    open.put(seat, seat.client().open(id, head(), this));
+    where.forEach(seat -> open.put(seat, seat.client().open(id, head(), this)));
   }
 
   private void closeAll() {
@@ -272,20 +265,6 @@ final class Playback implements ConversationListener {
 
   @Override
   public void closed(Closed.Cause cause) {
-    if (cause != Closed.Cause.NOT_FOUND || (stage != Stage.OPENING && stage != Stage.READING)) {
-      finish("a server closed the conversation: " + cause);
-      return;
-    }
-    // The invitation has not reached that domain yet.
-    loop.schedule(REOPEN_NANOS, this::reopenClosed);
-  }
-
-  private void reopenClosed() {
-    for (Seat seat : seats) {
-      OpenConversation conversation = open.get(seat);
-      if (conversation != null && conversation.isClosed()) {
-        open(seat);
-      }
-    }
+    finish("a server closed the conversation: " + cause);
   }
 }
