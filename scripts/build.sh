@@ -19,7 +19,7 @@ locked() {
 
 maven() {
   need mvn maven
-  MAVEN_OPTS="--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
+  MAVEN_OPTS="-Djansi.noreset=true --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
     mvn -B -ntp -f "$root/pom.xml" "$@"
 }
 
@@ -65,7 +65,7 @@ build_web() {
   unless_unchanged web/node_modules "$(fingerprint web/package*.json)" \
     npm --prefix web ci --no-audit --no-fund --loglevel=error
   unless_unchanged web/dist "$(fingerprint web ./*/src/main/protobuf)" \
-    npm --prefix web run --silent build
+    npm --prefix web run --silent build -- --logLevel warn
 }
 
 # make_package FOLDER: an archive of the current build, with its links followed.

@@ -4,6 +4,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import org.lattice.cli.operate.AccountsCommand;
+import org.lattice.cli.operate.BackupCommand;
+import org.lattice.cli.operate.EndRecoveryCommand;
+import org.lattice.cli.operate.ExportCommand;
+import org.lattice.cli.operate.ProceedWithoutCommand;
+import org.lattice.cli.operate.ReplaceNodeCommand;
+import org.lattice.cli.operate.RestoreCommand;
+import org.lattice.cli.operate.ResumeCommand;
+import org.lattice.cli.operate.StatusCommand;
 import org.lattice.cli.trust.KeysCommand;
 import org.lattice.cli.trust.TrustCommand;
 import org.lattice.load.BenchCommand;
@@ -28,6 +37,15 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       NodeCommand.class,
       RelayCommand.class,
+      StatusCommand.class,
+      AccountsCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ReplaceNodeCommand.class,
+      ProceedWithoutCommand.class,
+      EndRecoveryCommand.class,
+      ResumeCommand.class,
+      ExportCommand.class,
       BenchCommand.class,
       ReplayCommand.class,
       PeersCommand.class,

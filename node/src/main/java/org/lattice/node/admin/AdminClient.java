@@ -2,6 +2,7 @@ package org.lattice.node.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -15,9 +16,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.node.ClientTls;
@@ -64,8 +68,17 @@ public final class AdminClient {
 
   /** Whether the node answers, and serves clients. */
   public boolean ready() {
+    return succeeds("/ready");
+  }
+
+  /** Whether the node answers at all. */
+  public boolean answers() {
+    return succeeds("/health");
+  }
+
+  private boolean succeeds(String path) {
     try {
-      send(request("/ready").timeout(QUICK)).close();
+      send(request(path).timeout(QUICK)).close();
       return true;
     } catch (IOException e) {
       return false;
@@ -223,7 +236,7 @@ public final class AdminClient {
     try {
       response = http.send(request.build(), BodyHandlers.ofInputStream());
     } catch (IOException e) {
-      throw new IOException(url + " does not answer (" + e + ")", e);
+      throw new IOException(url + " does not answer: " + reason(e), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -241,6 +254,16 @@ public final class AdminClient {
     } catch (JacksonException e) {
       throw new IOException(url + " gave an unreadable answer: " + e.getOriginalMessage(), e);
     }
+  }
+
+  /** The JDK's client leaves most of its exceptions without a message. */
+  private static String reason(IOException failure) {
+    Throwable root = Throwables.getRootCause(failure);
+    return switch (root) {
+      case UnresolvedAddressException _ -> "unknown host";
+      case ClosedChannelException _ -> "connection refused";
+      default -> Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
+    };
   }
 
   private static String accountPath(String name) {

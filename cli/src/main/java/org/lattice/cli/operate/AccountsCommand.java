@@ -1,0 +1,175 @@
+package org.lattice.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.Secrets;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.admin.AdminClient;
+import org.lattice.node.session.SignIn;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "accounts",
+    description = "Add and manage users, and their tokens.",
+    subcommands = {
+      AccountsCommand.Add.class,
+      AccountsCommand.Password.class,
+      AccountsCommand.Disable.class,
+      AccountsCommand.ListAll.class,
+      AccountsCommand.IssueToken.class,
+      AccountsCommand.ListTokens.class,
+      AccountsCommand.RevokeToken.class
+    })
+public final class AccountsCommand {
+  private static final int GENERATED_PASSWORD_LENGTH = 16;
+
+  abstract static class AboutOne extends DomainCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The part before the @.")
+    private String typed;
+
+    abstract void run(AdminClient node, String name, String address) throws IOException;
+
+    @Override
+    final int run(NodeConfig config) throws IOException {
+      String suffix = "@" + config.domain();
+      String address = typed.endsWith(suffix) ? typed : typed + suffix;
+      run(servingNode(config), address.substring(0, address.length() - suffix.length()), address);
+      return 0;
+    }
+
+    /** Never an argument, which other users of the machine could see. */
+    final void setPassword(AdminClient node, String name, boolean fromInput) throws IOException {
+      String password =
+          fromInput
+              ? new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine()
+              : Secrets.generate(GENERATED_PASSWORD_LENGTH);
+      if (password == null) {
+        throw new IOException("standard input is empty");
+      }
+      node.putAccounts(List.of(new Admin.NewAccount(name, password, null)));
+      if (!fromInput) {
+        out().println("Password: " + password);
+      }
+    }
+  }
+
+  @Command(name = "add", description = "Add an account, and print its random password.")
+  static final class Add extends AboutOne {
+    static final class Choice {
+      @Option(names = "--password-stdin", description = "Read the password from standard input.")
+      boolean fromInput;
+
+      @Option(names = "--no-password", description = "For a program, which will use a token.")
+      boolean none;
+    }
+
+    @ArgGroup private Choice choice = new Choice();
+
+    @Override
+    void run(AdminClient node, String name, String address) throws IOException {
+      if (node.account(name).isPresent()) {
+        throw new IOException(address + " exists already; lattice accounts password resets it");
+      }
+      if (choice.none) {
+        node.putAccounts(List.of(new Admin.NewAccount(name, null, null)));
+      } else {
+        setPassword(node, name, choice.fromInput);
+      }
+      out().println("Added " + address);
+    }
+  }
+
+  @Command(name = "password", description = "Give an account a new password, and enable it.")
+  static final class Password extends AboutOne {
+    @Option(names = "--password-stdin", description = "Read the password from standard input.")
+    private boolean fromInput;
+
+    @Override
+    void run(AdminClient node, String name, String address) throws IOException {
+      if (node.account(name).isEmpty()) {
+        throw new IOException("there is no account " + address);
+      }
+      setPassword(node, name, fromInput);
+      for (Accounts.Token token : node.tokens(name)) {
+        if (token.label().equals(SignIn.LABEL)) {
+          node.revokeToken(name, token.id());
+        }
+      }
+      out().println("Changed the password of " + address + ", and ended its sign-ins");
+    }
+  }
+
+  @Command(name = "disable", description = "Take away an account's password and tokens.")
+  static final class Disable extends AboutOne {
+    @Override
+    void run(AdminClient node, String name, String address) throws IOException {
+      node.disable(name);
+      out().println("Disabled " + address);
+    }
+  }
+
+  @Command(name = "list", description = "List the accounts.")
+  static final class ListAll extends DomainCommand {
+    @Override
+    int run(NodeConfig config) throws IOException {
+      AdminClient node = servingNode(config);
+      for (List<Admin.Account> page = node.accounts("");
+          !page.isEmpty() && !out().checkError();
+          page = node.accounts(page.getLast().name())) {
+        for (Admin.Account account : page) {
+          String note =
+              account.disabled() ? "\tdisabled" : account.hasPassword() ? "" : "\tno password";
+          out().print(account.name() + "@" + config.domain() + note + "\n");
+        }
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "token", description = "Make a token for a program, and print it once.")
+  static final class IssueToken extends AboutOne {
+    @Option(names = "--label", paramLabel = "TEXT", description = "What it is for.")
+    private String label = "";
+
+    @Override
+    void run(AdminClient node, String name, String address) throws IOException {
+      out().println(node.issueToken(name, label).token());
+    }
+  }
+
+  @Command(name = "tokens", description = "List an account's tokens and sign-ins.")
+  static final class ListTokens extends AboutOne {
+    @Override
+    void run(AdminClient node, String name, String address) throws IOException {
+      Table table = new Table("ID", "CREATED", "LABEL");
+      for (Accounts.Token token : node.tokens(name)) {
+        Instant created = Instant.ofEpochMilli(token.createdMillis());
+        table.add(token.id(), created.truncatedTo(ChronoUnit.SECONDS), token.label());
+      }
+      out().print(table);
+    }
+  }
+
+  @Command(name = "revoke", description = "Revoke one token, and end its sessions.")
+  static final class RevokeToken extends AboutOne {
+    @Parameters(index = "1", paramLabel = "ID", description = "From lattice accounts tokens.")
+    private String id;
+
+    @Override
+    void run(AdminClient node, String name, String address) throws IOException {
+      node.revokeToken(name, id);
+      out().println("Revoked");
+    }
+  }
+}

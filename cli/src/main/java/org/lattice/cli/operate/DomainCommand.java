@@ -1,0 +1,67 @@
+package org.lattice.cli.operate;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.lattice.network.config.ConfigException;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.AdminClient;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command that finds a domain through the configuration file of one of its nodes. */
+abstract class DomainCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = {"-c", "--config"},
+      paramLabel = "FILE",
+      defaultValue = "${env:LATTICE_CONFIG:-/etc/lattice/node.toml}",
+      description = "A node's TOML file (default: $LATTICE_CONFIG, or /etc/lattice/node.toml).")
+  private Path file;
+
+  /** Returns the exit status. */
+  abstract int run(NodeConfig config) throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws ConfigException, IOException, InterruptedException {
+    try {
+      return run(NodeConfig.read(file));
+    } finally {
+      out().flush();
+    }
+  }
+
+  final PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  final PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+
+  /** The configuration's own node if it serves, or else a sibling that does. */
+  static AdminClient servingNode(NodeConfig config) throws IOException {
+    for (int i = 0; i < config.nodes().size(); i++) {
+      AdminClient node = AdminClient.of(config, (config.index() + i) % config.nodes().size());
+      if (node.ready()) {
+        return node;
+      }
+    }
+    throw new IOException("no node of " + config.domain() + " is serving; see lattice status");
+  }
+
+  static List<Integer> servingSiblings(NodeConfig config) throws IOException {
+    List<Integer> serving = new ArrayList<>();
+    for (int node = 0; node < config.nodes().size(); node++) {
+      if (node != config.index() && AdminClient.of(config, node).ready()) {
+        serving.add(node);
+      }
+    }
+    return serving;
+  }
+}

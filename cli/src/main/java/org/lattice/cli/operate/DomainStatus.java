@@ -1,0 +1,147 @@
+package org.lattice.cli.operate;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.lead.PeerStatus;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.AdminClient;
+import org.lattice.node.admin.NodeStatus;
+
+/** What each of a domain's nodes says of itself, and what that adds up to. */
+record DomainStatus(String domain, List<Answer> nodes) {
+  /** A node's status, or else why there is none. */
+  record Answer(int node, URI url, @Nullable NodeStatus status, @Nullable String error) {
+    String state() {
+      return status == null ? "down" : status.state();
+    }
+  }
+
+  /** Asks all the nodes at once, so that a hung one costs only its own timeout. */
+  static DomainStatus ask(NodeConfig config, List<AdminClient> clients) {
+    List<CompletableFuture<Answer>> answers =
+        IntStream.range(0, clients.size())
+            .mapToObj(
+                node ->
+                    CompletableFuture.supplyAsync(
+                        () -> ask(node, config.nodes().get(node).url(), clients.get(node)),
+                        Thread::startVirtualThread))
+            .toList();
+    return new DomainStatus(
+        config.domain(), answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  private static Answer ask(int node, URI url, AdminClient client) {
+    try {
+      return new Answer(node, url, client.status(), null);
+    } catch (IOException e) {
+      return new Answer(node, url, null, e.getMessage());
+    }
+  }
+
+  /** Any one node can be stopped. */
+  boolean allServing() {
+    return serving() == nodes.size() && leader().isPresent();
+  }
+
+  /** One line, to show progress. */
+  String brief() {
+    return nodes.stream().map(a -> "node " + a.node() + ": " + a.state()).collect(joining("; "));
+  }
+
+  String describe() {
+    StringBuilder text = new StringBuilder(headline()).append("\n\n").append(nodeTable());
+    for (Answer answer : nodes) {
+      NodeStatus status = answer.status();
+      for (String problem :
+          status == null ? List.of(String.valueOf(answer.error())) : status.problems()) {
+        text.append("node ").append(answer.node()).append(": ").append(problem).append('\n');
+      }
+    }
+    leader().ifPresent(leader -> describeFederation(leader, text));
+    return text.toString();
+  }
+
+  private Stream<NodeStatus> statuses() {
+    return nodes.stream().map(Answer::status).filter(Objects::nonNull);
+  }
+
+  private long serving() {
+    return statuses().filter(NodeStatus::serving).count();
+  }
+
+  private Optional<NodeStatus> leader() {
+    return statuses().filter(NodeStatus::leading).max(comparingLong(NodeStatus::term));
+  }
+
+  private String headline() {
+    return "%s: %d of %d nodes serving, %s"
+        .formatted(
+            domain,
+            serving(),
+            nodes.size(),
+            leader().map(l -> "node " + l.node() + " leads term " + l.term()).orElse("no leader"));
+  }
+
+  private Table nodeTable() {
+    Table table = new Table("NODE", "URL", "CLIENTS", "OPEN", "LAG", "STATE");
+    for (Answer answer : nodes) {
+      NodeStatus status = answer.status();
+      String lag =
+          leader()
+              .map(leader -> leader.log().siblingLagEntries().get(answer.node()))
+              .map(String::valueOf)
+              .orElse("-");
+      table.add(
+          answer.node(),
+          answer.url(),
+          status == null ? "-" : status.counters().clients(),
+          status == null ? "-" : status.counters().openConversations(),
+          lag,
+          answer.state());
+    }
+    return table;
+  }
+
+  private static void describeFederation(NodeStatus leader, StringBuilder text) {
+    Table peers = new Table("PEER", "STATE", "ROUND TRIP", "LOSS", "OUTBOX", "LAG", "LAST ERROR");
+    for (PeerStatus peer : leader.peers()) {
+      peers.add(
+          peer.domain(),
+          !peer.reachable() ? "unreachable" : peer.settled() ? "in step" : "exchanging",
+          String.format(Locale.ROOT, "%.0f ms", peer.roundTripMillis()),
+          String.format(Locale.ROOT, "%.1f%%", 100 * peer.loss()),
+          peer.outbox(),
+          peer.missing(),
+          peer.lastError());
+    }
+    text.append('\n').append(leader.peers().isEmpty() ? "No other domain is in touch.\n" : peers);
+
+    if (!leader.stopped().isEmpty()) {
+      Table stopped = new Table("STOPPED CONVERSATION", "WAITS FOR", "REASON");
+      leader
+          .stopped()
+          .forEach(
+              s ->
+                  stopped.add(
+                      s.conversation(), s.fork() ? "lattice resume" : "its host", s.reason()));
+      text.append('\n').append(stopped);
+    }
+    if (!leader.unreported().isEmpty()) {
+      text.append("\nRestored from a backup. Conversations shared with these domains take no edits")
+          .append(" until they report,\nor until lattice end-recovery: ")
+          .append(String.join(", ", leader.unreported()))
+          .append('\n');
+    }
+  }
+}

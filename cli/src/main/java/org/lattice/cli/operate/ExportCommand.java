@@ -1,0 +1,25 @@
+package org.lattice.cli.operate;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.AdminClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Save one conversation's signed history.")
+public final class ExportCommand extends DomainCommand {
+  @Parameters(index = "0", paramLabel = "CONVERSATION", description = "As host-domain/name.")
+  private String conversation;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "A new file.")
+  private Path file;
+
+  @Override
+  int run(NodeConfig config) throws IOException {
+    AdminClient node = servingNode(config);
+    long bytes = Download.save(file, out -> node.export(conversation, out), new Progress(err()));
+    out().printf("Saved %s to %s (%s).%n", conversation, file, Progress.megabytes(bytes));
+    return 0;
+  }
+}

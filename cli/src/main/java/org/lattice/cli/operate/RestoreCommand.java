@@ -1,0 +1,42 @@
+package org.lattice.cli.operate;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.lattice.node.BackupFile;
+import org.lattice.node.NodeConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Take a stopped domain back to a backup.",
+      "Run it on each node with the same file, then start them. Old data is set aside."
+    })
+public final class RestoreCommand extends DomainCommand {
+  @Parameters(paramLabel = "FILE", description = "From lattice backup.")
+  private Path file;
+
+  @Override
+  int run(NodeConfig config) throws IOException {
+    List<Integer> serving = servingSiblings(config);
+    if (!serving.isEmpty()) {
+      throw new IOException(
+          ("node %d is serving. To repair one node, use lattice replace-node. To take the whole"
+                  + " domain back to the backup, stop every node first")
+              .formatted(serving.getFirst()));
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      BackupFile.restore(config, new Progress(err()).reading(in, Files.size(file)))
+          .ifPresent(aside -> out().println("The old data is in " + aside));
+    }
+    out()
+        .printf(
+            "Restored node %d. Restore the others from the same file, then start all.%n",
+            config.index());
+    return 0;
+  }
+}

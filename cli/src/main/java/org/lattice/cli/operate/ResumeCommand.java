@@ -1,0 +1,19 @@
+package org.lattice.cli.operate;
+
+import java.io.IOException;
+import org.lattice.node.NodeConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "resume", description = "Follow a conversation again after it stopped at a fork.")
+public final class ResumeCommand extends DomainCommand {
+  @Parameters(paramLabel = "CONVERSATION", description = "As lattice status names it.")
+  private String conversation;
+
+  @Override
+  int run(NodeConfig config) throws IOException {
+    servingNode(config).resume(conversation);
+    out().println("Resumed. It stops again if its host's history still conflicts with ours.");
+    return 0;
+  }
+}

@@ -1,0 +1,52 @@
+package org.lattice.cli.operate;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.AdminClient;
+import org.lattice.node.http.Json;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {
+      "Show a domain's leader, nodes and peers.",
+      "Exits 0 only if every node is serving."
+    })
+public final class StatusCommand extends DomainCommand {
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "First wait up to this long for every node to serve, showing progress.")
+  private int waitSeconds;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Override
+  int run(NodeConfig config) throws IOException, InterruptedException {
+    List<AdminClient> clients = new ArrayList<>();
+    for (int node = 0; node < config.nodes().size(); node++) {
+      clients.add(AdminClient.of(config, node));
+    }
+    long deadline = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
+    Progress progress = new Progress(err());
+    DomainStatus status = DomainStatus.ask(config, clients);
+    while (!status.allServing() && System.nanoTime() - deadline < 0) {
+      progress.show(status::brief);
+      Thread.sleep(POLL);
+      status = DomainStatus.ask(config, clients);
+    }
+    out()
+        .print(
+            json
+                ? Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status) + "\n"
+                : status.describe());
+    return status.allServing() ? 0 : 1;
+  }
+}
