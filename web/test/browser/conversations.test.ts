@@ -100,7 +100,7 @@ test("a private reply reaches only its own people", async () => {
   await bob.button("Start private reply").click();
   await bob.reads("Only the people here can see it");
   await bob.type("It was me");
-  const id = new URL(bob.page.url()).hash.slice(2);
+  const id = bob.conversation;
 
   await alice.page.locator(".private-reply", { hasText: "It was me" }).click();
   await alice.sees("It was me");

@@ -45,7 +45,7 @@ test("an incident, in light, in dark and on a phone", async () => {
   );
   await alice.press("Control+Enter");
   await alice.type("Mitigated: retries are capped, and errors are under 1% and falling.");
-  const id = new URL(alice.page.url()).hash.slice(2);
+  const id = alice.conversation;
 
   const bob = await Person.arrive(BOB, id, { colorScheme: "dark" });
   await bob.reads("and falling");

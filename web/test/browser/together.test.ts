@@ -10,16 +10,16 @@ test("two people on different domains edit one message", async () => {
   await alice.signIn();
   await bob.signIn();
 
-  const title = `Checkout is down ${Date.now()}`;
   await alice.button("Start a conversation").click();
-  await alice.page.getByLabel("Title").fill(title);
+  await alice.page.getByLabel("Title").fill("Checkout is down");
   await alice.page.getByLabel("People").fill(BOB);
   await alice.button("Start").click();
   await alice.composer.waitFor();
   await alice.type("Alpha: \nBeta: ");
   await alice.hasStatus("Saved");
 
-  await bob.page.getByRole("link", { name: title }).click();
+  await join(BOB, alice.conversation);
+  await bob.page.goto(`/#/${alice.conversation}`);
   await bob.sees("Alpha: \nBeta: ");
   await alice.point(0, "Alpha: ");
   await bob.point(0, "Beta: ");

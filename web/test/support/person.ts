@@ -90,6 +90,11 @@ export class Person {
     return this.message(index).getByRole("textbox");
   }
 
+  /** The id of the conversation that is open. */
+  get conversation(): string {
+    return new URL(this.page.url()).hash.slice(2);
+  }
+
   get composer(): Locator {
     return this.page.getByRole("textbox", { name: "New message" });
   }
