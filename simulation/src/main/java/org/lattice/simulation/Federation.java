@@ -32,6 +32,8 @@ public final class Federation {
   private final Map<String, SimulatedDomain> domains = new LinkedHashMap<>();
   private final Map<String, Credentials> accounts = new LinkedHashMap<>();
 
+  private Observer observer = Observer.NONE;
+
   /** How nodes differ from production's. */
   public record Options(UnaryOperator<Settings> settings, IntFunction<ReplicaSettings> replica) {
     public static final Options PRODUCTION =
@@ -63,6 +65,11 @@ public final class Federation {
     return federation;
   }
 
+  /** Call it before anything runs. */
+  public void observe(Observer watching) {
+    observer = watching;
+  }
+
   public Scheduler scheduler() {
     return scheduler;
   }
@@ -87,7 +94,7 @@ public final class Federation {
 
   /** A new client. Its account is created if need be. */
   public User user(String address) {
-    return user(address, accounts.size() % SimulatedDomain.NODES, new ClientListener() {});
+    return user(address, accounts.size() % SimulatedDomain.NODES, observer.client(address));
   }
 
   public User user(String address, int firstNode, ClientListener listener) {
@@ -129,6 +136,10 @@ public final class Federation {
     if (!scheduler.runUntil(condition, limit)) {
       throw new AssertionError("waited " + limit + " in vain until " + what);
     }
+  }
+
+  Observer observer() {
+    return observer;
   }
 
   Options options() {

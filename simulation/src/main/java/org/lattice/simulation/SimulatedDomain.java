@@ -1,5 +1,9 @@
 package org.lattice.simulation;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +13,12 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Settings;
+import org.lattice.domain.admin.Restore;
+import org.lattice.platform.Storage;
 import org.lattice.platform.simulated.SimulatedNetwork;
+import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.Backup;
+import org.lattice.replication.Replica;
 
 /** Three nodes and the network between them. */
 public final class SimulatedDomain {
@@ -61,6 +70,42 @@ public final class SimulatedDomain {
   public SimulatedNode leader() {
     federation.await(name + " has a leader", () -> currentLeader().isPresent());
     return currentLeader().orElseThrow();
+  }
+
+  /** Takes a backup as an operator does. It may never complete if the node fails meanwhile. */
+  public CompletableFuture<byte[]> backUp(SimulatedNode node) {
+    Replica replica = node.replica();
+    return node.domain()
+        .operator()
+        .flush()
+        .thenApply(
+            _ -> {
+              ByteArrayOutputStream out = new ByteArrayOutputStream();
+              try (Backup backup = replica.backup()) {
+                backup.writeTo(out);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+              return out.toByteArray();
+            });
+  }
+
+  /** Throws every disk away. The first {@code restoredNodes} get the backup; the rest are empty. */
+  public void restore(byte[] backup, int restoredNodes) {
+    nodes.forEach(SimulatedNode::kill);
+    federation.observer().restored(name);
+    for (SimulatedNode node : nodes) {
+      SimulatedStorage disk = new SimulatedStorage(federation.scheduler());
+      if (node.number() < restoredNodes) {
+        try {
+          Storage storage = disk.mount(federation.scheduler().newProcess("restore"));
+          Backup.restore(new ByteArrayInputStream(backup), storage, Restore::prepare);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      node.restart(disk);
+    }
   }
 
   /** Makes a call on the leader, and runs until it is answered. */

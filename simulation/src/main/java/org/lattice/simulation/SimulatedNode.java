@@ -1,5 +1,7 @@
 package org.lattice.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import org.lattice.domain.Domain;
 import org.lattice.domain.Settings;
 import org.lattice.platform.Storage;
@@ -79,9 +81,18 @@ public final class SimulatedNode {
     life = boot();
   }
 
+  @Override
+  public String toString() {
+    return settings.domain() + "/" + settings.node();
+  }
+
+  private void opened() {
+    federation.observer().opened(this, requireNonNull(domain().live()).ledger());
+  }
+
   private Life boot() {
     int node = settings.node();
-    SimulatedProcess process = federation.scheduler().newProcess(settings.domain() + "/" + node);
+    SimulatedProcess process = federation.scheduler().newProcess(toString());
     Storage mounted = storage.mount(process);
     Replica replica =
         new Replica(
@@ -95,7 +106,7 @@ public final class SimulatedNode {
             new Domain.Parts(
                 process,
                 mounted.store(),
-                replica,
+                new WatchedLog(replica, this::opened),
                 owner.network().attach(node, DOMAIN_CHANNEL, process),
                 federation.relay().attach(settings.domain(), process),
                 federation.trust().keyring(settings.domain())));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,13 @@ public final class SimulatedRelay {
     uplink.send(parcel);
   }
 
+  /** Tells a domain that its connection to the relay is new. */
+  public void reconnect(String domain) {
+    for (Port port : claimants.getOrDefault(domain, List.of())) {
+      port.tell(RelayPort.Receiver::reconnected);
+    }
+  }
+
   /** Connects a process as one of a domain's nodes. */
   public RelayPort attach(String domain, SimulatedProcess process) {
     return new Port(domain, process);
@@ -59,7 +67,7 @@ public final class SimulatedRelay {
     ports.removeIf(port -> !port.process.isAlive());
     ports.stream()
         .max((a, b) -> Long.compare(a.term, b.term))
-        .ifPresent(port -> port.deliver(parcel));
+        .ifPresent(port -> port.tell(receiver -> receiver.receive(parcel.from(), parcel.frame())));
   }
 
   private final class Port implements RelayPort {
@@ -95,11 +103,11 @@ public final class SimulatedRelay {
       claimants.getOrDefault(domain, new ArrayList<>()).remove(this);
     }
 
-    void deliver(Parcel parcel) {
+    void tell(Consumer<Receiver> news) {
       process.execute(
           () -> {
             if (receiver != null) {
-              receiver.receive(parcel.from(), parcel.frame());
+              news.accept(receiver);
             }
           });
     }

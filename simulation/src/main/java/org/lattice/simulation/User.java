@@ -20,12 +20,13 @@ public final class User {
   private static final ConversationListener DEAF = new ConversationListener() {};
 
   private final Federation federation;
+  private final SimulatedProcess process;
   private final SimulatedTransport transport;
   private final Client client;
 
   User(Federation federation, Credentials credentials, int firstNode, ClientListener listener) {
     this.federation = federation;
-    SimulatedProcess process = federation.scheduler().newProcess(credentials.address());
+    this.process = federation.scheduler().newProcess(credentials.address());
     this.transport = new SimulatedTransport(federation, process);
     var urls = new ArrayList<>(federation.domain(Names.domainOf(credentials.address())).urls());
     Collections.rotate(urls, -firstNode);
@@ -39,6 +40,10 @@ public final class User {
 
   public Client client() {
     return client;
+  }
+
+  public SimulatedProcess process() {
+    return process;
   }
 
   public SimulatedTransport transport() {

@@ -1,0 +1,117 @@
+package org.lattice.simulation.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.lattice.simulation.check.BrokenPromise.require;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.lattice.client.ClientListener;
+import org.lattice.client.OpenConversation;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Refusals;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.FederationProto;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.Observer;
+import org.lattice.simulation.SimulatedNode;
+
+/**
+ * Stands outside the servers and tests the promises as things happen: each version that a node
+ * applies, and each message that a client is sent. It expects every domain to be honest.
+ */
+public final class Checker implements Observer {
+  private final Federation federation;
+  private final Trace trace;
+  private final Map<String, History> histories = new TreeMap<>();
+  private final Map<String, Integer> restores = new HashMap<>();
+  private final Hasher fingerprint = Hashing.murmur3_128().newHasher();
+
+  /** Starts to watch a federation that has not run yet. */
+  public Checker(Federation federation, Trace trace) {
+    this.federation = federation;
+    this.trace = trace;
+    federation.observe(this);
+  }
+
+  public History history(String conversation) {
+    return histories.computeIfAbsent(conversation, History::new);
+  }
+
+  public Collection<History> histories() {
+    return histories.values();
+  }
+
+  /** Sums up what every client was sent, and when. Call it once, at the end. */
+  public long fingerprint() {
+    return fingerprint.putLong(federation.scheduler().eventsRun()).hash().asLong();
+  }
+
+  /** Promise 2, for a client that has nothing unsaved. */
+  public void compare(OpenConversation open) {
+    require(
+        open.document().content().equals(history(open.id()).contentAt(open.version())),
+        "%s: %s has another document at version %d",
+        open.id(),
+        open.writer().author(),
+        open.version());
+  }
+
+  @Override
+  public void opened(SimulatedNode node, Ledger ledger) {
+    trace.add(() -> node + " opens its store at " + ledger.appliedIndex());
+    ledger.listen(
+        new Ledger.Listener() {
+          @Override
+          public void appended(Book book, Segment segment) {
+            trace.add(() -> node + " has " + book.id() + " to " + segment.end());
+            History history = history(book.id());
+            segment.versions().forEach(version -> history.applied(ledger.domain(), version));
+          }
+
+          @Override
+          public void refused(Book book, FederationProto.Refusal refusal) {
+            trace.add(() -> node + " refuses " + Trace.describe(refusal));
+            if (book.hosted()) {
+              history(book.id()).refusedByHost(Refusals.writer(refusal), refusal.getNumber());
+            }
+          }
+
+          @Override
+          public void stopChanged(Book book) {
+            var stop = book.stop();
+            if (stop != null) {
+              throw new BrokenPromise(node + " stopped " + book.id() + ": " + stop.getReason());
+            }
+          }
+        });
+  }
+
+  @Override
+  public ClientListener client(String address) {
+    return new ClientWatch(this, address);
+  }
+
+  @Override
+  public void restored(String domain) {
+    restores.merge(domain, 1, Integer::sum);
+    histories.values().forEach(history -> history.restored(domain));
+  }
+
+  int restores(String domain) {
+    return restores.getOrDefault(domain, 0);
+  }
+
+  void saw(String address, ServerMessage message) {
+    trace.add(() -> address + " gets " + Trace.describe(message));
+    fingerprint
+        .putLong(federation.scheduler().nanos())
+        .putString(address, UTF_8)
+        .putBytes(message.toByteArray());
+  }
+}

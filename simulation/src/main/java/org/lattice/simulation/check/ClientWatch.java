@@ -1,0 +1,204 @@
+package org.lattice.simulation.check;
+
+import static org.lattice.simulation.check.BrokenPromise.require;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.lattice.client.ClientListener;
+import org.lattice.document.Entry;
+import org.lattice.document.Names;
+import org.lattice.document.Ops;
+import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Held;
+import org.lattice.protocol.proto.ClientProto.Refused;
+import org.lattice.protocol.proto.ClientProto.Saved;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Snapshot;
+import org.lattice.protocol.proto.ClientProto.Update;
+
+/** Judges every message that one client is sent. */
+final class ClientWatch implements ClientListener {
+  private final Checker checker;
+  private final String address;
+  private final String domain;
+
+  /** For each unanswered Open, the newest version that the domain had shown anyone by then. */
+  private final Map<String, Long> floors = new HashMap<>();
+
+  /** For each open conversation, the version that the next update must follow. */
+  private final Map<String, Long> positions = new HashMap<>();
+
+  /** How often the domain had been restored when this connection began. */
+  private int restores;
+
+  ClientWatch(Checker checker, String address) {
+    this.checker = checker;
+    this.address = address;
+    this.domain = Names.domainOf(address);
+  }
+
+  @Override
+  public void sent(ClientMessage message) {
+    switch (message.getKindCase()) {
+      case HELLO -> {
+        floors.clear();
+        positions.clear();
+        restores = checker.restores(domain);
+      }
+      case OPEN -> {
+        String id = message.getOpen().getConversation();
+        floors.putIfAbsent(id, checker.history(id).shown(domain));
+      }
+      case SUBMIT ->
+          checker
+              .history(message.getSubmit().getConversation())
+              .submitted(Stored.delta(message.getSubmit().getDelta()));
+      default -> {}
+    }
+  }
+
+  @Override
+  public void received(ServerMessage message) {
+    checker.saw(address, message);
+    switch (message.getKindCase()) {
+      case SNAPSHOT -> snapshot(message.getSnapshot());
+      case RESUMED -> {
+        floors.remove(message.getResumed().getConversation());
+        positions.put(message.getResumed().getConversation(), message.getResumed().getVersion());
+      }
+      case UPDATE -> update(message.getUpdate());
+      case HELD -> held(message.getHeld());
+      case SAVED -> saved(message.getSaved());
+      case REFUSED -> refused(message.getRefused());
+      case CLOSED -> closed(message.getClosed());
+      default -> {}
+    }
+  }
+
+  @Override
+  public void rejected(Goodbye goodbye) {
+    throw new BrokenPromise(address + " was turned away: " + goodbye.getReason());
+  }
+
+  private void snapshot(Snapshot snapshot) {
+    History history = checker.history(snapshot.getConversation());
+    long version = snapshot.getVersion();
+    Long floor = floors.remove(history.id());
+    require(
+        floor == null || version >= floor,
+        "%s: %s opened version %d after %s was shown",
+        history.id(),
+        address,
+        version,
+        String.valueOf(floor));
+    content(history, version, snapshot.getHash());
+    require(
+        history.contentAt(version).equals(snapshot.getContent()),
+        "%s: %s got another document at version %d",
+        history.id(),
+        address,
+        version);
+    positions.put(history.id(), version);
+  }
+
+  private void update(Update update) {
+    History history = checker.history(update.getConversation());
+    long version = update.getVersion() - update.getChangesCount();
+    require(
+        Objects.equals(positions.put(history.id(), update.getVersion()), version),
+        "%s: %s got a gap or a repeat at version %d",
+        history.id(),
+        address,
+        version);
+    content(history, update.getVersion(), update.getHash());
+    for (Change change : update.getChangesList()) {
+      Entry entry = history.at(++version).entry();
+      require(
+          entry.delta().writer().equals(new WriterId(change.getAuthor(), change.getWriter()))
+              && entry.delta().number() == change.getNumber()
+              && entry.ops().stream().map(Ops::encode).toList().equals(change.getOpsList()),
+          "%s: %s got another change as version %d",
+          history.id(),
+          address,
+          version);
+    }
+  }
+
+  private void content(History history, long version, ByteString hash) {
+    require(
+        history.hashAt(version).equals(hash),
+        "%s: %s got another version %d",
+        history.id(),
+        address,
+        version);
+    require(
+        version <= history.readable(address),
+        "%s: %s got version %d after their removal",
+        history.id(),
+        address,
+        version);
+    if (isCurrent()) {
+      history.show(domain, version);
+    }
+  }
+
+  private void held(Held held) {
+    if (isCurrent()) {
+      checker.history(held.getConversation()).promised(writer(held.getWriter()), held.getNumber());
+    }
+  }
+
+  private void saved(Saved saved) {
+    History history = checker.history(saved.getConversation());
+    Version version = history.at(saved.getVersion());
+    require(
+        version.writer().equals(writer(saved.getWriter()))
+            && version.entry().delta().number() == saved.getNumber(),
+        "%s: %s was falsely acknowledged at version %d",
+        history.id(),
+        address,
+        version.number());
+    content(history, saved.getVersion(), saved.getHash());
+  }
+
+  private void refused(Refused refused) {
+    History history = checker.history(refused.getConversation());
+    require(
+        history.isRefusedFrom(writer(refused.getWriter()), refused.getNumber()),
+        "%s: %s got a refusal that the host did not commit",
+        history.id(),
+        address);
+  }
+
+  private void closed(Closed closed) {
+    History history = checker.history(closed.getConversation());
+    Long floor = floors.remove(history.id());
+    Long position = positions.remove(history.id());
+    long since = floor != null ? floor : position != null ? position : 0;
+    boolean denied =
+        closed.getCause() == Closed.Cause.REMOVED || closed.getCause() == Closed.Cause.NOT_FOUND;
+    require(
+        denied && history.wasOutside(address, since),
+        "%s: %s was wrongly told %s",
+        history.id(),
+        address,
+        closed.getCause());
+  }
+
+  /** What a node said before its domain was restored binds the restored domain to nothing. */
+  private boolean isCurrent() {
+    return restores == checker.restores(domain);
+  }
+
+  private WriterId writer(long id) {
+    return new WriterId(address, id);
+  }
+}

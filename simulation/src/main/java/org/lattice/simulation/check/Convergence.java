@@ -1,0 +1,140 @@
+package org.lattice.simulation.check;
+
+import static org.lattice.simulation.check.BrokenPromise.require;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.domain.Live;
+import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.platform.StorageException;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.SimulatedNode;
+
+/** Promise 5's second half: once faults end, everything catches up, with nobody typing. */
+public final class Convergence {
+  /** Several times the longest backoff. */
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+
+  private static final Duration LOOK = Duration.ofMillis(500);
+
+  private final Federation federation;
+  private final Checker checker;
+
+  public Convergence(Federation federation, Checker checker) {
+    this.federation = federation;
+    this.checker = checker;
+  }
+
+  /**
+   * Runs until every node holds exactly what it may read, and nothing is unanswered.
+   *
+   * @param clients says what some client is still waiting for
+   */
+  public void await(Supplier<Optional<String>> clients) {
+    long deadline = federation.scheduler().nanos() + LIMIT.toNanos();
+    while (true) {
+      Optional<String> lag = clients.get().or(this::heldDeltas).or(this::nodes);
+      if (lag.isEmpty()) {
+        return;
+      }
+      require(federation.scheduler().nanos() < deadline, "%s after healing, %s", LIMIT, lag.get());
+      federation.runFor(LOOK);
+    }
+  }
+
+  /** Has every node check each history in full, and compares the documents. Await first. */
+  public void compareDocuments() {
+    for (SimulatedDomain domain : federation.domains()) {
+      for (History history : checker.histories()) {
+        ByteString content = history.contentAt(history.readable(domain.name()));
+        for (SimulatedNode node : domain.nodes()) {
+          require(
+              content.equals(read(node, history.id())),
+              "%s: %s has another document",
+              history.id(),
+              node);
+        }
+      }
+    }
+  }
+
+  /** A read can uncover a damaged row. The node then repairs itself, and is asked again. */
+  private ByteString read(SimulatedNode node, String id) {
+    long deadline = federation.scheduler().nanos() + LIMIT.toNanos();
+    while (true) {
+      var read = node.domain().inspector().read(id, Conversation::content);
+      federation.await(node + " reads " + id, read::isDone);
+      if (!read.isCompletedExceptionally()) {
+        return read.join();
+      }
+      require(
+          federation.scheduler().nanos() < deadline,
+          "%s cannot read %s: %s",
+          node,
+          id,
+          read.exceptionNow());
+      federation.runFor(LOOK);
+    }
+  }
+
+  private Optional<String> heldDeltas() {
+    return checker.histories().stream()
+        .flatMap(
+            history ->
+                history
+                    .unanswered()
+                    .map(writer -> history.id() + " lacks deltas that were held for " + writer)
+                    .stream())
+        .findFirst();
+  }
+
+  private Optional<String> nodes() {
+    for (SimulatedDomain domain : federation.domains()) {
+      for (SimulatedNode node : domain.nodes()) {
+        String lag;
+        try {
+          lag = lag(node);
+        } catch (StorageException e) {
+          lag = "has bad storage: " + e.getMessage();
+        }
+        if (lag != null) {
+          return Optional.of(node + " " + lag);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private @Nullable String lag(SimulatedNode node) {
+    Live live = node.domain().live();
+    if (live == null || !node.isServing()) {
+      return "is " + node.replica().status().state();
+    }
+    Ledger ledger = live.ledger();
+    for (History history : checker.histories()) {
+      long version = ledger.library().get(history.id()).version();
+      long readable = history.readable(ledger.domain());
+      if (version != readable) {
+        return "has %s to %d, not %d".formatted(history.id(), version, readable);
+      }
+    }
+    Inspector.Status status = node.domain().inspector().status();
+    if (status.counters().outboxBytes() != 0) {
+      return "has an outbox: " + status.peers();
+    }
+    if (!status.unreported().isEmpty()) {
+      return "is still recovering, and waits for " + status.unreported();
+    }
+    return status.peers().stream()
+        .filter(peer -> !peer.settled())
+        .map(peer -> "has not settled with " + peer)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,217 @@
+package org.lattice.simulation.check;
+
+import static org.lattice.simulation.check.BrokenPromise.require;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.Refusal;
+import org.lattice.document.WriterId;
+import org.lattice.protocol.Version;
+
+/**
+ * The one true history of a conversation. The first host node to apply a version defines it, and
+ * only with a delta that a client really sent. Everything else must agree with it for ever.
+ */
+public final class History {
+  private static final long PRESENT = Long.MAX_VALUE;
+
+  private final String id;
+  private final Conversation document;
+  private final List<Version> versions = new ArrayList<>();
+  private final Map<WriterId, Map<Long, Delta>> submitted = new HashMap<>();
+  private final Map<WriterId, Long> refusedFrom = new HashMap<>();
+
+  /** Refused before the host was restored from a backup, which may not hold the refusal. */
+  private final Set<WriterId> revocable = new HashSet<>();
+
+  private final Map<WriterId, Long> promisedThrough = new LinkedHashMap<>();
+
+  /** For each address and each domain that ever took part: its last removal, or PRESENT. */
+  private final Map<String, Long> removedAt = new HashMap<>();
+
+  /** For each address, the version that last added it. */
+  private final Map<String, Long> addedAt = new HashMap<>();
+
+  // By domain.
+  private final Map<String, Long> stored = new HashMap<>();
+  private final Map<String, Long> shown = new HashMap<>();
+
+  History(String id) {
+    this.id = id;
+    this.document = Conversation.empty(id);
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public long head() {
+    return versions.size();
+  }
+
+  public boolean takesPart(String address) {
+    return document.role(address) != null;
+  }
+
+  /** The last version that an address or a domain may read. */
+  public long readable(String reader) {
+    return reader.equals(Names.hostOf(id))
+        ? head()
+        : Math.min(head(), removedAt.getOrDefault(reader, 0L));
+  }
+
+  /** The last version that any of a domain's nodes has applied. */
+  public long stored(String domain) {
+    return stored.getOrDefault(domain, 0L);
+  }
+
+  public int refusals() {
+    return refusedFrom.size();
+  }
+
+  public ByteString hashAt(long version) {
+    return version == 0 ? Conversation.firstHash(id) : at(version).hash();
+  }
+
+  public ByteString contentAt(long version) {
+    if (version == head()) {
+      return document.content();
+    }
+    Conversation earlier = Conversation.empty(id);
+    while (earlier.version() < version) {
+      replay(earlier, at(earlier.version() + 1));
+    }
+    return earlier.content();
+  }
+
+  Version at(long version) {
+    require(version <= head(), "%s: version %d was shown before its host had it", id, version);
+    return versions.get((int) version - 1);
+  }
+
+  void submitted(Delta delta) {
+    submitted
+        .computeIfAbsent(delta.writer(), _ -> new HashMap<>())
+        .putIfAbsent(delta.number(), delta);
+  }
+
+  /** Promises 1, 2 and 3. */
+  void applied(String domain, Version version) {
+    long number = version.number();
+    if (number == head() + 1 && domain.equals(Names.hostOf(id))) {
+      extend(version);
+    }
+    require(
+        hashAt(number).equals(version.hash()), "%s: %s has another version %d", id, domain, number);
+    require(
+        number <= readable(domain), "%s: %s got version %d after its removal", id, domain, number);
+    stored.merge(domain, number, Math::max);
+  }
+
+  void refusedByHost(WriterId writer, long number) {
+    require(
+        number > document.lastNumber(writer),
+        "%s: delta %d of %s was applied, then refused",
+        id,
+        number,
+        writer);
+    refusedFrom.put(writer, number);
+  }
+
+  boolean isRefusedFrom(WriterId writer, long number) {
+    return refusedFrom.getOrDefault(writer, 0L) == number
+        && document.lastNumber(writer) == number - 1;
+  }
+
+  /** A server said that it holds these deltas, so they must be answered without their writer. */
+  void promised(WriterId writer, long number) {
+    promisedThrough.merge(writer, number, Math::max);
+  }
+
+  /** A writer whose held deltas are neither saved nor refused yet. */
+  Optional<WriterId> unanswered() {
+    return promisedThrough.entrySet().stream()
+        .filter(promise -> document.lastNumber(promise.getKey()) < promise.getValue())
+        .map(Map.Entry::getKey)
+        .filter(writer -> !refusedFrom.containsKey(writer))
+        .findFirst();
+  }
+
+  /** Whether the address was no participant at some version from this one on. */
+  boolean wasOutside(String address, long since) {
+    return !takesPart(address) || addedAt.getOrDefault(address, 0L) > since;
+  }
+
+  long shown(String domain) {
+    return shown.getOrDefault(domain, 0L);
+  }
+
+  void show(String domain, long version) {
+    shown.merge(domain, version, Math::max);
+  }
+
+  /** A restore loses what only that domain knew: its outbox, its refusals and what it had shown. */
+  void restored(String domain) {
+    stored.remove(domain);
+    shown.remove(domain);
+    promisedThrough
+        .keySet()
+        .removeIf(
+            writer ->
+                Names.domainOf(writer.author()).equals(domain) || refusedFrom.containsKey(writer));
+    if (domain.equals(Names.hostOf(id))) {
+      revocable.addAll(refusedFrom.keySet());
+    }
+  }
+
+  private void extend(Version version) {
+    Delta delta = version.entry().delta();
+    Delta sent = submitted.getOrDefault(delta.writer(), Map.of()).get(delta.number());
+    require(sent != null && sent.bytes().equals(delta.bytes()), "%s: nobody sent %s", id, delta);
+    require(
+        delta.number() == document.lastNumber(delta.writer()) + 1,
+        "%s: %s was applied twice, or out of turn",
+        id,
+        delta);
+    if (delta.number() >= refusedFrom.getOrDefault(delta.writer(), Long.MAX_VALUE)) {
+      require(revocable.remove(delta.writer()), "%s: %s was refused, then applied", id, delta);
+      refusedFrom.remove(delta.writer());
+    }
+    require(
+        delta.baseVersion() <= head() && hashAt(delta.baseVersion()).equals(delta.baseHash()),
+        "%s: %s was written against another history",
+        id,
+        delta);
+    replay(document, version);
+    versions.add(version);
+    Set<String> present = new HashSet<>(document.participants().keySet());
+    present.addAll(document.domains());
+    removedAt.replaceAll((reader, at) -> at == PRESENT && !present.contains(reader) ? head() : at);
+    for (String reader : present) {
+      if (!Objects.equals(removedAt.put(reader, PRESENT), PRESENT)) {
+        addedAt.put(reader, head());
+      }
+    }
+  }
+
+  private void replay(Conversation target, Version version) {
+    try {
+      target.replay(version.entry());
+    } catch (Refusal refusal) {
+      throw new BrokenPromise(id + ": version " + version.number() + " is " + refusal.code());
+    }
+    require(
+        target.hash().equals(version.hash()), "%s: the chain breaks at %d", id, version.number());
+  }
+}

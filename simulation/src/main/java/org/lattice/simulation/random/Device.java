@@ -1,0 +1,152 @@
+package org.lattice.simulation.random;
+
+import static org.lattice.simulation.check.BrokenPromise.require;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.Unsaved;
+import org.lattice.document.Role;
+import org.lattice.document.WriterId;
+import org.lattice.protocol.proto.ClientProto;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.User;
+import org.lattice.simulation.check.History;
+import org.lattice.simulation.check.Trace;
+
+/** One person's browser, through all its reloads. */
+final class Device implements ConversationListener {
+  /** Comparing a document costs its size, so only some versions are compared before the end. */
+  private static final int COMPARE_EVERY_VERSIONS = 8;
+
+  private final World world;
+  private final String address;
+  private final Map<String, OpenConversation> tabs = new LinkedHashMap<>();
+  private User user;
+
+  /** What was unsaved at some earlier moment, as a second tab or an old disk would have it. */
+  private List<Unsaved> remembered = List.of();
+
+  Device(World world, String address) {
+    this.world = world;
+    this.address = address;
+    this.user = connect();
+  }
+
+  String address() {
+    return address;
+  }
+
+  User user() {
+    return user;
+  }
+
+  List<OpenConversation> editable() {
+    return tabs.values().stream().filter(OpenConversation::isEditable).toList();
+  }
+
+  boolean has(String id) {
+    OpenConversation open = tabs.get(id);
+    return open != null && !open.isClosed();
+  }
+
+  void create(String id, List<String> others) {
+    long message = user.client().newId();
+    tabs.put(
+        id,
+        user.client()
+            .create(
+                id,
+                this,
+                edit -> {
+                  others.stream()
+                      .filter(other -> !other.equals(address))
+                      .forEach(other -> edit.setParticipant(other, Role.EDITOR));
+                  edit.addMessage(message, 0).insert(message, 0, "Hello");
+                }));
+  }
+
+  void open(String id) {
+    if (!has(id)) {
+      tabs.put(id, user.client().open(id, this));
+    }
+  }
+
+  void remember() {
+    List<Unsaved> unsaved = user.client().unsaved();
+    remembered = unsaved.isEmpty() ? remembered : unsaved;
+  }
+
+  /**
+   * Starts a new client, which resends the old one's deltas, and older ones, unless they are lost.
+   */
+  void reload(boolean keepUnsaved) {
+    Map<WriterId, Unsaved> kept = new LinkedHashMap<>();
+    if (keepUnsaved) {
+      Stream.concat(remembered.stream(), user.client().unsaved().stream())
+          .forEach(unsaved -> kept.put(unsaved.deltas().getFirst().writer(), unsaved));
+    }
+    List<String> ids = tabs.keySet().stream().filter(this::has).toList();
+    tabs.clear();
+    user.client().disconnect();
+    user.process().kill();
+    user = connect();
+    kept.values().forEach(unsaved -> user.client().resend(unsaved, this));
+    ids.forEach(this::open);
+  }
+
+  /** What this device is still waiting for. */
+  Optional<String> lag() {
+    List<Unsaved> unsaved = user.client().unsaved();
+    if (!unsaved.isEmpty()) {
+      Unsaved first = unsaved.getFirst();
+      return Optional.of(first.conversation() + " has not answered " + first.deltas().getFirst());
+    }
+    for (OpenConversation open : tabs.values()) {
+      History history = world.checker().history(open.id());
+      if (open.isClosed()) {
+        continue;
+      }
+      if (!open.isEditable() || open.version() < history.head() || !history.takesPart(address)) {
+        return Optional.of(
+            "%s has %s at %d of %d, and is %s"
+                .formatted(
+                    address,
+                    open.id(),
+                    open.version(),
+                    history.head(),
+                    open.isEditable() ? "editing" : "loading"));
+      }
+      if (open.status().getState() != ClientProto.Status.State.LIVE) {
+        return Optional.of(address + " is told " + Trace.describe(open.status()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void updated(OpenConversation open) {
+    if (open.version() % COMPARE_EVERY_VERSIONS == 0
+        && open.version() == world.checker().history(open.id()).head()
+        && open.document().unsavedOps() == 0) {
+      world.checker().compare(open);
+    }
+  }
+
+  @Override
+  public void closed(Closed.Cause cause) {
+    require(cause != Closed.Cause.DIVERGED, "%s could not apply an update", address);
+  }
+
+  private User connect() {
+    int node = world.dice().between(0, SimulatedDomain.NODES - 1);
+    User next = world.federation().user(address, node, world.checker().client(address));
+    next.transport().setDelayNanos(1000L * world.dice().scaled(100, 50_000));
+    return next;
+  }
+}

@@ -1,0 +1,97 @@
+package org.lattice.simulation.random;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.SimulatedNode;
+import org.lattice.simulation.check.History;
+
+/** Spoils one domain's disks, as far as the promises allow. */
+final class Disks {
+  private final World world;
+  private final SimulatedDomain domain;
+  private final Map<Integer, SimulatedStorage> copies = new HashMap<>();
+
+  /** A disk counts as bad until its node has served on it, and no damage is left. */
+  private final Set<SimulatedNode> spoiled = new HashSet<>();
+
+  private @Nullable Taken backup;
+
+  /** A backup, and the versions that it has at least. */
+  private record Taken(byte[] bytes, Map<String, Long> versions) {}
+
+  Disks(World world, SimulatedDomain domain) {
+    this.world = world;
+    this.domain = domain;
+    domain.nodes().forEach(this::copy);
+  }
+
+  /** Keeps the node's disk as it is now, to come back later as an old one. */
+  void copy(SimulatedNode node) {
+    copies.put(node.number(), node.storage().copy());
+  }
+
+  /** Returns false if another node's disk is still bad. */
+  boolean spoil(SimulatedNode node, Fault fault) {
+    spoiled.removeIf(other -> other.isServing() && !other.storage().store().isDamaged());
+    if (!Set.of(node).containsAll(spoiled)) {
+      return false;
+    }
+    spoiled.add(node);
+    node.losePower();
+    SimulatedStorage disk =
+        switch (fault) {
+          case EMPTY_DISK -> new SimulatedStorage(world.federation().scheduler());
+          case OLD_DISK -> requireNonNull(copies.get(node.number())).copy();
+          default -> node.storage().copy();
+        };
+    if (fault == Fault.DAMAGED_LOG) {
+      disk.disk().damage(world.dice().random());
+    } else if (fault == Fault.DAMAGED_STORE) {
+      disk.store().damage(world.dice().random());
+    }
+    node.restart(disk);
+    return true;
+  }
+
+  void backUp(SimulatedNode node) {
+    Map<String, Long> versions = new HashMap<>();
+    world
+        .checker()
+        .histories()
+        .forEach(history -> versions.put(history.id(), history.stored(domain.name())));
+    node.process()
+        .execute(
+            () -> {
+              var _ = domain.backUp(node).thenAccept(bytes -> backup = new Taken(bytes, versions));
+            });
+  }
+
+  /** Returns false unless the backup and the followers together hold every saved version. */
+  boolean restore() {
+    Taken taken = backup;
+    if (taken == null
+        || !world.checker().histories().stream().allMatch(history -> survives(history, taken))) {
+      return false;
+    }
+    spoiled.addAll(domain.nodes());
+    domain.restore(taken.bytes(), world.dice().oneIn(2) ? 1 : SimulatedDomain.NODES);
+    return true;
+  }
+
+  private boolean survives(History history, Taken taken) {
+    return !Names.hostOf(history.id()).equals(domain.name())
+        || taken.versions().getOrDefault(history.id(), 0L) == history.head()
+        || world.domains().stream()
+            .map(SimulatedDomain::name)
+            .anyMatch(
+                other -> !other.equals(domain.name()) && history.stored(other) == history.head());
+  }
+}

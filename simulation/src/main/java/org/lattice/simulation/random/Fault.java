@@ -1,0 +1,26 @@
+package org.lattice.simulation.random;
+
+/** What can go wrong. */
+enum Fault {
+  KILL,
+  POWER_LOSS,
+  DOMAIN_POWER_LOSS,
+  PAUSE,
+  STEP_DOWN,
+  CLOCK_JUMP,
+  ONE_WAY_CUT,
+  ISOLATION,
+  BAD_NETWORK,
+  FULL_DISK,
+  SLOW_DISK,
+  EMPTY_DISK,
+  OLD_DISK,
+  DAMAGED_LOG,
+  DAMAGED_STORE,
+  RESTORE,
+  KEY_ROTATION,
+  LINK_DOWN,
+  ONE_WAY_LINK,
+  RELAY_DOWN,
+  BAD_RELAY
+}

@@ -1,0 +1,203 @@
+package org.lattice.simulation.random;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lattice.platform.simulated.SimulatedNetwork;
+import org.lattice.platform.simulated.SimulatedProcess;
+import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.relay.fault.Impairment;
+import org.lattice.relay.fault.LinkDelays;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.SimulatedNode;
+import org.lattice.simulation.SimulatedRelay;
+
+/**
+ * Injects faults, each of which ends by itself some time later. A seed uses only a few kinds, so
+ * that those meet each other often.
+ */
+final class Nemesis {
+  private static final int LONGEST_FAULT_MILLIS = 12_000;
+  private static final int LONGEST_JUMP_MILLIS = 2 * 24 * 3600 * 1000;
+
+  private final World world;
+  private final Dice dice;
+  private final SimulatedRelay relay;
+  private final List<String> names;
+  private final List<Fault> kinds = new ArrayList<>();
+  private final Map<String, Disks> disks = new HashMap<>();
+  private final Set<Direction> cutLinks = new HashSet<>();
+  private final List<Runnable> remedies = new ArrayList<>();
+
+  /** Half of all faults strike here, so that they overlap. */
+  private final SimulatedDomain victim;
+
+  private boolean restored;
+
+  private record Direction(String from, String to) {}
+
+  Nemesis(World world) {
+    this.world = world;
+    this.dice = world.dice();
+    this.relay = world.federation().relay();
+    this.names = world.domains().stream().map(SimulatedDomain::name).toList();
+    this.victim = dice.oneIn(2) ? world.domains().getFirst() : dice.pick(world.domains());
+    for (int i = dice.between(2, 7); i > 0; i--) {
+      kinds.add(dice.pick(List.of(Fault.values())));
+    }
+    world.domains().forEach(domain -> disks.put(domain.name(), new Disks(world, domain)));
+    relay.intercept(parcel -> !cutLinks.contains(new Direction(parcel.from(), parcel.to())));
+    impair(0.01);
+  }
+
+  void strike() {
+    SimulatedDomain domain = dice.oneIn(2) ? victim : dice.pick(world.domains());
+    SimulatedNode any = dice.pick(domain.nodes());
+    SimulatedNode node = dice.oneIn(2) ? any : domain.currentLeader().orElse(any);
+    Fault fault = dice.pick(kinds);
+    if (inject(fault, domain, node)) {
+      world.trace().add(() -> "FAULT " + fault + " at " + node);
+      world.tally().count("faults", fault);
+    }
+  }
+
+  /** Takes the whole relay down until {@link #heal}. */
+  void takeRelayDown() {
+    world.trace().add(() -> "FAULT the relay is down");
+    relay.change(faults -> faults.linkDown(names, dice.oneIn(2)));
+    remedies.add(() -> relay.change(faults -> faults.heal(names)));
+  }
+
+  /** Ends every fault. The relay stays as lossy as it usually is. */
+  void heal() {
+    world.trace().add(() -> "HEAL everything");
+    List.copyOf(remedies).forEach(Runnable::run);
+    remedies.clear();
+  }
+
+  /** Returns whether the fault was possible just now. */
+  private boolean inject(Fault fault, SimulatedDomain domain, SimulatedNode node) {
+    SimulatedProcess process = node.process();
+    SimulatedStorage storage = node.storage();
+    SimulatedNetwork network = domain.network();
+    Disks ofDomain = requireNonNull(disks.get(domain.name()));
+    switch (fault) {
+      case KILL -> until(fault, node::kill, () -> revive(node));
+      case POWER_LOSS -> until(fault, node::losePower, () -> revive(node));
+      case DOMAIN_POWER_LOSS ->
+          domain.nodes().forEach(each -> until(fault, each::losePower, () -> revive(each)));
+      case PAUSE -> until(fault, process::pause, process::resume);
+      case STEP_DOWN -> process.execute(node.replica()::stepDown);
+      case CLOCK_JUMP ->
+          process.jumpWallClock((dice.oneIn(2) ? 1L : -1L) * dice.scaled(1, LONGEST_JUMP_MILLIS));
+      case ONE_WAY_CUT -> {
+        int other = (node.number() + dice.between(1, 2)) % SimulatedDomain.NODES;
+        boolean out = dice.oneIn(2);
+        until(
+            fault,
+            () -> network.cut(out ? node.number() : other, out ? other : node.number()),
+            network::heal);
+      }
+      case ISOLATION -> until(fault, () -> network.isolate(node.number()), network::heal);
+      case BAD_NETWORK -> until(fault, () -> degrade(network), () -> mend(network));
+      case FULL_DISK -> until(fault, () -> storage.setFull(true), () -> storage.setFull(false));
+      case SLOW_DISK ->
+          until(
+              fault,
+              () -> storage.setLatency(dice.millis(5, 400)),
+              () -> storage.setLatency(Duration.ofMillis(1)));
+      case EMPTY_DISK, OLD_DISK, DAMAGED_LOG, DAMAGED_STORE -> {
+        if (fault == Fault.OLD_DISK && dice.oneIn(3)) {
+          domain.nodes().forEach(ofDomain::copy);
+          return false;
+        }
+        return ofDomain.spoil(node, fault);
+      }
+      case RESTORE -> {
+        // One restore a run: a second could lose the only other copy of the first one's tail.
+        if (restored || !ofDomain.restore()) {
+          ofDomain.backUp(node);
+          return false;
+        }
+        restored = true;
+      }
+      case KEY_ROTATION -> world.federation().trust().rotate(domain.name());
+      case LINK_DOWN -> linkDown(fault, List.of(domain.name()));
+      case RELAY_DOWN -> linkDown(fault, names);
+      case ONE_WAY_LINK -> {
+        Direction direction = new Direction(domain.name(), dice.pick(names));
+        until(fault, () -> cutLinks.add(direction), () -> cutLinks.remove(direction));
+        return !direction.from().equals(direction.to());
+      }
+      case BAD_RELAY -> until(fault, () -> impair(0.5), () -> impair(0.01));
+    }
+    return true;
+  }
+
+  private void until(Fault fault, Runnable harm, Runnable remedy) {
+    harm.run();
+    remedies.add(remedy);
+    world.after(
+        dice.millis(5, LONGEST_FAULT_MILLIS),
+        () -> {
+          if (remedies.remove(remedy)) {
+            world.trace().add(() -> "END of a " + fault);
+            remedy.run();
+          }
+        });
+  }
+
+  private static void revive(SimulatedNode node) {
+    if (!node.process().isAlive()) {
+      node.restart();
+    }
+  }
+
+  private void linkDown(Fault fault, List<String> domains) {
+    boolean noticed = dice.oneIn(2);
+    until(
+        fault,
+        () -> relay.change(faults -> faults.linkDown(domains, dice.oneIn(3))),
+        () -> {
+          relay.change(faults -> faults.heal(domains));
+          if (noticed) {
+            domains.forEach(relay::reconnect);
+          }
+        });
+  }
+
+  private void degrade(SimulatedNetwork network) {
+    network.setLoss(dice.random().nextDouble(0.3));
+    network.setStrays(dice.random().nextDouble(0.3), dice.millis(1, 4000));
+    network.setDelay(Duration.ZERO, dice.millis(1, 50));
+  }
+
+  private static void mend(SimulatedNetwork network) {
+    network.setLoss(0);
+    network.setStrays(0, Duration.ZERO);
+    network.setDelay(Duration.ZERO, Duration.ofMillis(1));
+  }
+
+  /** Loses, repeats and reorders up to this share of the frames. */
+  private void impair(double share) {
+    boolean bad = share > 0.1;
+    int delayMillis = dice.scaled(1, bad ? 1500 : 100);
+    Impairment impairment =
+        new Impairment(
+            LinkDelays.of(names, (_, _) -> delayMillis),
+            dice.scaled(1, bad ? 500 : 20),
+            new Impairment.Loss(
+                dice.random().nextDouble(share), dice.oneIn(3) ? dice.scaled(5, 500) : 0),
+            dice.random().nextDouble(share),
+            new Impairment.Reorder(
+                dice.random().nextDouble(share), dice.scaled(1, bad ? 20_000 : 100)),
+            bad ? dice.scaled(1, 100) : 1000);
+    relay.change(faults -> faults.impair(impairment));
+  }
+}

@@ -1,0 +1,140 @@
+package org.lattice.simulation.random;
+
+import static org.lattice.domain.schedule.Nanos.MICRO;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.replication.ReplicaSettings;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.check.Checker;
+import org.lattice.simulation.check.Convergence;
+import org.lattice.simulation.check.History;
+import org.lattice.simulation.check.Trace;
+
+/** One seed: users work while faults strike; then the faults end, and everything must converge. */
+public final class RandomRun {
+  private static final List<String> NAMES = List.of("a.test", "b.test", "c.test", "d.test");
+  private static final int STEPS = 160;
+
+  /** Idle hours cost as much as several whole runs, so few seeds have them. */
+  private static final int SEEDS_PER_LONG_OUTAGE = 100;
+
+  private final World world;
+
+  /**
+   * How a run ended.
+   *
+   * @param fingerprint equal for two runs only if every client saw the same at the same moments
+   * @param failure a broken promise, or an exception that would have stopped a server
+   */
+  public record Outcome(long seed, Tally tally, long fingerprint, @Nullable Throwable failure) {}
+
+  private RandomRun(long seed, @Nullable Consumer<String> lines) {
+    Dice dice = new Dice(new SplittableRandom(seed).split());
+    List<String> names = NAMES.subList(0, dice.pick(List.of(2, 2, 3, 3, 3, 4)));
+    Federation federation = new Federation(seed, options(dice), names);
+    Trace trace =
+        lines == null
+            ? Trace.NONE
+            : line ->
+                lines.accept(
+                    "%11.6f %s".formatted(federation.scheduler().nanos() / 1e9, line.get()));
+    world = new World(federation, new Checker(federation, trace), dice, new Tally(), trace);
+  }
+
+  public static Outcome of(long seed) {
+    return of(seed, null);
+  }
+
+  /** {@code lines} hears the story of the run. */
+  public static Outcome of(long seed, @Nullable Consumer<String> lines) {
+    RandomRun run = new RandomRun(seed, lines);
+    Throwable failure = null;
+    try {
+      run.play();
+    } catch (AssertionError | RuntimeException e) {
+      failure = e;
+    }
+    return new Outcome(seed, run.count(), run.world.checker().fingerprint(), failure);
+  }
+
+  /** Sizes at which a short run evicts, replays over a half-written store, and rebuilds. */
+  private static Federation.Options options(Dice dice) {
+    long cacheBytes = dice.oneIn(3) ? 256 << 20 : dice.scaled(1, 100_000);
+    long flushNanos = MILLI * dice.scaled(1, 20_000);
+    long roundNanos = MICRO * dice.scaled(100, 30_000);
+    ReplicaSettings usual = ReplicaSettings.small(0, SimulatedDomain.NODES);
+    int shrink = dice.scaled(1, 8);
+    return new Federation.Options(
+        settings -> settings.withCache(cacheBytes, flushNanos).withRoundNanos(roundNanos),
+        node ->
+            new ReplicaSettings(
+                node,
+                usual.nodeCount(),
+                usual.segmentBytes(),
+                usual.flushBytes() / shrink,
+                usual.absenceBytes() / shrink,
+                usual.sliceBytes()));
+  }
+
+  private void play() {
+    Dice dice = world.dice();
+    Federation federation = world.federation();
+    Crowd crowd = new Crowd(world);
+    crowd.gather();
+    Nemesis nemesis = new Nemesis(world);
+    int stepsPerFault = dice.scaled(3, 15);
+    int longestGapMillis = dice.scaled(200, 4000);
+    int outageStep = dice.oneIn(SEEDS_PER_LONG_OUTAGE) ? dice.between(0, STEPS - 1) : -1;
+    for (int step = 0; step < STEPS; step++) {
+      crowd.act();
+      federation.runFor(dice.millis(1, longestGapMillis).dividedBy(dice.oneIn(4) ? 20 : 1));
+      if (step == outageStep) {
+        outage(crowd, nemesis);
+      } else if (dice.oneIn(stepsPerFault)) {
+        nemesis.strike();
+      }
+    }
+    crowd.rest();
+    nemesis.heal();
+
+    Convergence convergence = new Convergence(federation, world.checker());
+    convergence.await(crowd::lag);
+    crowd.openAll();
+    convergence.await(crowd::lag);
+    crowd.typeOnce();
+    convergence.await(crowd::lag);
+    crowd.compareDocuments();
+    convergence.compareDocuments();
+  }
+
+  private void outage(Crowd crowd, Nemesis nemesis) {
+    int minutes = world.dice().between(60, 180);
+    world.tally().add("long outages", 1);
+    nemesis.heal();
+    nemesis.takeRelayDown();
+    for (int passed = 0; passed < minutes; passed += 5) {
+      crowd.act();
+      world.federation().runFor(Duration.ofMinutes(5));
+    }
+    nemesis.heal();
+  }
+
+  private Tally count() {
+    Tally tally = world.tally();
+    tally.add("seeds", 1);
+    tally.add("events", world.federation().scheduler().eventsRun());
+    tally.add(
+        "simulated seconds", Duration.ofNanos(world.federation().scheduler().nanos()).toSeconds());
+    for (History history : world.checker().histories()) {
+      tally.add("deltas saved", history.head());
+      tally.add("writers refused", history.refusals());
+    }
+    return tally;
+  }
+}
