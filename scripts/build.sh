@@ -26,7 +26,7 @@ maven() {
 # Each build gets its own folder, laid out as the package is, so that building again does not
 # change the jars under a running node.
 build_java() {
-  local install jars
+  local install jars jar library shared
   install=$built/install/$(fingerprint pom.xml ./*/pom.xml ./*/src/main scripts/run)
   if [[ ! -e $install/bin/lattice ]]; then
     say 'building the server'
@@ -41,7 +41,11 @@ build_java() {
         *) ln -sf "$jar" "$install/lib" ;;
       esac
     done
-    cp --reflink=auto platform/target/native/*linux64.so "$install/lib"
+    for library in platform/target/native/*linux64.so; do
+      shared=$built/native/$(fingerprint "$library")
+      [[ -e $shared ]] || install -D "$library" "$shared"
+      ln -sf "$shared" "$install/lib/${library##*/}"
+    done
     ln -sfn ../../../web/dist "$install/web"
     cp scripts/run "$install/bin/lattice"
     find "$built/install" -mindepth 1 -maxdepth 1 -mtime +1 -not -path "$install" -exec rm -r {} +
@@ -81,7 +85,7 @@ make_package() {
   npm --prefix "$root/web" ls --omit=dev --all --parseable | tail -n +2 | while read -r library; do
     find "$library" -maxdepth 1 -iname 'licen[cs]e*' -exec cp {} "$stage/licenses/npm-${library##*/}.txt" \;
   done
-  tar --create --gzip --owner=0 --group=0 --sort=name --file "$1/$name.tar.gz" -C "$stage/.." "$name"
+  tar --create --use-compress-program='gzip --fast' --owner=0 --group=0 --sort=name --file "$1/$name.tar.gz" -C "$stage/.." "$name"
   rm -r "$stage"
   echo "$1/$name.tar.gz"
 }

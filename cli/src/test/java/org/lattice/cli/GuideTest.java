@@ -1,0 +1,232 @@
+package org.lattice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.client.net.SignIn;
+import org.lattice.node.ClientTls;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.launch.Layout;
+import org.lattice.trust.folder.Issuer;
+import org.lattice.trust.folder.KeysFolder;
+import org.lattice.trust.pki.Subject;
+
+/**
+ * Runs the set-up blocks of docs/operations.md on the packaged archive, for two organisations, with
+ * real TLS. A machine is a folder and a loopback address. {@code ./lattice test} names the archive.
+ */
+@EnabledIfSystemProperty(named = "lattice.package", matches = ".+")
+@Timeout(600)
+class GuideTest {
+  private static final Pattern BLOCK = Pattern.compile("(?s)```sh\n# On (.*?)\n(.*?)```");
+  private static final List<String> DOMAINS = List.of("example.org", "partner.example");
+  private static final String RELAY = "relay.example.net";
+
+  /** What needs root or a network. The test itself starts the services that are asked for. */
+  private static final String STAND_INS =
+      """
+      sudo() { if [ "$1" = -u ]; then shift 2; fi; "$@"; }
+      useradd() { :; }
+      chown() { :; }
+      scp() { cp "$1" "$2" "$MACHINES/${3%%:*}/home/${3#*:}"; }
+      systemctl() { echo "$3" > service; }
+      """;
+
+  /** {@code domain} is the organisation whose operator works on it. */
+  private record Machine(String name, String domain, Path root) {
+    Path home() {
+      return root.resolve("home");
+    }
+  }
+
+  @TempDir Path dir;
+  private final Path archive = Path.of(System.getProperty("lattice.package"));
+  private final int basePort = Layout.freeRange(3);
+  private final List<Machine> machines = new ArrayList<>();
+  private final List<Process> services = new ArrayList<>();
+
+  GuideTest() throws IOException {}
+
+  @AfterEach
+  void stopServices() {
+    services.forEach(service -> service.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void twoOrganisationsFederateByFollowingTheGuide() throws Exception {
+    addMachines();
+    String guide = Files.readString(Path.of("../docs/operations.md"));
+    for (MatchResult block : BLOCK.matcher(guide).results().toList()) {
+      machinesFor(block.group(1)).parallelStream().forEach(each -> run(each, block.group(2)));
+      exchangeRoots();
+      startServices();
+    }
+
+    try (User host = signIn("example.org");
+        User guest = signIn("partner.example")) {
+      User.Page page = host.create("example.org/hello", "alice@partner.example");
+      page.type("Hello").awaitSaved();
+      User.Page remote = guest.open("example.org/hello");
+      remote.awaitText("Hello");
+      remote.type(" back").awaitSaved();
+      page.awaitText("Hello back");
+    }
+  }
+
+  private void addMachines() throws IOException {
+    Files.copy(archive, dir.resolve("archive"));
+    KeysFolder authority = new KeysFolder(dir.resolve("authority"));
+    Issuer issuer = Issuer.createRoot(authority, "browsers.example", InstantSource.system());
+    addMachine(RELAY, DOMAINS.getFirst());
+    for (String domain : DOMAINS) {
+      addMachine("own." + domain, domain);
+      for (int n = 0; n < 3; n++) {
+        Machine node = addMachine("chat" + n + "." + domain, domain);
+        issuer.issueTls(
+            Subject.Role.NODE,
+            node.name(),
+            List.of(node.name(), addressOf(node.name())),
+            Issuer.DEFAULT_LIFETIME);
+        String pem = Files.readString(authority.tlsFile(node.name()));
+        int chain = pem.indexOf("-----BEGIN CERTIFICATE");
+        Files.writeString(node.home().resolve("privkey.pem"), pem.substring(0, chain));
+        Files.writeString(
+            node.home().resolve("fullchain.pem"),
+            pem.substring(chain) + Files.readString(authority.rootFile()));
+      }
+    }
+    StringBuilder hosts = new StringBuilder();
+    machines.forEach(each -> hosts.append(addressOf(each.name()) + " " + each.name() + "\n"));
+    Files.writeString(dir.resolve("hosts"), hosts);
+  }
+
+  private String addressOf(String name) {
+    return "127.0.0." + (10 + machines.stream().map(Machine::name).toList().indexOf(name));
+  }
+
+  private Machine addMachine(String name, String domain) throws IOException {
+    Machine machine = new Machine(name, domain, dir.resolve(name));
+    for (String folder : List.of("home", "usr/local/bin", "etc/systemd/system")) {
+      Files.createDirectories(machine.root().resolve(folder));
+    }
+    Files.createLink(machine.home().resolve(archive.getFileName()), dir.resolve("archive"));
+    machines.add(machine);
+    return machine;
+  }
+
+  private List<Machine> machinesFor(String place) {
+    String prefix =
+        switch (place) {
+          case "every machine" -> "";
+          case "your own machine" -> "own.";
+          case "the relay" -> RELAY;
+          case "each node" -> "chat";
+          case "one node" -> "chat0.";
+          default -> throw new AssertionError("Unknown place: " + place);
+        };
+    return machines.stream().filter(machine -> machine.name().startsWith(prefix)).toList();
+  }
+
+  private void run(Machine machine, String block) {
+    try {
+      int status = shell(machine, STAND_INS + block, "output").start().waitFor();
+      assertThat(status)
+          .as("%s%s", block, Files.readString(machine.home().resolve("output")))
+          .isZero();
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Moves a script's paths into the machine's folder, and its ports to free ones. */
+  private ProcessBuilder shell(Machine machine, String script, String output) {
+    String other = DOMAINS.get(1 - DOMAINS.indexOf(machine.domain()));
+    String local =
+        Pattern.compile("example\\.org|partner\\.example")
+            .matcher(script)
+            .replaceAll(name -> name.group().equals("example.org") ? machine.domain() : other)
+            .replaceAll("(?<= )/(opt|etc|usr/local)/", machine.root() + "/$1/")
+            .replace("\"/var/lib/", "\"../../var/lib/")
+            .replaceAll("(https://[\\w.]+)", "$1:" + basePort)
+            .replace(":7400", ":" + (basePort + 1))
+            .replace(":7000", ":" + (basePort + 2));
+    ProcessBuilder shell =
+        new ProcessBuilder("bash", "-euc", local)
+            .directory(machine.home().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(machine.home().resolve(output).toFile());
+    shell
+        .environment()
+        .putAll(
+            Map.of(
+                "PATH", machine.root() + "/usr/local/bin:" + System.getenv("PATH"),
+                "JAVA_HOME", System.getProperty("java.home"),
+                "JDK_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + dir.resolve("hosts"),
+                "LATTICE_CONFIG", machine.root() + "/etc/lattice/node.toml",
+                "MACHINES", dir.toString()));
+    return shell;
+  }
+
+  private void exchangeRoots() throws IOException {
+    for (Machine sender : machines) {
+      Path root = sender.home().resolve("keys/root.pem");
+      for (Machine receiver : Files.exists(root) ? machines : List.<Machine>of()) {
+        Path copy = receiver.home().resolve(sender.name().replace("own.", "") + ".pem");
+        Files.writeString(copy, Files.readString(root));
+      }
+    }
+  }
+
+  private void startServices() throws IOException {
+    for (Machine machine : machines) {
+      Path request = machine.home().resolve("service");
+      if (Files.exists(request)) {
+        Path unit = Path.of("etc/systemd/system", Files.readString(request).strip() + ".service");
+        String command = valueIn(machine.root().resolve(unit), "ExecStart=");
+        services.add(shell(machine, "exec " + command, "service.log").start());
+        Files.delete(request);
+      }
+    }
+  }
+
+  /** By address, because this JVM does not read the machines' hosts file. */
+  private User signIn(String domain) throws Exception {
+    Path root = dir.resolve("chat0." + domain);
+    NodeConfig config = NodeConfig.read(root.resolve("etc/lattice/node.toml"));
+    URI url = URI.create("https://" + addressOf("chat1." + domain) + ":" + basePort);
+    String password = valueIn(root.resolve("home/output"), "Password: ");
+    try (HttpClient http = HttpClient.newBuilder().sslContext(ClientTls.forJdk(config)).build()) {
+      String page = http.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString()).body();
+      assertThat(page).contains("<script");
+      return new User(
+          SignIn.withPassword(http, url, "alice", password),
+          List.of(url),
+          ClientTls.forNetty(config));
+    }
+  }
+
+  private static String valueIn(Path file, String prefix) throws IOException {
+    return Files.readAllLines(file).stream()
+        .filter(line -> line.startsWith(prefix))
+        .findFirst()
+        .orElseThrow()
+        .substring(prefix.length());
+  }
+}

@@ -1,0 +1,280 @@
+package org.lattice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.client.Credentials;
+import org.lattice.node.ClientTls;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.http.Json;
+import org.lattice.node.launch.LocalDomain;
+import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
+import org.lattice.node.launch.ManagedProcess;
+import org.lattice.node.proto.ExportProto;
+
+/** The tasks of docs/operations.md, on real processes, while users of two domains type. */
+@Timeout(300)
+class OperationsTest {
+  private static final String SECRET = ".0123456789abcdefghij";
+  private static final String PRIVATE = "confidential";
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @TempDir static Path dir;
+  private static LocalFederation federation;
+  private static LocalDomain alpha;
+  private static User alice;
+  private static User bob;
+
+  @BeforeAll
+  static void start() throws Exception {
+    federation =
+        LocalFederation.start(LocalFederation.Options.of(dir, List.of("alpha.test", "beta.test")));
+    alpha = federation.domain("alpha.test");
+    alice = user(alpha, "alice");
+    bob = user(federation.domain("beta.test"), "bob");
+  }
+
+  @AfterEach
+  void leaveEveryNodeServing() throws IOException {
+    for (LocalNode node : alpha.nodes()) {
+      if (!node.process().isRunning()) {
+        node.process().start();
+      }
+    }
+    on(0, "status", "--wait", 120).succeeds();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    alice.close();
+    bob.close();
+    federation.close();
+    for (ManagedProcess process : federation.processes()) {
+      assertThat(Files.readString(process.log())).doesNotContain(PRIVATE, SECRET, " ERROR ");
+    }
+  }
+
+  private static User user(LocalDomain domain, String name) throws IOException {
+    domain.admin().putAccounts(List.of(new Admin.NewAccount(name, null, name + SECRET)));
+    return new User(
+        new Credentials(name + "@" + domain.name(), name + SECRET),
+        domain.urls(),
+        ClientTls.forNetty(domain.nodes().getFirst().config()));
+  }
+
+  private static Run on(int node, Object... arguments) {
+    Stream<Object> config = Stream.of("--config", process(node).config());
+    return Run.lattice(Stream.concat(Stream.of(arguments), config).toArray());
+  }
+
+  private static ManagedProcess process(int node) {
+    return alpha.nodes().get(node).process();
+  }
+
+  private static HttpResponse<String> http(String method, String path, String token, String body)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(alpha.urls().getLast().resolve(path))
+            .method(method, BodyPublishers.ofString(body))
+            .header("Authorization", "Bearer " + token)
+            .build();
+    return HTTP.send(request, BodyHandlers.ofString());
+  }
+
+  private static HttpResponse<String> signIn(String name, String password) throws Exception {
+    String body = Json.MAPPER.writeValueAsString(Map.of("name", name, "password", password));
+    return http("POST", "/v1/sign-in", "none", body);
+  }
+
+  private static String tokenFrom(HttpResponse<String> signIn) {
+    assertThat(signIn.statusCode()).as(signIn.body()).isEqualTo(200);
+    return Json.MAPPER.readTree(signIn.body()).get("token").asString();
+  }
+
+  private static int signOut(String token) throws Exception {
+    return http("POST", "/v1/sign-out", token, "").statusCode();
+  }
+
+  private static String passwordIn(Run run) {
+    return run.succeeds().lines().findFirst().orElseThrow().replace("Password: ", "");
+  }
+
+  private static String adminSecret() throws IOException {
+    return Files.readString(alpha.nodes().getFirst().config().paths().adminSecret()).strip();
+  }
+
+  @Test
+  void anAccountIsAddedResetAndDisabled() throws Exception {
+    String first = passwordIn(on(0, "accounts", "add", "dana"));
+    assertThat(on(1, "accounts", "add", "dana").fails()).contains("exists already");
+    assertThat(on(1, "accounts", "add", "Not/A Name").fails()).contains("is not a name");
+    String token = tokenFrom(signIn(" Dana@Alpha.test", first));
+    assertThat(signOut(token)).isEqualTo(204);
+    assertThat(signOut(token)).isEqualTo(401);
+
+    token = tokenFrom(signIn("dana", first));
+    String program = on(0, "accounts", "token", "dana", "--label", "pager").succeeds().strip();
+    String second = passwordIn(on(0, "accounts", "password", "dana@alpha.test"));
+    assertThat(signOut(token)).isEqualTo(401);
+    assertThat(signIn("dana", first).statusCode()).isEqualTo(401);
+    assertThat(on(0, "accounts", "tokens", "dana").succeeds()).contains("pager").hasLineCount(2);
+    tokenFrom(signIn("dana", second));
+
+    on(0, "accounts", "disable", "dana").succeeds();
+    assertThat(signIn("dana", second).statusCode()).isEqualTo(401);
+    assertThat(signOut(program)).isEqualTo(401);
+    assertThat(on(2, "accounts", "list").succeeds()).contains("dana@alpha.test\tdisabled\n");
+  }
+
+  @Test
+  void guessingIsCutShort() throws Exception {
+    for (int i = 0; i < 10; i++) {
+      assertThat(signIn("nobody", PRIVATE + i).statusCode()).isEqualTo(401);
+    }
+    HttpResponse<String> refused = signIn("nobody", PRIVATE);
+    assertThat(refused.statusCode()).isEqualTo(429);
+    assertThat(refused.headers().firstValue("Retry-After")).isPresent();
+  }
+
+  @Test
+  void theAdminApiNeedsItsSecretAndSurvivesBadRequests() throws Exception {
+    for (String path : List.of("/admin/status", "/admin/backup", "/metrics")) {
+      assertThat(http("GET", path, "alice" + SECRET, "").statusCode()).isEqualTo(401);
+    }
+    assertThat(http("GET", "/metrics", adminSecret(), "").body()).contains("\nlattice_serving 1\n");
+    assertThatThrownBy(alpha.admin()::cut).hasMessageContaining("fault_injection is false");
+    Map.of(
+            "/admin/heads", "[\"no slash\"]",
+            "/admin/inspect", "[null]",
+            "/admin/history", "[{\"conversation\":\"a/b\",\"after_version\":-1,\"limit\":1}]",
+            "/admin/accounts", "[{\"name\":\"x\",\"token\":\"short\"}]",
+            "/admin/proceed-without", "",
+            "/admin/resume?conversation=%00", "",
+            "/v1/sign-in", "{\"name\":\"alice\"}")
+        .forEach(
+            (path, body) ->
+                assertThat(path)
+                    .satisfies(
+                        _ ->
+                            assertThat(http("POST", path, adminSecret(), body).statusCode())
+                                .isEqualTo(400)));
+    assertThat(signOut("x".repeat(5000) + ".y")).isEqualTo(401);
+  }
+
+  @Test
+  void statusAndExportShowWhatWasShared() throws Exception {
+    alice.create("alpha.test/shared", "bob@beta.test").type(PRIVATE).awaitSaved();
+    bob.open("alpha.test/shared").awaitText(PRIVATE);
+    assertThat(on(1, "status").succeeds()).contains("3 of 3 nodes serving", "\nbeta.test ");
+
+    Path file = dir.resolve("shared.history");
+    on(0, "export", "alpha.test/shared", file).succeeds();
+    try (InputStream in = Files.newInputStream(file)) {
+      ExportProto.Page page = ExportProto.Page.parseDelimitedFrom(in);
+      assertThat(page.getLast()).isTrue();
+      assertThat(page.getSignersList()).isNotEmpty();
+      assertThat(page.getVersion())
+          .isEqualTo(alpha.admin().heads(List.of("alpha.test/shared")).getFirst().version());
+    }
+    assertThat(on(0, "export", "alpha.test/shared", file).fails()).contains("exists already");
+    assertThat(on(0, "export", "alpha.test/none", dir.resolve("none")).fails())
+        .contains("does not hold");
+    assertThat(dir.resolve("none")).doesNotExist();
+  }
+
+  @Test
+  void typingCarriesOnThroughARollingRestart() throws Exception {
+    User.Page page = alice.create("alpha.test/rolling", "bob@beta.test").awaitSaved();
+    User.Page remote = bob.open("alpha.test/rolling");
+    int leader = alpha.leader().orElseThrow().index();
+    for (int i = 0; i < 3; i++) {
+      int node = (leader + i) % 3;
+      page.type("a");
+      process(node).stop();
+      assertThat(alpha.admin().status().leader()).as("handed over").isNotIn(-1, node);
+      page.type("b").awaitSaved();
+      assertThat(on(node, "status").fails()).contains("2 of 3 nodes serving", "does not answer");
+      process(node).start();
+      on(node, "status", "--wait", 120).succeeds();
+    }
+    remote.awaitText("ababab");
+  }
+
+  @Test
+  void aReplacedNodeRebuilds() throws Exception {
+    List<String> id = List.of("alpha.test/replaced");
+    alice.create(id.getFirst(), "bob@beta.test").type("kept").awaitSaved();
+    assertThat(on(2, "replace-node").fails()).contains("in use by another process");
+    process(2).kill();
+    assertThat(on(1, "replace-node").fails()).contains("both other nodes must be serving");
+    assertThat(on(2, "replace-node").succeeds()).contains("set-aside-");
+    process(2).start();
+    on(2, "status", "--wait", 120).succeeds();
+    assertThat(alpha.nodes().get(2).admin().inspect(id)).isEqualTo(alpha.admin().inspect(id));
+  }
+
+  @Test
+  void twoNodesGoOnWithoutTheThirdOnlyWhenTold() throws Exception {
+    User.Page page = alice.create("alpha.test/forced", "bob@beta.test").type("a").awaitSaved();
+    assertThat(on(0, "proceed-without", 2, "--yes").fails()).contains("node 2 is running");
+    process(2).kill();
+    process(1).kill();
+    process(1).start();
+    await().atMost(User.PATIENCE).until(() -> on(0, "status").output().contains("0 of 3"));
+    await().atMost(User.PATIENCE).until(alpha.nodes().get(1).admin()::answers);
+    page.type("b");
+    assertThat(on(0, "proceed-without", 2).fails()).contains("will be lost");
+    on(0, "proceed-without", 2, "--yes").succeeds();
+    page.awaitSaved();
+    bob.open("alpha.test/forced").awaitText("ab");
+  }
+
+  @Test
+  void aRestoredHostRecoversNewerHistoryFromItsPeer() throws Exception {
+    User.Page page = alice.create("alpha.test/restored", "bob@beta.test").type("old").awaitSaved();
+    Path backup = dir.resolve("backup");
+    on(1, "backup", backup).succeeds();
+    page.type(" new").awaitSaved();
+    on(0, "accounts", "add", "late", "--no-password").succeeds();
+    User.Page remote = bob.open("alpha.test/restored");
+    remote.awaitText("old new");
+
+    assertThat(on(0, "restore", backup).fails()).contains("stop every node first");
+    alpha.nodes().forEach(node -> node.process().kill());
+    byte[] bytes = Files.readAllBytes(backup);
+    Path cut = Files.write(dir.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 1));
+    assertThat(on(0, "restore", cut).fails()).contains("cut short");
+    assertThat(on(0, "restore", process(0).config()).fails())
+        .contains("not a backup of alpha.test");
+    for (int node = 0; node < 3; node++) {
+      assertThat(on(node, "restore", backup).succeeds()).contains("The old data is in");
+    }
+    leaveEveryNodeServing();
+
+    assertThat(on(0, "accounts", "list").succeeds()).contains("alice@").doesNotContain("late@");
+    remote.type(" newer").awaitSaved();
+    page.awaitText("old new newer");
+  }
+}
