@@ -1,7 +1,6 @@
 package org.lattice.simulation;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -73,25 +72,25 @@ public final class SimulatedDomain {
   }
 
   /** Takes a backup as an operator does. It may never complete if the node fails meanwhile. */
-  public CompletableFuture<byte[]> backUp(SimulatedNode node) {
+  public CompletableFuture<ByteString> backUp(SimulatedNode node) {
     Replica replica = node.replica();
     return node.domain()
         .operator()
         .flush()
         .thenApply(
             _ -> {
-              ByteArrayOutputStream out = new ByteArrayOutputStream();
+              ByteString.Output out = ByteString.newOutput();
               try (Backup backup = replica.backup()) {
                 backup.writeTo(out);
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
-              return out.toByteArray();
+              return out.toByteString();
             });
   }
 
   /** Throws every disk away. The first {@code restoredNodes} get the backup; the rest are empty. */
-  public void restore(byte[] backup, int restoredNodes) {
+  public void restore(ByteString backup, int restoredNodes) {
     nodes.forEach(SimulatedNode::kill);
     federation.observer().restored(name);
     for (SimulatedNode node : nodes) {
@@ -99,7 +98,7 @@ public final class SimulatedDomain {
       if (node.number() < restoredNodes) {
         try {
           Storage storage = disk.mount(federation.scheduler().newProcess("restore"));
-          Backup.restore(new ByteArrayInputStream(backup), storage, Restore::prepare);
+          Backup.restore(backup.newInput(), storage, Restore::prepare);
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

@@ -2,6 +2,7 @@ package org.lattice.simulation.random;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -25,7 +26,7 @@ final class Disks {
   private @Nullable Taken backup;
 
   /** A backup, and the versions that it has at least. */
-  private record Taken(byte[] bytes, Map<String, Long> versions) {}
+  private record Taken(ByteString bytes, Map<String, Long> versions) {}
 
   Disks(World world, SimulatedDomain domain) {
     this.world = world;
