@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,7 +16,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.Parallel;
 import org.lattice.load.audit.Observation.Kind;
+import org.lattice.load.audit.Servers.Copy;
 import org.lattice.load.plan.ConversationPlan;
+import org.lattice.load.plan.Draws;
 import org.lattice.load.plan.Plan;
 import org.lattice.load.plan.Share;
 import org.lattice.load.progress.Timeline;
@@ -31,7 +33,8 @@ public final class Audit {
   private static final int BUCKETS_AT_ONCE = 8;
 
   /** The run that is checked, as one worker saw it. The logs are sealed. */
-  public record Subject(Plan plan, Timeline timeline, Share share, List<ObservationLog> logs) {}
+  public record Subject(
+      Plan plan, Timeline timeline, Share share, double copiesRead, List<ObservationLog> logs) {}
 
   private final Subject subject;
   private final Servers servers;
@@ -129,20 +132,30 @@ public final class Audit {
 
   private void compareCopies(Collection<History> histories)
       throws IOException, InterruptedException {
-    ListMultimap<Integer, Download.Reader> byDomain = ArrayListMultimap.create();
+    ListMultimap<Integer, CopyCheck> toRead = ArrayListMultimap.create();
+    ListMultimap<Integer, CopyCheck> byHash = ArrayListMultimap.create();
     for (History history : histories) {
+      double draw = Draws.of(subject.plan().scenario().seed(), history.conversation()).next();
       for (int domain : history.members()) {
-        byDomain.put(domain, new CopyCheck(history, domain, findings, recorder));
+        (draw < subject.copiesRead() ? toRead : byHash)
+            .put(domain, new CopyCheck(history, domain, findings, recorder));
       }
     }
-    download(byDomain);
+    download(toRead);
+    Parallel.forEach(byHash.keySet(), domain -> compareHeads(domain, byHash.get(domain)));
   }
 
-  private void download(ListMultimap<Integer, Download.Reader> byDomain)
+  private void compareHeads(int domain, List<CopyCheck> checks) throws IOException {
+    List<Copy> heads = servers.heads(domain, Lists.transform(checks, CopyCheck::conversation));
+    for (int i = 0; i < checks.size(); i++) {
+      checks.get(i).head(heads.get(i));
+    }
+  }
+
+  private void download(ListMultimap<Integer, ? extends Download.Reader> byDomain)
       throws IOException, InterruptedException {
     Parallel.forEach(
-        new ArrayList<>(byDomain.keySet()),
-        domain -> Download.run(servers, domain, byDomain.get(domain)));
+        byDomain.keySet(), domain -> Download.run(servers, domain, byDomain.get(domain)));
   }
 
   private void read(int bucket, Consumer<Observation> reader) throws IOException {

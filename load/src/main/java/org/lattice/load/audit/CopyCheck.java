@@ -36,12 +36,8 @@ final class CopyCheck implements Download.Reader {
     return history.conversation();
   }
 
-  @Override
-  public void begin(Copy copy) {
-    claimedVersion = copy.version();
-    if (recorder != null) {
-      recorder.head(domain, conversation(), copy.version(), copy.hash(), copy.contentHash());
-    }
+  /** All that is checked of a copy that is not read. Returns whether it is the host's. */
+  boolean head(Copy copy) {
     if (findings.fails(NO_FALSE_ACK, copy.version() >= history.version())) {
       findings.broken(
           NO_FALSE_ACK,
@@ -50,16 +46,19 @@ final class CopyCheck implements Download.Reader {
           domain,
           copy.version(),
           history.version());
-    } else if (findings.fails(
-        ONE_ORDER,
-        history.hasHash(copy.version(), shorten(copy.hash()))
-            && history.hasContent(history.version(), shorten(copy.contentHash())))) {
-      findings.broken(
-          ONE_ORDER,
-          conversation(),
-          "the hash or document of %s at version %d is not what the host's history gives",
-          domain,
-          copy.version());
+      return false;
+    }
+    return agrees("history hash", history.hasHash(copy.version(), shorten(copy.hash())));
+  }
+
+  @Override
+  public void begin(Copy copy) {
+    claimedVersion = copy.version();
+    if (recorder != null) {
+      recorder.head(domain, conversation(), copy.version(), copy.hash(), copy.contentHash());
+    }
+    if (head(copy)) {
+      agrees("document", history.hasContent(history.version(), shorten(copy.contentHash())));
     }
   }
 
@@ -83,14 +82,18 @@ final class CopyCheck implements Download.Reader {
   @Override
   public void end() {
     boolean same = history.hasHash(version, shorten(ByteString.copyFrom(hash)));
-    if (findings.fails(ONE_ORDER, same && version == claimedVersion)) {
+    agrees("stored history", same && version == claimedVersion);
+  }
+
+  private boolean agrees(String what, boolean same) {
+    if (findings.fails(ONE_ORDER, same)) {
       findings.broken(
           ONE_ORDER,
           conversation(),
-          "the %d entries that %s stores are not the host's first %d",
-          version,
-          domain,
-          claimedVersion);
+          "the %s of %s is not what the host's history gives",
+          what,
+          domain);
     }
+    return same;
   }
 }

@@ -11,6 +11,9 @@ public interface Servers {
 
   record Page(String conversation, long afterVersion, int limit) {}
 
+  /** Cheap, and without content hashes. */
+  List<Copy> heads(int domain, List<String> conversations) throws IOException;
+
   List<Copy> inspect(int domain, List<String> conversations) throws IOException;
 
   /** Raw entries. An answer may be cut short, but not to nothing if there is more. */

@@ -2,6 +2,7 @@ package org.lattice.load.machine;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.lattice.node.launch.ManagedProcess;
 
 /**
@@ -45,9 +46,16 @@ final class Child {
     process.stop();
   }
 
-  synchronized void check() throws IOException {
-    if (meantToRun) {
-      process.checkRunning();
+  /** If it has ended by itself since the last call, says so with the end of its log. */
+  synchronized Optional<String> crash() {
+    try {
+      if (meantToRun) {
+        process.checkRunning();
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      meantToRun = false;
+      return Optional.of(name + ": " + e.getMessage());
     }
   }
 

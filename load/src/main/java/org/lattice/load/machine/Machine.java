@@ -27,7 +27,6 @@ import org.lattice.network.config.ConfigException;
  */
 public record Machine(RunFolder run, String host, Path work, Path out, MachineOptions options) {
   private static final Duration CLOCK_EVERY = Duration.ofSeconds(1);
-  private static final Duration WATCH_EVERY = Duration.ofMillis(250);
 
   public void play(Consumer<String> log) throws IOException, InterruptedException {
     if (!run.inventory().machines().contains(host)) {
@@ -60,26 +59,12 @@ public record Machine(RunFolder run, String host, Path work, Path out, MachineOp
       throws IOException, InterruptedException {
     var timeline = new Timeline(run.scenario().phases().size());
     var script = new Script(run.scenario(), progress, timeline, log);
-    Thread watchdog = Thread.startVirtualThread(() -> watch(processes, progress));
+    var supervisor = new Supervisor(this, processes, progress, log);
+    Thread watchdog = Thread.startVirtualThread(supervisor::watch);
     try {
-      script.play(new Supervisor(this, processes, progress.clock()));
+      script.play(supervisor);
     } finally {
       watchdog.interrupt();
-    }
-  }
-
-  private static void watch(Processes processes, Progress progress) {
-    try {
-      while (true) {
-        for (Child child : processes.all()) {
-          child.check();
-        }
-        Thread.sleep(WATCH_EVERY);
-      }
-    } catch (IOException e) {
-      progress.fail(String.valueOf(e.getMessage()));
-    } catch (InterruptedException _) {
-      // The run is over.
     }
   }
 

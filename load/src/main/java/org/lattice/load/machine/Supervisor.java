@@ -2,8 +2,11 @@ package org.lattice.load.machine;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.lattice.load.Parallel;
 import org.lattice.load.fleet.RunFolder;
@@ -11,24 +14,32 @@ import org.lattice.load.measure.MachineResult;
 import org.lattice.load.measure.MachineResult.AppliedFault;
 import org.lattice.load.measure.ResultFile;
 import org.lattice.load.progress.Part;
-import org.lattice.load.progress.RunClock;
+import org.lattice.load.progress.Progress;
 import org.lattice.load.recording.JsonLines;
 import org.lattice.load.scenario.Fault;
 import org.lattice.load.scenario.Scenario;
 
 /** A machine's part in the script: it starts its servers, applies their faults and meters them. */
 final class Supervisor implements Part {
+  private static final Duration WATCH_EVERY = Duration.ofMillis(250);
+
   private final Machine machine;
+  private final Progress progress;
+  private final Consumer<String> log;
   private final Scenario scenario;
   private final Processes processes;
   private final Faults faults;
   private final Meter meter;
+  private final List<String> crashes = new CopyOnWriteArrayList<>();
+  private volatile boolean measuring;
 
-  Supervisor(Machine machine, Processes processes, RunClock clock) {
+  Supervisor(Machine machine, Processes processes, Progress progress, Consumer<String> log) {
+    this.progress = progress;
+    this.log = log;
     this.machine = machine;
     this.processes = processes;
     scenario = machine.run().scenario();
-    faults = new Faults(scenario, processes, clock);
+    faults = new Faults(scenario, processes, progress.clock());
     meter = new Meter(processes);
   }
 
@@ -45,13 +56,17 @@ final class Supervisor implements Part {
         faults.healAll();
         Parallel.forEach(profiled(), Child::stopProfile);
       }
-      case CHECK -> writeResult();
+      case CHECK -> {
+        measuring = false;
+        writeResult();
+      }
       default -> {}
     }
   }
 
   @Override
   public void begin(int phase) throws IOException {
+    measuring = true;
     meter.mark();
   }
 
@@ -64,6 +79,30 @@ final class Supervisor implements Part {
   public void apply(Fault fault, Map<String, Long> observed)
       throws IOException, InterruptedException {
     faults.apply(fault, observed);
+  }
+
+  /**
+   * Runs until interrupted. Any crash fails the run, but a node's crash under load does not end it:
+   * its domain can carry on, and the figures are wanted.
+   */
+  void watch() {
+    try {
+      while (true) {
+        for (Node node : processes.nodes) {
+          node.child().crash().ifPresent(measuring ? this::carryOn : progress::fail);
+        }
+        processes.shards.forEach(shard -> shard.child().crash().ifPresent(progress::fail));
+        processes.workers.forEach(worker -> worker.crash().ifPresent(progress::fail));
+        Thread.sleep(WATCH_EVERY);
+      }
+    } catch (InterruptedException _) {
+      // The run is over.
+    }
+  }
+
+  private void carryOn(String crash) {
+    log.accept(crash);
+    crashes.add(crash);
   }
 
   private void start() throws IOException, InterruptedException {
@@ -91,7 +130,11 @@ final class Supervisor implements Part {
         machine.out(),
         part,
         new MachineResult(
-            machine.run().id(), meter.uses(machine.work()), meter.relayBytes(), faults.applied()));
+            machine.run().id(),
+            meter.uses(machine.work()),
+            meter.relayBytes(),
+            faults.applied(),
+            crashes));
     Path recordDir = machine.options().recordDir;
     if (recordDir != null) {
       try (var file = new JsonLines(recordDir.resolve("faults-" + machine.host() + ".jsonl"))) {

@@ -6,9 +6,14 @@ import java.util.List;
  * The file that a machine's supervisor leaves.
  *
  * @param relayBytes for each phase, what the domains sent to this machine's relay shards
+ * @param crashes the nodes that ended by themselves, with the ends of their logs
  */
 public record MachineResult(
-    String run, List<ProcessUse> processes, List<Long> relayBytes, List<AppliedFault> faults) {
+    String run,
+    List<ProcessUse> processes,
+    List<Long> relayBytes,
+    List<AppliedFault> faults,
+    List<String> crashes) {
 
   public enum Role {
     LEADER,

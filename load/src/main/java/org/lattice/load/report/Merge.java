@@ -35,12 +35,14 @@ import org.lattice.load.scenario.Scenario;
 /** Adds up the results of all a run's parts, and decides whether it passed. */
 public final class Merge {
   private final Scenario scenario;
+  private final double copiesRead;
   private final List<WorkerResult> workers;
   private final List<MachineResult> machines;
   private final Timeline timeline;
 
-  Merge(Scenario scenario, List<WorkerResult> workers, List<MachineResult> machines) {
-    this.scenario = scenario;
+  private Merge(RunFolder run, List<WorkerResult> workers, List<MachineResult> machines) {
+    scenario = run.scenario();
+    copiesRead = run.manifest().overrides().copiesRead();
     this.workers = workers;
     this.machines = machines;
     timeline = new Timeline(scenario.phases().size());
@@ -64,7 +66,7 @@ public final class Merge {
       machines.add(
           read(run, files, RunFolder.machinePart(host), MachineResult.class, MachineResult::run));
     }
-    return new Merge(run.scenario(), workers, machines).report();
+    return new Merge(run, workers, machines).report();
   }
 
   private static <T extends Record> T read(
@@ -84,7 +86,7 @@ public final class Merge {
     return found.getFirst();
   }
 
-  Report report() {
+  private Report report() {
     List<Report.Phase> all = IntStream.range(0, timeline.phases()).mapToObj(this::phase).toList();
     List<Report.Phase> measured = all.subList(1, all.size());
     Map<String, Verdict> promises = promises();
@@ -102,6 +104,7 @@ public final class Merge {
         problems,
         scenario.seed(),
         promises,
+        copiesRead,
         converged,
         all.getFirst().processes().stream()
             .filter(process -> process.role().isNode())
@@ -154,6 +157,7 @@ public final class Merge {
                     phase.delivered().missing()));
       }
     }
+    machines.forEach(machine -> problems.addAll(machine.crashes()));
     workers.forEach(worker -> problems.addAll(worker.problems()));
     return problems;
   }

@@ -1,5 +1,6 @@
 package org.lattice.load.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ public record Report(
     List<String> problems,
     long seed,
     Map<String, Verdict> promises,
+    double copiesRead,
     boolean converged,
     long maxNodeRssMib,
     double actionsPerCpuS,
@@ -50,7 +52,7 @@ public record Report(
       Times open,
       Times delivered,
       List<Groups> groups,
-      Map<Role, Double> cpuSByRole,
+      @JsonProperty("cpu_s_by_role") Map<Role, Double> cpuSByRole,
       List<Use> processes) {}
 
   public record Groups(String typists, String viewers, Times delivered) {}

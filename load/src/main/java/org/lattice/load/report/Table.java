@@ -96,6 +96,11 @@ public final class Table {
         report.disconnects().values().stream().mapToLong(count -> count).sum(),
         report.clock().uncertaintyMs(),
         report.clock().driftMs());
+    if (report.copiesRead() < 1) {
+      line(
+          "copies were read in full for %.0f%% of conversations, by hash for the rest",
+          100 * report.copiesRead());
+    }
     report.problems().forEach(problem -> line("PROBLEM: %s", problem));
     line("%s", report.passed() ? "PASSED" : "FAILED");
     double worstP99 =

@@ -3,11 +3,12 @@ package org.lattice.load.scenario;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the command line changes in a scenario.
+ * What the command line changes in a run.
  *
  * @param typists multiplies the count of every typing group
  * @param rate multiplies every group's rate
+ * @param copiesRead the share of conversations whose every copy the final check reads in full
  */
-public record Overrides(@Nullable Long seed, double typists, double rate) {
-  public static final Overrides NONE = new Overrides(null, 1, 1);
+public record Overrides(@Nullable Long seed, double typists, double rate, double copiesRead) {
+  public static final Overrides NONE = new Overrides(null, 1, 1, 1);
 }

@@ -43,9 +43,6 @@ public final class ScenarioReader {
   }
 
   public static Scenario read(String json, Overrides overrides) {
-    if (!(overrides.typists() > 0 && overrides.rate() > 0)) {
-      throw new BenchException("--typists and --rate must be above 0");
-    }
     try {
       return Fields.read(
           JSON.readTree(json),

@@ -94,6 +94,13 @@ final class Federation implements Servers {
   }
 
   @Override
+  public List<Copy> heads(int domain, List<String> conversations) throws IOException {
+    return onAnyNode(domain, node -> node.heads(conversations)).stream()
+        .map(head -> new Copy(head.version(), head.hash(), ByteString.EMPTY))
+        .toList();
+  }
+
+  @Override
   public List<Copy> inspect(int domain, List<String> conversations) throws IOException {
     return onAnyNode(domain, node -> node.inspect(conversations)).stream()
         .map(checked -> new Copy(checked.version(), checked.hash(), checked.contentHash()))

@@ -30,6 +30,8 @@ final class Lane {
   /** By conversation, the highest version saved since {@link #takeSaved}. */
   private Int2LongMap saved = new Int2LongOpenHashMap();
 
+  private Activity recent = Activity.empty();
+
   Lane(Stage stage, int index, Path scratch, @Nullable Path recordDir) throws IOException {
     this.stage = stage;
     loop = new NettyLoop("lane-" + index, NettyLoop::halt);
@@ -45,6 +47,24 @@ final class Lane {
 
   Activity activityAt(long scheduledMicros) {
     return phases.get(stage.timeline().phaseAt(scheduledMicros));
+  }
+
+  /** An action has entered its document, or is waiting for it to load. */
+  void noteAction(long scheduledMicros, long lagMicros) {
+    activityAt(scheduledMicros).scheduleLag().record(lagMicros);
+    recent.scheduleLag().record(lagMicros);
+  }
+
+  void noteActionSaved(long scheduledMicros) {
+    long waitMicros = micros() - scheduledMicros;
+    activityAt(scheduledMicros).saved().record(waitMicros);
+    recent.saved().record(waitMicros);
+  }
+
+  Activity takeRecent() {
+    Activity taken = recent;
+    recent = Activity.empty();
+    return taken;
   }
 
   void noteSaved(int conversation, long version) {

@@ -67,7 +67,7 @@ final class Player {
         lane.loop.schedule(-lagMicros * 1000, () -> typeFrom(next, rest));
         return;
       }
-      lane.activityAt(dueMicros).scheduleLag().record(lagMicros);
+      lane.noteAction(dueMicros, lagMicros);
       views.get(action.slot()).act(action, dueMicros);
     }
   }

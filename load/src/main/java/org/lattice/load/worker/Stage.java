@@ -9,7 +9,7 @@ import org.lattice.load.progress.Timeline;
 
 /** What every thread of a worker shares. */
 record Stage(
-    String run,
+    RunFolder run,
     Plan plan,
     Share share,
     Federation federation,
@@ -19,7 +19,7 @@ record Stage(
 
   static Stage of(RunFolder run, int worker, RunClock clock, Timeline timeline) throws IOException {
     return new Stage(
-        run.id(),
+        run,
         new Plan(run.scenario()),
         new Share(worker, run.inventory().workers().size()),
         new Federation(run),

@@ -100,7 +100,6 @@ final class View implements ConversationListener {
   @Override
   public void saved(Delta delta, long version, ByteString hash) {
     lane.noteSaved(plan.index(), version);
-    long now = lane.micros();
     for (Iterator<Unanswered> actions = unanswered.iterator(); actions.hasNext(); ) {
       Unanswered action = actions.next();
       if (action.deltaNumber() > delta.number()) {
@@ -108,7 +107,7 @@ final class View implements ConversationListener {
       }
       if (action.deltaNumber() == delta.number()) {
         actions.remove();
-        lane.activityAt(action.scheduledMicros()).saved().record(now - action.scheduledMicros());
+        lane.noteActionSaved(action.scheduledMicros());
       }
     }
   }

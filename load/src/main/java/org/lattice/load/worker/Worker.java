@@ -90,6 +90,9 @@ final class Worker implements Part {
 
   @Override
   public void begin(int phase) {
+    if (phase == 0) {
+      Ticker.start(lanes, stage);
+    }
     for (Lane lane : lanes) {
       lane.loop.execute(
           () -> {
@@ -152,7 +155,11 @@ final class Worker implements Part {
     Parallel.forEach(lanes, Lane::finish);
     var subject =
         new Audit.Subject(
-            stage.plan(), timeline, stage.share(), Lists.transform(lanes, l -> l.observations));
+            stage.plan(),
+            timeline,
+            stage.share(),
+            stage.run().manifest().overrides().copiesRead(),
+            Lists.transform(lanes, l -> l.observations));
     Path recordDir = job.recordDir();
     if (recordDir == null) {
       writeResult(Audit.run(subject, stage.federation(), null));
@@ -194,7 +201,7 @@ final class Worker implements Part {
         job.out(),
         RunFolder.workerPart(job.index()),
         new WorkerResult(
-            stage.run(),
+            stage.run().id(),
             IntStream.rangeClosed(0, timeline.phases()).mapToObj(timeline::beginMicros).toList(),
             phases,
             caughtUpSeconds,

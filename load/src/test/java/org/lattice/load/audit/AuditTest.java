@@ -150,6 +150,19 @@ final class AuditTest {
   }
 
   @Test
+  void copiesThatAreNotReadAreStillComparedByTheirHashes() throws Exception {
+    run.copiesRead = 0;
+    assertThat(broken()).isEmpty();
+
+    Entry last = run.stored.getFirst().removeLast();
+    run.stored.getFirst().add(Entry.of(last.delta(), last.ops(), last.timeMillis() + 1));
+    assertThat(
+            run.audit(scratch).findings().verdicts().values().stream()
+                .flatMap(v -> v.examples().stream()))
+        .anyMatch(example -> example.contains("the history hash of d1.test"));
+  }
+
+  @Test
   void samplesRunFromTheScheduledTimeAndBelongToItsPhase() throws Exception {
     List<Delivered> cells = run.audit(scratch).deliveries().byGroups();
     List<Delivered> read = cells.stream().filter(cell -> cell.viewers() == 1).toList();

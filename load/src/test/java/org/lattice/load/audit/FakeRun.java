@@ -52,6 +52,7 @@ final class FakeRun implements Servers {
   final List<List<Entry>> stored = new ArrayList<>();
   final List<ByteString> contentHashes = new ArrayList<>();
   ByteString readersContentHash;
+  double copiesRead = 1;
 
   private final Conversation host = Conversation.empty(id);
   private final List<Entry> entries = new ArrayList<>();
@@ -120,8 +121,14 @@ final class FakeRun implements Servers {
       reader.ended(host.version(), readersContentHash);
       log.seal();
       return Audit.run(
-          new Audit.Subject(plan, timeline, new Share(0, 1), List.of(log)), this, null);
+          new Audit.Subject(plan, timeline, new Share(0, 1), copiesRead, List.of(log)), this, null);
     }
+  }
+
+  @Override
+  public List<Copy> heads(int domain, List<String> conversations) {
+    Copy copy = inspect(domain, conversations).getFirst();
+    return List.of(new Copy(copy.version(), copy.hash(), ByteString.EMPTY));
   }
 
   @Override

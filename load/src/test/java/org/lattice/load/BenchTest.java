@@ -1,0 +1,142 @@
+package org.lattice.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.node.launch.Layout;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Whole runs, on real processes. */
+final class BenchTest {
+  private static final String OUTAGE =
+      """
+      {"about": "", "seed": 1, "warmup_s": 1, "settle_s": 90,
+       "domains": {"count": 2, "nodes": 3, "accounts": 20, "skew": 0},
+       "relay": {"delay_ms": [5, 10], "jitter_ms": 2, "loss": 0.01, "duplicate": 0.01, "mbit_s": 100},
+       "conversations": [{"name": "pad", "count": 3, "servers": [2, 2], "host": 0, "history": 5}],
+       "clients": [
+         {"name": "typists", "count": 6, "in": "pad", "rate": 5, "shared": true, "stop": "back"},
+         {"name": "late", "count": 2, "in": "pad", "open": 3, "start": "back"}],
+       "phases": [
+         {"name": "away", "seconds": 1, "fill": {"in": "pad", "versions": 120},
+          "faults": [{"do": "link_down", "domain": 1}, {"do": "kill", "domain": 1, "node": "follower"}]},
+         {"name": "back", "seconds": 90, "catch_up": true,
+          "faults": [{"do": "heal", "domain": 1}, {"do": "restart", "domain": 1, "disk": "old"}]}]}
+      """;
+
+  private final Path dir;
+  private final StringWriter out = new StringWriter();
+
+  BenchTest(@TempDir Path dir) {
+    this.dir = dir;
+  }
+
+  @Test
+  void killingAHostsLeaderLosesNothing() throws IOException {
+    bench(Scenarios.FOLDER.resolve("own/smoke-leader-killed.json"), "--report", file("report"));
+
+    assertThat(out.toString()).containsPattern("\np99_ms=[0-9.]+ actions_per_cpu_s=[0-9.]+\n$");
+    JsonNode report = report();
+    assertThat(report.get("promises").propertyNames())
+        .containsExactly(
+            "saved_stays", "one_order", "at_most_once", "no_gap_or_regress", "no_false_ack");
+    assertThat(report.get("promises")).allMatch(promise -> promise.get("checked").asInt() > 0);
+    assertThat(report.get("faults").findValuesAsString("fault"))
+        .containsExactly("kill", "restart_same");
+    JsonNode phase = report.at("/phases/1");
+    assertThat(phase.propertyNames()).contains("caught_up", "server_cpu_s", "relay_bytes", "open");
+    assertThat(phase.get("delivered").propertyNames())
+        .containsExactly("samples", "missing", "p50_ms", "p99_ms", "p999_ms", "max_ms");
+    assertThat(phase.at("/saved/samples")).isEqualTo(phase.get("actions"));
+    assertThat(ProcessHandle.current().children().map(child -> child.info().command().orElse("")))
+        .noneMatch(command -> command.endsWith("/java"));
+  }
+
+  @Test
+  void severalMachinesPlayOneScenarioAndRecordIt() throws Exception {
+    List<String> hosts = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
+    Files.writeString(
+        file("inventory"),
+        """
+        node 127.0.0.1 2
+        node 127.0.0.2 2
+        node 127.0.0.3 2
+        relay 127.0.0.1
+        relay 127.0.0.2
+        load 127.0.0.2
+        load 127.0.0.3
+        """);
+    Files.writeString(file("scenario"), OUTAGE);
+
+    bench(
+        "prepare",
+        file("scenario"),
+        file("inventory"),
+        file("run"),
+        "--base-port",
+        Layout.freeRange(15));
+    Parallel.forEach(
+        hosts,
+        host ->
+            bench(
+                "machine",
+                file("run"),
+                host,
+                "--work=" + file("work/" + host),
+                "--out=" + file("out/" + host),
+                "--record=" + file("record/" + host)));
+    bench("merge", file("run"), file("out"), "--report", file("report"));
+
+    JsonNode report = report();
+    JsonNode away = report.at("/phases/0");
+    assertThat(away.at("/delivered/samples").asInt()).isPositive();
+    assertThat(report.at("/phases/1/caught_up").asBoolean()).isTrue();
+    assertThat(report.at("/phases/1/actions").asInt()).isZero();
+    assertThat(report.at("/phases/1/open/samples").asInt()).isEqualTo(6);
+    assertThat(file("work")).isEmptyDirectory();
+    List<JsonNode> events = recording();
+    assertThat(events.stream().map(event -> event.get("event").asString()))
+        .contains("connected", "sent", "received", "document", "entries", "phase", "fault");
+    assertThat(events).filteredOn(event -> event.get("event").asString().equals("head")).hasSize(6);
+    assertThat(events).noneMatch(event -> event.path("hello").has("token"));
+  }
+
+  private void bench(Object... arguments) {
+    var err = new StringWriter();
+    int status =
+        new CommandLine(new BenchCommand())
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+    assertThat(status).as("%s%s", err, out).isZero();
+  }
+
+  private Path file(String name) {
+    return dir.resolve(name);
+  }
+
+  private JsonNode report() {
+    return JsonMapper.shared().readTree(file("report"));
+  }
+
+  private List<JsonNode> recording() throws IOException {
+    var events = new ArrayList<JsonNode>();
+    for (Path path : Folders.walk(file("record"))) {
+      if (Files.isRegularFile(path)) {
+        Files.readAllLines(path).forEach(line -> events.add(JsonMapper.shared().readTree(line)));
+      }
+    }
+    return events;
+  }
+}
