@@ -3,9 +3,11 @@ package org.lattice.load.machine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -27,6 +29,7 @@ final class Faults {
   private final Processes processes;
   private final RunClock clock;
   private final List<AppliedFault> applied = new CopyOnWriteArrayList<>();
+  private final Set<String> downLinks = new HashSet<>();
 
   Faults(Scenario scenario, Processes processes, RunClock clock) {
     this.scenario = scenario;
@@ -85,12 +88,13 @@ final class Faults {
       case Fault.Heal heal -> {
         Parallel.forEach(nodesOf(heal), node -> note(node.heal(), "heal", node));
         Parallel.forEach(processes.shards, shard -> shard.control().heal(namesOf(heal)));
-        noteLinks("link_up", heal);
+        namesOf(heal).stream().filter(downLinks::remove).forEach(name -> noteLink("link_up", name));
       }
       case Fault.LinkDown down -> {
         Parallel.forEach(
             processes.shards, shard -> shard.control().linkDown(namesOf(down), down.hold()));
-        noteLinks(down.hold() ? "link_held" : "link_down", down);
+        downLinks.addAll(namesOf(down));
+        namesOf(down).forEach(name -> noteLink(down.hold() ? "link_held" : "link_down", name));
       }
       case Fault.RelayRestart _ -> Parallel.forEach(processes.shards, this::restartRelay);
     }
@@ -137,9 +141,9 @@ final class Faults {
         .toList();
   }
 
-  private void noteLinks(String what, Fault.OfDomains fault) {
+  private void noteLink(String what, String domain) {
     if (!processes.shards.isEmpty()) {
-      namesOf(fault).forEach(domain -> note(what, domain));
+      note(what, domain);
     }
   }
 
