@@ -172,6 +172,18 @@ public final class Conversation extends Document {
     return found.items.locate(view, 0, position);
   }
 
+  /** How many items of a message were visible at a version: 0 if it did not exist. */
+  public int lengthAt(long version, long message) {
+    Message found = find(message);
+    int length = 0;
+    for (Leaf leaf : found == null ? List.<Leaf>of() : found.items.leaves()) {
+      for (int i = 0; i < leaf.size; i++) {
+        length += leaf.wasLiveAt(i, Math.toIntExact(version)) ? 1 : 0;
+      }
+    }
+    return length;
+  }
+
   /** Turns visible positions at any version into an edit for a new writer with that base. */
   public Op.Edit editAt(long version, long message, List<VisibleEdit> edits) throws Refusal {
     if (version < 0 || version > version()) {

@@ -58,8 +58,21 @@ public abstract sealed class Document permits Conversation, LocalConversation {
   }
 
   public final String text(long message) {
+    return text(message, Integer.MAX_VALUE);
+  }
+
+  /** The start of the text: at most this many code points. */
+  public final String text(long message, int most) {
     StringBuilder text = new StringBuilder();
-    Run.of(get(message).items).forEach(run -> text.append(run.text()));
+    int left = most;
+    for (Leaf leaf : get(message).items.leaves()) {
+      for (int i = 0; i < leaf.size && left > 0; i++) {
+        if (leaf.item(i) >= 0) {
+          text.appendCodePoint(leaf.item(i));
+          left--;
+        }
+      }
+    }
     return text.toString();
   }
 
@@ -119,6 +132,10 @@ public abstract sealed class Document permits Conversation, LocalConversation {
               .addAllAttributes(Ops.encode(run.attributes())));
     }
     return out.build();
+  }
+
+  final List<Message> inOrder() {
+    return inOrder;
   }
 
   final @Nullable Message find(long id) {

@@ -56,6 +56,11 @@ final class ItemTree {
     return root.live;
   }
 
+  /** The version that last inserted an item. */
+  int newest() {
+    return root.newest;
+  }
+
   long attributeWeight() {
     return attributeWeight;
   }

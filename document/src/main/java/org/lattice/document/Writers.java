@@ -1,8 +1,10 @@
 package org.lattice.document;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class Writers {
 
   private final Map<WriterId, Writer> byId = LinkedHashMap.newLinkedHashMap(2);
 
+  /** By index. */
+  private final List<String> authors = new ArrayList<>(2);
+
   /** Least recently used first. */
   private final LinkedHashMap<Writer, View> keptViews = new LinkedHashMap<>();
 
@@ -42,6 +47,11 @@ final class Writers {
 
   void add(WriterId id, Writer writer) {
     byId.put(id, writer);
+    authors.add(id.author());
+  }
+
+  String author(int index) {
+    return authors.get(index);
   }
 
   /** In index order. */

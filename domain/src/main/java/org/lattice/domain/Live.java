@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.program.Rewinds;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.domain.session.Sessions;
 import org.lattice.domain.session.Views;
@@ -27,6 +29,8 @@ public final class Live {
   private final Leadership leadership;
   private final Views views;
   private final Sessions sessions;
+  private final Inboxes inboxes;
+  private final Rewinds rewinds;
   private final Map<Object, CompletableFuture<?>> calls = new LinkedHashMap<>();
 
   Live(Settings settings, Domain.Parts parts, long index) {
@@ -34,10 +38,13 @@ public final class Live {
     ledger = new Ledger(settings, scope, parts.store(), parts.keyring(), parts.log()::settled);
     leadership = new Leadership(settings, parts.on(scope), ledger);
     views = new Views(scope, ledger, leadership, parts.log());
-    sessions = new Sessions(settings, scope, views);
+    inboxes = new Inboxes(scope, views.chores());
+    sessions = new Sessions(settings, scope, views, inboxes);
+    rewinds = new Rewinds(this, scope);
     leadership.listen(views);
     ledger.listen(views);
     ledger.listen(sessions);
+    ledger.listen(inboxes);
     ledger.listen(new Auditor(scope, ledger, leadership::send));
     ledger.open(index);
   }
@@ -60,6 +67,14 @@ public final class Live {
 
   public Sessions sessions() {
     return sessions;
+  }
+
+  public Inboxes inboxes() {
+    return inboxes;
+  }
+
+  public Rewinds rewinds() {
+    return rewinds;
   }
 
   /** Reads state that includes the domain's latest commit. */

@@ -13,6 +13,7 @@ import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.admin.AdminApi;
 import org.lattice.node.admin.Machinery;
+import org.lattice.node.api.UserApi;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.HttpServer;
 import org.lattice.node.http.Response;
@@ -96,7 +97,9 @@ final class Node {
             "/v1/server",
             _ -> Response.json(new Server(config.domain(), config.urls())).now())
         .add("GET", "/v1/socket", _ -> ClientSocket.accept(domain).now());
-    new SignIn(loop, domain, passwords).addTo(router);
+    SignIn signIn = new SignIn(loop, domain, passwords);
+    signIn.addTo(router);
+    UserApi.addTo(router, loop, domain, signIn);
     AdminApi.addTo(
         router,
         new Machinery(config, loop, domain, log, siblings, relay, server.traffic(), keys::problem),

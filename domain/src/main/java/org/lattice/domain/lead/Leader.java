@@ -32,8 +32,10 @@ import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
+import org.lattice.domain.presence.Exchange;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.RelayPort;
@@ -66,18 +68,20 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   private final Reception reception;
   private final Pusher pusher;
   private final Comparisons comparisons;
+  private final Exchange exchange;
   private final Consumer<Head> reached;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
   /** Our side of the conversations that one peer hosts. */
   private record Host(Link link, Courier courier, Fetcher fetcher, Tracker tracker) {}
 
-  /** {@code reached} hears hosts' answers about {@link #wanted} conversations. */
-  public Leader(Settings settings, Domain.Parts parts, Ledger ledger, Consumer<Head> reached) {
+  /** {@code nodes} takes a note for every node, this one included. */
+  public Leader(
+      Settings settings, Domain.Parts parts, Ledger ledger, Consumer<Note.Builder> nodes) {
     this.scope = new Scope(parts.loop());
     this.relay = parts.relay();
     this.ledger = ledger;
-    this.reached = reached;
+    this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
     Rounds rounds = new Rounds(scope, parts.log(), settings.roundNanos());
     Admissions admissions = new Admissions(ledger.signers(), parts.keyring(), rounds);
     Chores chores = new Chores(scope, CHORE_SHARE);
@@ -88,6 +92,8 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     this.reception = new Reception(office, links, recovery::takesEdits);
     this.pusher = new Pusher(office, links);
     this.comparisons = new Comparisons(office, links);
+    this.exchange =
+        new Exchange(office, links, shown -> nodes.accept(Note.newBuilder().addAllShown(shown)));
   }
 
   public void start(long term) {
@@ -105,6 +111,10 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     scope.close();
     relay.release();
     listeners().forEach(ledger::forget);
+  }
+
+  public Exchange exchange() {
+    return exchange;
   }
 
   /** The ledger has applied this leader's oldest round. */
@@ -173,6 +183,9 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     packet.getRefusalsList().forEach(host.courier()::refused);
     packet.getComparisonsList().forEach(head -> comparisons.receive(link, head));
     recovery.receive(link, packet);
+    if (packet.getCursorsCount() > 0) {
+      exchange.fromPeer(link, packet.getCursorsList());
+    }
   }
 
   @Override

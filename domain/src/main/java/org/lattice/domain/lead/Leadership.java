@@ -20,6 +20,7 @@ import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.replication.ReplicatedLog;
 
@@ -63,6 +64,8 @@ public final class Leadership implements Ledger.Listener {
     void reached(Head head);
 
     void health(Health before, Health now);
+
+    void cursors(Cursors cursors);
   }
 
   public Leadership(Settings settings, Domain.Parts parts, Ledger ledger) {
@@ -130,6 +133,18 @@ public final class Leadership implements Ledger.Listener {
     }
   }
 
+  /** Has the leader pass on the cursors of this node's clients. */
+  public void share(List<Cursors> all) {
+    for (Cursors cursors : all) {
+      if (leader != null) {
+        leader.exchange().fromNode(cursors);
+      } else {
+        next.addShared(cursors);
+        added(cursors.getSerializedSize());
+      }
+    }
+  }
+
   @Override
   public void applied(Command command) {
     CompletableFuture<Void> done = requests.remove(command.getTicket());
@@ -166,11 +181,13 @@ public final class Leadership implements Ledger.Listener {
     if (leader != null) {
       note.getCommandsList().forEach(leader::command);
       note.getWantedList().forEach(leader::wanted);
+      note.getSharedList().forEach(leader.exchange()::fromNode);
     } else if (note.getCommandsCount() + note.getWantedCount() > 0
         && early.size() < MOST_EARLY_NOTES) {
       early.add(note);
     }
     note.getReachedList().forEach(head -> listeners.forEach(listener -> listener.reached(head)));
+    note.getShownList().forEach(shown -> listeners.forEach(listener -> listener.cursors(shown)));
     if (note.hasHealth() && !note.getHealth().equals(health)) {
       Health before = health;
       health = note.getHealth();
@@ -191,8 +208,7 @@ public final class Leadership implements Ledger.Listener {
   }
 
   private void lead() {
-    leader =
-        new Leader(settings, parts, ledger, head -> broadcast(Note.newBuilder().addReached(head)));
+    leader = new Leader(settings, parts, ledger, this::broadcast);
     leader.start(term);
     List<Note> notes = List.copyOf(early);
     early.clear();

@@ -273,6 +273,8 @@ final class Application {
         } else if (op instanceof Op.RemoveParticipant remove && isLocal(remove.address())) {
           locals = locals != null ? locals : new TreeSet<>(book.locals);
           locals.remove(remove.address());
+        } else if (op instanceof Op.SetAttribute set && set.key().equals("parent")) {
+          noteReply(set.value());
         }
       }
     }
@@ -280,6 +282,15 @@ final class Application {
       book.locals = ImmutableSortedSet.copyOf(locals);
       ledger.store().write(inboxes);
       ledger.meet(book.host());
+    }
+  }
+
+  /** A private reply's parent is {@code conversation#message}. */
+  private void noteReply(String parent) {
+    String conversation = parent.split("#", 2)[0];
+    if (Names.isConversation(conversation)) {
+      byte[] key = Keys.REPLY.of(conversation, book.id());
+      ledger.store().write(new Store.Batch().put(key, Keys.NOTHING));
     }
   }
 

@@ -38,6 +38,8 @@ public enum Keys {
   OUTBOX('o'),
   /** Domain that shares a conversation with us: nothing. */
   PEER('p'),
+  /** Conversation, another that once named it as its parent: nothing. */
+  REPLY('q'),
   /** Conversation, author, writer: Refusal. */
   REFUSAL('r'),
   /** Signer id: signer info. */

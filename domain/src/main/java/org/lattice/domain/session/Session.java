@@ -14,9 +14,11 @@ import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
+import org.lattice.domain.inbox.Inboxes;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.Hello;
 import org.lattice.protocol.proto.ClientProto.Open;
@@ -24,7 +26,7 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Submit;
 
 /** One client's connection: reads its messages, and gathers those for it into one write. */
-final class Session implements Connection {
+final class Session implements Connection, Inboxes.Watcher {
   private static final int PROTOCOL = 1;
   private static final int MOST_OPEN = 2000;
   private static final int MOST_EARLY_BYTES = 1 << 20;
@@ -91,6 +93,11 @@ final class Session implements Connection {
       // Later, because a caller may be walking the very lists that this changes.
       sessions.later(this::release);
     }
+  }
+
+  @Override
+  public void inboxChanged(String conversation) {
+    send(ServerMessage.newBuilder().setInboxChanged(conversation));
   }
 
   void welcome(String signedInAs, ByteString key) {
@@ -180,14 +187,32 @@ final class Session implements Connection {
       case OPEN -> open(message.getOpen());
       case CLOSE -> close(message.getClose());
       case SUBMIT -> submit(message.getSubmit());
-      case CURSORS, WATCH_INBOX, KIND_NOT_SET -> {}
+      case CURSORS -> cursors(message.getCursors());
+      case WATCH_INBOX -> watchInbox(message.getWatchInbox());
+      case KIND_NOT_SET -> {}
     }
   }
 
   private void release() {
     List.copyOf(viewers.values()).forEach(Viewer::leave);
     List.copyOf(lanes).forEach(Lane::close);
+    watchInbox(false);
     sessions.remove(this);
+  }
+
+  private void watchInbox(boolean watch) {
+    if (watch) {
+      sessions.inboxes().watch(address, this);
+    } else {
+      sessions.inboxes().unwatch(address, this);
+    }
+  }
+
+  private void cursors(Cursors cursors) {
+    Viewer viewer = viewers.get(cursors.getConversation());
+    if (viewer != null && cursors.getCursorsCount() > 0) {
+      viewer.moved(cursors.getCursors(0));
+    }
   }
 
   private void hello(Hello hello) {

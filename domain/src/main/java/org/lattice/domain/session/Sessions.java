@@ -12,6 +12,7 @@ import java.util.Set;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
 import org.lattice.domain.Settings;
+import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -39,6 +40,7 @@ public final class Sessions implements Ledger.Listener {
   private final Settings settings;
   private final Loop loop;
   private final Views views;
+  private final Inboxes inboxes;
   private final Alarm heartbeat;
 
   /** Longest without a write first. */
@@ -48,10 +50,11 @@ public final class Sessions implements Ledger.Listener {
   private long restUntilNanos;
   private boolean serving;
 
-  public Sessions(Settings settings, Loop loop, Views views) {
+  public Sessions(Settings settings, Loop loop, Views views, Inboxes inboxes) {
     this.settings = settings;
     this.loop = loop;
     this.views = views;
+    this.inboxes = inboxes;
     this.heartbeat = new Alarm(loop, this::heartbeat);
     this.restUntilNanos = loop.nanos();
   }
@@ -98,6 +101,10 @@ public final class Sessions implements Ledger.Listener {
 
   Views views() {
     return views;
+  }
+
+  Inboxes inboxes() {
+    return inboxes;
   }
 
   void later(Runnable task) {

@@ -13,11 +13,14 @@ import org.lattice.document.Op;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.presence.Room;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Cursor;
+import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
@@ -25,7 +28,7 @@ import org.lattice.protocol.proto.ClientProto.Status;
  * One conversation as this node shows it. {@code shown} only ever moves forward, one version after
  * another, and never past the checked document; every live viewer stands exactly there.
  */
-final class View {
+final class View implements Room.Audience {
   /** More than this is checked in the background. */
   private static final int PROMPT_VERSIONS = 256;
 
@@ -46,6 +49,7 @@ final class View {
   private boolean working;
   private Documents.@Nullable FailedCheck failure;
   private Status status;
+  private @Nullable Room room;
 
   View(Views views, Book book) {
     this.views = views;
@@ -73,9 +77,33 @@ final class View {
   }
 
   /** The document at the version shown, or null while it is being loaded. */
-  @Nullable Conversation document() {
+  @Override
+  public @Nullable Conversation document() {
     Conversation document = shown < 0 ? null : ledger.documents().of(book);
     return document != null && document.version() == shown ? document : null;
+  }
+
+  /** Made when the first cursor appears. */
+  Room room() {
+    if (room == null) {
+      room = new Room(views.loop(), book.id(), this);
+    }
+    return room;
+  }
+
+  @Override
+  public void show(Cursors cursors) {
+    ByteString encoded = Messages.encode(ServerMessage.newBuilder().setCursors(cursors));
+    for (Viewer viewer : viewers) {
+      if (viewer.state == Viewer.State.LIVE) {
+        viewer.session.send(encoded);
+      }
+    }
+  }
+
+  @Override
+  public void share(Cursor cursor) {
+    views.sharedCursors().add(book.id(), cursor);
   }
 
   void add(Viewer viewer) {
@@ -89,6 +117,9 @@ final class View {
   void remove(Viewer viewer) {
     viewers.remove(viewer);
     admission.remove(viewer);
+    if (room != null) {
+      room.left(viewer);
+    }
     mayBeUnused();
   }
 

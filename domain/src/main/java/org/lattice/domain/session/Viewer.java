@@ -1,6 +1,7 @@
 package org.lattice.domain.session;
 
 import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Open;
 
 /** One client's interest in one conversation. */
@@ -40,6 +41,13 @@ final class Viewer {
 
   boolean resumes() {
     return !open.getHash().isEmpty();
+  }
+
+  /** Only those who have been let in are seen. */
+  void moved(Cursor cursor) {
+    if (state == State.LIVE || state == State.RESUMING) {
+      view.room().moved(this, session.address(), cursor);
+    }
   }
 
   void close(Closed.Cause cause) {

@@ -1,5 +1,7 @@
 package org.lattice.domain.session;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,11 +13,13 @@ import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.presence.CursorQueue;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Status;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Refusal;
@@ -26,6 +30,7 @@ import org.lattice.replication.ReplicatedLog;
  */
 public final class Views implements Ledger.Listener, Leadership.Listener {
   private static final double CHORE_SHARE = 0.75;
+  private static final long CURSOR_GAP_NANOS = 100 * MILLI;
 
   /** A gap that one pull closes is not worth a word to the user. */
   private static final int CATCHING_UP_FROM_VERSIONS = 200;
@@ -36,6 +41,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final ReplicatedLog log;
   private final Chores chores;
   private final Quotas quotas;
+  private final CursorQueue cursors;
   private final Map<String, View> views = new LinkedHashMap<>();
 
   public Views(Scope loop, Ledger ledger, Leadership leadership, ReplicatedLog log) {
@@ -45,6 +51,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     this.log = log;
     this.chores = new Chores(loop, CHORE_SHARE);
     this.quotas = new Quotas(loop, ledger);
+    this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
   }
 
   public int count() {
@@ -91,6 +98,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   @Override
   public void reached(Head head) {
     tell(head.getConversation(), view -> view.hostHas(head.getVersion()));
+  }
+
+  @Override
+  public void cursors(Cursors heard) {
+    tell(heard.getConversation(), view -> view.room().heard(heard.getCursorsList()));
   }
 
   @Override
@@ -159,6 +171,10 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   Leadership leadership() {
     return leadership;
+  }
+
+  CursorQueue sharedCursors() {
+    return cursors;
   }
 
   Quotas quotas() {

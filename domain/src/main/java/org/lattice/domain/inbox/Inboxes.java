@@ -1,0 +1,146 @@
+package org.lattice.domain.inbox;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.lattice.document.Op;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.schedule.Batcher;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
+
+/**
+ * Keeps the inboxes that are in use on this node in order, and tells their watchers what changed. A
+ * keystroke only marks its conversation, and not even that while no inbox is in use.
+ */
+public final class Inboxes implements Ledger.Listener {
+  private static final long GAP_NANOS = SECOND;
+  private static final int ACCOUNTS_PER_STEP = 512;
+  private static final byte READ_TABLE = Keys.READ.of()[0];
+
+  private final Chores chores;
+  private final Orders orders;
+  private final Batcher batcher;
+  private final Map<String, Set<Watcher>> watchers = new HashMap<>();
+  private final LinkedHashMap<String, Book> changed = new LinkedHashMap<>();
+
+  /** For each watched account, the conversations that it has not been told of. */
+  private final LinkedHashMap<String, Set<String>> untold = new LinkedHashMap<>();
+
+  private boolean telling;
+
+  /** Hears of a conversation at most once a second, and must not call back. */
+  public interface Watcher {
+    void inboxChanged(String conversation);
+  }
+
+  public Inboxes(Loop loop, Chores chores) {
+    this.chores = chores;
+    this.orders = new Orders(loop);
+    this.batcher = new Batcher(loop, GAP_NANOS, this::startTelling);
+  }
+
+  public void watch(String address, Watcher watcher) {
+    watchers.computeIfAbsent(address, _ -> new LinkedHashSet<>(2)).add(watcher);
+  }
+
+  public void unwatch(String address, Watcher watcher) {
+    Set<Watcher> own = watchers.get(address);
+    if (own != null && own.remove(watcher) && own.isEmpty()) {
+      watchers.remove(address);
+    }
+  }
+
+  @Override
+  public void appended(Book book, Segment segment) {
+    if (watchers.isEmpty() && orders.isEmpty()) {
+      return;
+    }
+    changed.put(book.id(), book);
+    batcher.request();
+    // Only a segment's last entry may remove anyone.
+    for (Op op : segment.versions().getLast().entry().ops()) {
+      if (op instanceof Op.RemoveParticipant removal) {
+        update(removal.address(), book);
+      }
+    }
+  }
+
+  /** What is read on one device stops being unread on the others. */
+  @Override
+  public void applied(Command command) {
+    for (Row row : command.getRows().getRowsList()) {
+      if (row.getKey().byteAt(0) == READ_TABLE) {
+        byte[] key = row.getKey().toByteArray();
+        String address = Keys.name(key, 1);
+        if (mark(address, Keys.name(key, Keys.READ.of(address).length))) {
+          batcher.request();
+        }
+      }
+    }
+  }
+
+  Orders orders() {
+    return orders;
+  }
+
+  /** Passes some changed conversations to their accounts. Returns whether more remain. */
+  boolean spread() {
+    for (int accounts = 0; accounts < ACCOUNTS_PER_STEP && !changed.isEmpty(); accounts++) {
+      Book book = changed.pollFirstEntry().getValue();
+      book.locals().forEach(address -> update(address, book));
+      accounts += book.locals().size();
+    }
+    return !changed.isEmpty();
+  }
+
+  private void update(String address, Book book) {
+    Order order = orders.find(address);
+    if (order != null) {
+      order.move(book.id(), Place.of(book, address));
+    }
+    mark(address, book.id());
+  }
+
+  private boolean mark(String address, String conversation) {
+    return watchers.containsKey(address)
+        && untold.computeIfAbsent(address, _ -> new LinkedHashSet<>(2)).add(conversation);
+  }
+
+  private void startTelling() {
+    if (!telling) {
+      telling = true;
+      chores.add(this::spreadThenTell);
+    } else {
+      batcher.request();
+    }
+  }
+
+  private boolean spreadThenTell() {
+    boolean more = spread();
+    if (!more) {
+      chores.add(this::tell);
+    }
+    return more;
+  }
+
+  private boolean tell() {
+    var next = untold.pollFirstEntry();
+    if (next != null) {
+      for (Watcher watcher : watchers.getOrDefault(next.getKey(), Set.of())) {
+        next.getValue().forEach(watcher::inboxChanged);
+      }
+    }
+    telling = !untold.isEmpty();
+    return telling;
+  }
+}

@@ -1,0 +1,127 @@
+package org.lattice.domain.inbox;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.domain.Live;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+
+/** The making of one page of an inbox, in steps. */
+final class Listing {
+  /** A search that has found something ends its page after this long, */
+  private static final long PATIENCE_NANOS = 500 * MILLI;
+
+  /** and any page after this long. */
+  private static final long DEADLINE_NANOS = 10 * SECOND;
+
+  /** A conversation that is further behind is shown as far as checked, and holds up no page. */
+  private static final int MOST_UNCHECKED = 8192;
+
+  private final Live live;
+  private final Ledger ledger;
+  private final String address;
+  private final List<String> words;
+  private final int limit;
+  private final @Nullable String parent;
+  private final long startNanos;
+  private final List<Summary> found = new ArrayList<>();
+
+  private @Nullable Order order;
+  private boolean ordered;
+  private Place done;
+  private @Nullable Place current;
+  private @Nullable Search search;
+
+  Listing(Live live, String address, Inbox.Query query) {
+    this.live = live;
+    this.ledger = live.ledger();
+    this.address = address;
+    this.words = Search.words(query.text());
+    this.limit = query.limit();
+    this.parent = query.parent();
+    this.done = Place.parse(query.after());
+    this.startNanos = live.loop().nanos();
+  }
+
+  void step(CompletableFuture<Inbox.Page> result) {
+    if (order == null) {
+      order =
+          parent == null
+              ? live.inboxes().orders().use(address)
+              : new Order(address, Keys.REPLY.of(parent));
+    }
+    if (!ordered) {
+      ordered = !order.fill(ledger) && !live.inboxes().spread();
+      if (ordered && parent == null) {
+        var _ = live.inboxes().orders().use(address);
+      }
+      return;
+    }
+    if (current == null) {
+      current = order.after(done);
+      if (current == null || isFull()) {
+        result.complete(new Inbox.Page(found, current == null ? null : done.cursor()));
+        return;
+      }
+    }
+    if (!visit(ledger.library().get(current.conversation()))) {
+      done = current;
+      current = null;
+      search = null;
+    }
+  }
+
+  private boolean isFull() {
+    long took = live.loop().nanos() - startNanos;
+    return found.size() == limit
+        || took > (found.isEmpty() || words.isEmpty() ? DEADLINE_NANOS : PATIENCE_NANOS);
+  }
+
+  /** Returns whether the conversation needs another step. */
+  private boolean visit(Book book) {
+    if (search == null && check(book)) {
+      return true;
+    }
+    Conversation document = ledger.documents().of(book);
+    if (document.role(address) == null || !answersParent(document)) {
+      return false;
+    }
+    if (search == null) {
+      search = new Search(words, document);
+    }
+    if (search.step(document)) {
+      return true;
+    }
+    if (search.matches()) {
+      long read = Inbox.readVersion(ledger.store(), address, book.id());
+      found.add(Summary.of(document, address, read, search.snippet()));
+    }
+    ledger.library().keepDocument(book);
+    return false;
+  }
+
+  /** Returns whether more history must be checked first. */
+  private boolean check(Book book) {
+    Documents documents = ledger.documents();
+    try {
+      return documents.advance(book)
+          && (book.unchecked() <= MOST_UNCHECKED || documents.of(book).role(address) == null);
+    } catch (Documents.FailedCheck failure) {
+      live.leadership().send(failure.remedy());
+      return false;
+    }
+  }
+
+  private boolean answersParent(Conversation document) {
+    return parent == null
+        || (document.attributes().getOrDefault("parent", "") + "#").startsWith(parent + "#");
+  }
+}

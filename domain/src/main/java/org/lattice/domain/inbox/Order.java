@@ -1,0 +1,67 @@
+package org.lattice.domain.inbox;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+
+/** Some of an account's conversations, sorted by recency. It is filled from rows, in steps. */
+final class Order {
+  /** Past this many, the least recent are left out. */
+  static final int MOST_PLACES = 200_000;
+
+  private static final int ROWS_PER_STEP = 128;
+
+  private final String address;
+  private final byte[] prefix;
+  private final Map<String, Place> places = new HashMap<>();
+  private final TreeSet<Place> sorted = new TreeSet<>();
+  private byte @Nullable [] nextKey;
+
+  /** The conversations are those whose ids follow the prefix in a key. */
+  Order(String address, byte[] prefix) {
+    this.address = address;
+    this.prefix = prefix;
+    this.nextKey = prefix;
+  }
+
+  /** Reads a few more rows. Returns false once there are none to read. */
+  boolean fill(Ledger ledger) {
+    if (nextKey == null) {
+      return false;
+    }
+    List<byte[]> keys = new ArrayList<>();
+    ledger
+        .store()
+        .scan(nextKey, Keys.end(prefix), (key, _) -> keys.add(key) && keys.size() < ROWS_PER_STEP);
+    for (byte[] key : keys) {
+      String conversation = Keys.name(key, prefix.length);
+      move(conversation, Place.find(ledger, conversation, address));
+    }
+    nextKey = keys.size() < ROWS_PER_STEP ? null : Keys.next(keys.getLast());
+    return true;
+  }
+
+  /** Null takes the conversation out. */
+  void move(String conversation, @Nullable Place place) {
+    Place old = place == null ? places.remove(conversation) : places.put(conversation, place);
+    if (old != null) {
+      sorted.remove(old);
+    }
+    if (place != null && sorted.add(place) && sorted.size() > MOST_PLACES) {
+      places.remove(sorted.removeLast().conversation());
+    }
+  }
+
+  @Nullable Place after(Place place) {
+    return sorted.higher(place);
+  }
+
+  int size() {
+    return sorted.size();
+  }
+}

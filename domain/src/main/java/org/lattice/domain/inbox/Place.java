@@ -1,0 +1,52 @@
+package org.lattice.domain.inbox;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.BookRow;
+
+/** Where a conversation stands in an inbox. The most recently changed comes first. */
+record Place(long updatedMillis, String conversation) implements Comparable<Place> {
+  static final Place TOP = new Place(Long.MAX_VALUE, "");
+
+  /** Null if the account seems not to take part. Only the checked document can say that it does. */
+  static @Nullable Place of(Book book, String address) {
+    return book.locals().contains(address) ? new Place(book.timeMillis(), book.id()) : null;
+  }
+
+  /** The same, without drawing an idle conversation into memory. */
+  static @Nullable Place find(Ledger ledger, String conversation, String address) {
+    Book book = ledger.library().cached(conversation);
+    if (book != null) {
+      return of(book, address);
+    }
+    byte[] stored = ledger.store().get(Keys.BOOK.of(conversation));
+    BookRow row = Stored.parse(BookRow.parser(), stored == null ? Keys.NOTHING : stored);
+    return row.getLocalsList().contains(address) ? new Place(row.getTimeMs(), conversation) : null;
+  }
+
+  static Place parse(String cursor) {
+    if (cursor.isEmpty()) {
+      return TOP;
+    }
+    int colon = cursor.indexOf(':');
+    Long millis = colon < 0 ? null : Longs.tryParse(cursor.substring(0, colon));
+    checkArgument(millis != null, "after must be the next of an earlier page");
+    return new Place(millis, cursor.substring(colon + 1));
+  }
+
+  String cursor() {
+    return updatedMillis + ":" + conversation;
+  }
+
+  @Override
+  public int compareTo(Place other) {
+    int byTime = Long.compare(other.updatedMillis, updatedMillis);
+    return byTime != 0 ? byTime : conversation.compareTo(other.conversation);
+  }
+}

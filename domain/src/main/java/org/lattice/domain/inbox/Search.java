@@ -1,0 +1,88 @@
+package org.lattice.domain.inbox;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+
+/**
+ * Looks through one conversation, a little at a time. It matches if each word is somewhere in its
+ * title, its participants' addresses or its messages, whatever the case.
+ */
+final class Search {
+  private static final int MOST_QUERY_LENGTH = 200;
+  private static final int CHARACTERS_PER_STEP = 40_000;
+  private static final int CHARACTERS_PER_MESSAGE = 50;
+
+  private final List<String> words;
+  private final List<String> missing;
+
+  /** The newest messages come first, so that the snippet is of a recent match. */
+  private int unsearched;
+
+  private @Nullable String snippet;
+  private long snippetWords;
+
+  Search(List<String> words, Conversation document) {
+    this.words = words;
+    this.missing = new ArrayList<>(words);
+    this.unsearched = document.messageCount();
+    if (!words.isEmpty()) {
+      missing.removeIf(fold(document.attributes().getOrDefault("title", ""))::contains);
+      document.participants().keySet().forEach(address -> missing.removeIf(address::contains));
+    }
+  }
+
+  static List<String> words(String query) {
+    checkArgument(
+        query.length() <= MOST_QUERY_LENGTH, "q has at most %s characters", MOST_QUERY_LENGTH);
+    return Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(fold(query));
+  }
+
+  /** Returns whether more remains. */
+  boolean step(Conversation document) {
+    unsearched = Math.min(unsearched, document.messageCount());
+    for (int read = 0; read < CHARACTERS_PER_STEP && !isOver(); ) {
+      String text = document.text(document.messageId(--unsearched));
+      look(text);
+      read += CHARACTERS_PER_MESSAGE + text.length();
+    }
+    return !isOver();
+  }
+
+  boolean matches() {
+    return missing.isEmpty();
+  }
+
+  /** Of the message with the most of the words. Null if none had any. */
+  @Nullable String snippet() {
+    return snippet;
+  }
+
+  private boolean isOver() {
+    return unsearched == 0 || missing.isEmpty();
+  }
+
+  private void look(String text) {
+    String folded = fold(text);
+    List<String> found = words.stream().filter(folded::contains).toList();
+    missing.removeAll(found);
+    if (found.size() > snippetWords) {
+      snippetWords = found.size();
+      snippet = Snippets.at(text, folded.indexOf(found.getFirst()));
+    }
+  }
+
+  /** Unlike {@link String#toLowerCase}, this keeps every character at its index. */
+  private static String fold(String text) {
+    char[] characters = text.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      characters[i] = Character.toLowerCase(Character.toUpperCase(characters[i]));
+    }
+    return new String(characters);
+  }
+}

@@ -1,0 +1,78 @@
+package org.lattice.domain.program;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.document.Conversation;
+import org.lattice.document.Op;
+import org.lattice.document.Refusal;
+import org.lattice.document.Span;
+import org.lattice.document.Step;
+import org.lattice.document.VisibleEdit;
+
+/**
+ * What a program wants done. It gives the same operations on every node and at every later time,
+ * which is what lets the history recognise a repeat.
+ */
+public sealed interface Change {
+  /** The version that the operations count items at. */
+  long base();
+
+  List<Op> ops(Conversation document) throws Refusal;
+
+  /** Operations that touch no existing text, and so can stand on version 0. */
+  record Plain(List<Op> ops) implements Change {
+    @Override
+    public long base() {
+      return 0;
+    }
+
+    @Override
+    public List<Op> ops(Conversation document) {
+      return ops;
+    }
+  }
+
+  /** Edits by visible position in a message as it was at the base. */
+  record Edit(long base, long message, List<VisibleEdit> edits) implements Change {
+    @Override
+    public List<Op> ops(Conversation document) throws Refusal {
+      return List.of(document.editAt(base, message, edits));
+    }
+  }
+
+  /** Replaces all that a message held at the base. What others have typed since stays. */
+  record Replace(long base, long message, List<Span> spans) implements Change {
+    @Override
+    public List<Op> ops(Conversation document) throws Refusal {
+      List<VisibleEdit> edits = new ArrayList<>();
+      spans.forEach(
+          span -> edits.add(new VisibleEdit.Splice(0, 0, span.text(), span.attributes())));
+      edits.add(VisibleEdit.delete(0, document.lengthAt(base, message)));
+      return List.of(document.editAt(base, message, edits));
+    }
+  }
+
+  /** Deletes a message, and the text that it held at the base. */
+  record Delete(long base, long message) implements Change {
+    @Override
+    public List<Op> ops(Conversation document) throws Refusal {
+      List<Op> ops = new ArrayList<>();
+      if (document.lengthAt(base, message) > 0) {
+        ops.addAll(new Replace(base, message, List.of()).ops(document));
+      }
+      ops.add(new Op.DeleteMessage(message));
+      return ops;
+    }
+  }
+
+  /** The operations that add a message with this text. */
+  static List<Op> post(long message, long parent, List<Span> spans) {
+    List<Step> steps =
+        spans.stream()
+            .filter(span -> !span.text().isEmpty())
+            .<Step>map(span -> new Step.Insert(0, span.text(), span.attributes()))
+            .toList();
+    Op add = new Op.AddMessage(message, parent);
+    return steps.isEmpty() ? List.of(add) : List.of(add, new Op.Edit(message, steps));
+  }
+}

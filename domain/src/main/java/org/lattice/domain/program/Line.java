@@ -1,0 +1,103 @@
+package org.lattice.domain.program;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ClientLink;
+import org.lattice.domain.Connection;
+import org.lattice.domain.Domain;
+import org.lattice.domain.UnavailableException;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.ClientFrame;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Hello;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/**
+ * A client's connection without a socket. Programs go through one, so they get the same checks,
+ * limits and answers as editors do, and lose it when their token is revoked.
+ */
+final class Line implements ClientLink {
+  private static final int PROTOCOL = 1;
+
+  private final Loop loop;
+  private final Listener listener;
+  private final LongSupplier unreadBytes;
+  private final ArrayDeque<ByteString> frames = new ArrayDeque<>();
+  private long frameBytes;
+  private @Nullable Connection connection;
+
+  /** Called in a turn of its own for each frame. The last that the server sends has a Goodbye. */
+  interface Listener {
+    void receive(ServerFrame frame);
+  }
+
+  /** The loop must outlive the store, or the Goodbye that its replacement causes would be lost. */
+  Line(Loop loop, Listener listener, LongSupplier unreadBytes) {
+    this.loop = loop;
+    this.listener = listener;
+    this.unreadBytes = unreadBytes;
+  }
+
+  void open(Domain domain, String token) {
+    connection = domain.connect(this);
+    tell(
+        ClientMessage.newBuilder()
+            .setHello(Hello.newBuilder().setProtocol(PROTOCOL).setToken(token)));
+  }
+
+  void tell(ClientMessage.Builder message) {
+    if (connection != null) {
+      connection.receive(ClientFrame.newBuilder().addMessages(message).build().toByteString());
+    }
+  }
+
+  /** The listener hears nothing more. */
+  void hangUp() {
+    if (connection != null) {
+      connection.closed();
+      connection = null;
+    }
+  }
+
+  static RuntimeException failure(Goodbye goodbye) {
+    return goodbye.getCause() == Goodbye.Cause.UNAUTHORIZED
+        ? new DeniedException(DeniedException.UNAUTHORIZED, "The token is not valid.")
+        : new UnavailableException(goodbye.getReason());
+  }
+
+  @Override
+  public void send(ByteString frame) {
+    frames.add(frame);
+    frameBytes += frame.size();
+    loop.execute(this::deliver);
+  }
+
+  @Override
+  public void close() {
+    // A node that is repairing itself closes without a word. A second Goodbye does no harm.
+    Goodbye.Builder goodbye = Goodbye.newBuilder().setReason("this node is not serving");
+    send(
+        ServerFrame.newBuilder()
+            .addMessages(ServerMessage.newBuilder().setGoodbye(goodbye))
+            .build()
+            .toByteString());
+  }
+
+  @Override
+  public long queuedBytes() {
+    return frameBytes + unreadBytes.getAsLong();
+  }
+
+  private void deliver() {
+    ByteString frame = frames.remove();
+    frameBytes -= frame.size();
+    if (connection != null) {
+      listener.receive(Stored.parse(ServerFrame.parser(), frame.toByteArray()));
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package org.lattice.domain.program;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.lattice.document.Conversation;
+import org.lattice.domain.Domain;
+import org.lattice.domain.Live;
+import org.lattice.domain.UnavailableException;
+import org.lattice.domain.ledger.Book;
+import org.lattice.protocol.Version;
+
+/**
+ * What one account may read: all of each conversation whose checked document has it as a
+ * participant, as of the domain's latest commit. Any other fails with {@link DeniedException}.
+ */
+public final class Reads {
+  private final Domain domain;
+  private final String address;
+
+  /** A document at one version. The content is a canonical {@code Content}. */
+  public record Snapshot(String conversation, long version, ByteString hash, ByteString content) {}
+
+  /** Consecutive versions, and the newest that the conversation has. */
+  public record Changes(List<Version> versions, long head) {}
+
+  public Reads(Domain domain, String address) {
+    this.domain = domain;
+    this.address = address;
+  }
+
+  /** The reader must not keep or change the document. What it throws fails the result. */
+  public <T> CompletableFuture<T> document(String conversation, Function<Conversation, T> reader) {
+    return start(conversation, document -> completedFuture(reader.apply(document)));
+  }
+
+  public CompletableFuture<Snapshot> latest(String conversation) {
+    return document(
+        conversation,
+        document ->
+            new Snapshot(conversation, document.version(), document.hash(), document.content()));
+  }
+
+  /** An earlier version is rebuilt from the history, since documents drop deleted text. */
+  public CompletableFuture<Snapshot> at(String conversation, long version) {
+    return start(
+        conversation,
+        document -> {
+          checkVersion(version, document);
+          return version == document.version()
+              ? completedFuture(
+                  new Snapshot(conversation, version, document.hash(), document.content()))
+              : domain.call(live -> live.rewinds().to(conversation, version));
+        });
+  }
+
+  /** There may be fewer than the limit before the head. */
+  public CompletableFuture<Changes> changes(String conversation, long after, int limit) {
+    return document(conversation, document -> checkVersion(after, document))
+        .thenCompose(
+            head ->
+                domain
+                    .inspector()
+                    // Never past the version that granted access.
+                    .history(conversation, after, (int) Math.min(limit, head - after))
+                    .thenApply(versions -> new Changes(versions, head)));
+  }
+
+  private <T> CompletableFuture<T> start(
+      String conversation, Function<Conversation, CompletableFuture<T>> work) {
+    return startAsAnyone(
+        domain,
+        conversation,
+        document -> {
+          if (document.role(address) == null) {
+            throw DeniedException.notFound(conversation);
+          }
+          return work.apply(document);
+        });
+  }
+
+  /** Starts work while the document is at hand, whoever asks. */
+  static <T> CompletableFuture<T> startAsAnyone(
+      Domain domain, String conversation, Function<Conversation, CompletableFuture<T>> work) {
+    record Started<R>(CompletableFuture<R> result) {}
+    return domain
+        .inspector()
+        .<Started<T>>read(
+            conversation,
+            document -> {
+              try {
+                return new Started<>(work.apply(document));
+              } catch (DeniedException | IllegalArgumentException | UnavailableException e) {
+                return new Started<>(failedFuture(e));
+              }
+            })
+        .thenCompose(Started::result);
+  }
+
+  /** Returns the document's version. */
+  static long checkVersion(long version, Conversation document) {
+    checkArgument(
+        version >= 0 && version <= document.version(),
+        "There is no version %s: the newest is %s.",
+        version,
+        document.version());
+    return document.version();
+  }
+
+  static ByteString hashAt(Live live, String conversation, long version) {
+    Book book = live.ledger().library().get(conversation);
+    if (version > book.version()) {
+      throw historyCut();
+    }
+    return live.ledger().histories().hashAt(book, version);
+  }
+
+  static UnavailableException historyCut() {
+    return new UnavailableException("the conversation's history is being fetched again");
+  }
+}

@@ -1,0 +1,100 @@
+package org.lattice.domain.program;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.lattice.document.Delta;
+import org.lattice.domain.Domain;
+import org.lattice.domain.UnavailableException;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Submit;
+
+/** One delta, from being submitted until its caller has an answer. */
+final class Submission implements Line.Listener {
+  /** Long enough for an election. */
+  private static final long GIVE_UP_NANOS = 10 * SECOND;
+
+  private final Loop loop;
+  private final Line line;
+  private final Alarm deadline;
+  private final long waitUntilNanos;
+  private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+  private boolean held;
+
+  /** Once held, the delta waits for the host until {@code waitMillis} from now. */
+  Submission(Loop loop, long waitMillis) {
+    this.loop = loop;
+    this.line = new Line(loop, this, () -> 0);
+    this.deadline = new Alarm(loop, () -> stopWaiting(unanswered()));
+    this.waitUntilNanos = loop.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+  }
+
+  CompletableFuture<Outcome> submit(Domain domain, String token, String conversation, Delta delta) {
+    deadline.after(GIVE_UP_NANOS);
+    line.open(domain, token);
+    line.tell(
+        ClientMessage.newBuilder()
+            .setSubmit(Submit.newBuilder().setConversation(conversation).setDelta(delta.bytes())));
+    return result.whenComplete(
+        (_, _) -> {
+          deadline.clear();
+          line.hangUp();
+        });
+  }
+
+  static DeniedException keyReused() {
+    return new DeniedException(
+        DeniedException.KEY_REUSED, "This Idempotency-Key was used for a different request.");
+  }
+
+  @Override
+  public void receive(ServerFrame frame) {
+    for (ServerMessage message : frame.getMessagesList()) {
+      switch (message.getKindCase()) {
+        case SAVED ->
+            result.complete(
+                new Outcome.Saved(message.getSaved().getVersion(), message.getSaved().getHash()));
+        case REFUSED ->
+            result.complete(
+                new Outcome.Refused(
+                    message.getRefused().getCode(), message.getRefused().getReason()));
+        case HELD -> {
+          held = true;
+          deadline.after(waitUntilNanos - loop.nanos());
+        }
+        case DEFERRED -> stopWaiting(new UnavailableException(message.getDeferred().getReason()));
+        case GOODBYE -> goodbye(message.getGoodbye());
+        default -> {}
+      }
+    }
+  }
+
+  private void goodbye(Goodbye goodbye) {
+    // The delta is well formed and the caller's own, which leaves one way to be a bad request.
+    if (goodbye.getCause() == Goodbye.Cause.BAD_REQUEST) {
+      result.completeExceptionally(keyReused());
+    } else {
+      stopWaiting(Line.failure(goodbye));
+    }
+  }
+
+  private void stopWaiting(RuntimeException unlessHeld) {
+    if (held) {
+      result.complete(new Outcome.Held());
+    } else {
+      result.completeExceptionally(unlessHeld);
+    }
+  }
+
+  private static UnavailableException unanswered() {
+    return new UnavailableException(
+        "There is no answer yet, and the write may still be applied. Repeat it with the same"
+            + " Idempotency-Key.");
+  }
+}

@@ -1,0 +1,137 @@
+package org.lattice.domain.program;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Limits;
+import org.lattice.document.Op;
+import org.lattice.document.Refusal;
+import org.lattice.document.Role;
+import org.lattice.document.WriterId;
+import org.lattice.domain.Domain;
+import org.lattice.domain.Live;
+import org.lattice.domain.UnavailableException;
+import org.lattice.platform.Loop;
+
+/**
+ * One write by a program: the only delta of a writer whose id comes from the caller's key. A repeat
+ * is the same delta again, so it is applied at most once, through any node and for ever, and no
+ * table of keys is needed.
+ */
+public final class Write {
+  private static final int NAME_LENGTH = 24;
+
+  private final Domain domain;
+  private final Loop loop;
+  private final Caller caller;
+  private final WriterId writer;
+
+  /**
+   * Who writes.
+   *
+   * @param key names the write among the account's others in the same conversation
+   * @param waitMillis how long to wait for the host before answering that the write is held
+   */
+  public record Caller(String address, String token, String key, long waitMillis) {}
+
+  public Write(Domain domain, Loop loop, Caller caller) {
+    this.domain = domain;
+    this.loop = loop;
+    this.caller = caller;
+    this.writer = new WriterId(caller.address(), id("writer"));
+  }
+
+  /** The id for a message that this write adds. */
+  public long messageId() {
+    return id("message");
+  }
+
+  /** A name for a conversation that this write creates. */
+  public String conversationName() {
+    return derive("conversation").toString().substring(0, NAME_LENGTH);
+  }
+
+  /** Makes the caller owner of a new conversation, and then applies the operations. */
+  public CompletableFuture<Outcome> create(String conversation, List<Op> ops) {
+    List<Op> all = new ArrayList<>(ops);
+    all.addFirst(new Op.SetParticipant(caller.address(), Role.OWNER));
+    return withDocument(
+        conversation,
+        (live, document) -> {
+          if (document.version() > 0 && !isSaved(document)) {
+            throw new DeniedException(DeniedException.EXISTS, conversation + " exists already.");
+          }
+          return submit(live, document, new Change.Plain(all));
+        });
+  }
+
+  public CompletableFuture<Outcome> apply(String conversation, Change change) {
+    return withDocument(
+        conversation,
+        (live, document) -> {
+          if (document.role(caller.address()) != null) {
+            return submit(live, document, change);
+          }
+          boolean answered =
+              isSaved(document)
+                  || live.ledger().refusals().of(live.ledger().library().get(conversation), writer)
+                      != null;
+          if (!answered) {
+            throw DeniedException.notFound(conversation);
+          }
+          // One who has left still gets the first answer, but cannot probe the text with edits.
+          return completedFuture(change)
+              .thenCompose(_ -> submit(live, document, change))
+              .exceptionally(
+                  failure -> {
+                    throw failure.getCause() instanceof UnavailableException unavailable
+                        ? unavailable
+                        : DeniedException.notFound(conversation);
+                  });
+        });
+  }
+
+  private CompletableFuture<Outcome> withDocument(
+      String conversation, BiFunction<Live, Conversation, CompletableFuture<Outcome>> write) {
+    return domain.call(
+        live -> Reads.startAsAnyone(domain, conversation, document -> write.apply(live, document)));
+  }
+
+  private CompletableFuture<Outcome> submit(Live live, Conversation document, Change change) {
+    Reads.checkVersion(change.base(), document);
+    List<Op> ops;
+    try {
+      ops = change.ops(document);
+    } catch (Refusal refusal) {
+      throw new DeniedException(refusal.code(), refusal.getMessage());
+    }
+    ByteString baseHash = Reads.hashAt(live, document.id(), change.base());
+    Delta delta = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
+    return new Submission(loop, caller.waitMillis())
+        .submit(domain, caller.token(), document.id(), delta);
+  }
+
+  private boolean isSaved(Conversation document) {
+    return document.lastNumber(writer) > 0;
+  }
+
+  private long id(String purpose) {
+    return Math.max(1, derive(purpose).asLong() & Limits.MAX_INTEGER);
+  }
+
+  /** Part of the API's contract: if this changed, a repeat across an upgrade would apply twice. */
+  private HashCode derive(String purpose) {
+    return Hashing.sha256()
+        .hashString(
+            String.join("\0", "lattice-write-1", purpose, caller.address(), caller.key()), UTF_8);
+  }
+}

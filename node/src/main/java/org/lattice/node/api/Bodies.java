@@ -1,0 +1,100 @@
+package org.lattice.node.api;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.MessageInfo;
+import org.lattice.document.Refusal;
+import org.lattice.document.Role;
+import org.lattice.document.Span;
+import org.lattice.domain.program.DeniedException;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Json;
+import org.lattice.node.http.Response;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON that several calls share. Names are in camelCase, as in the web client. */
+final class Bodies {
+  static final JsonMapper JSON =
+      Json.MAPPER
+          .rebuild()
+          .propertyNamingStrategy(PropertyNamingStrategies.LOWER_CAMEL_CASE)
+          .build();
+
+  record Participant(String address, String role) {}
+
+  record Text(String text, @Nullable Map<String, String> attributes) {}
+
+  /** Spans are left out of a message that has no formatting. */
+  record Message(
+      long id,
+      @Nullable Long parent,
+      String author,
+      long timeMs,
+      boolean deleted,
+      String text,
+      @Nullable List<Text> spans) {}
+
+  private Bodies() {}
+
+  static Response json(Object body) {
+    return Response.bytes("application/json", JSON.writeValueAsBytes(body));
+  }
+
+  static List<Participant> participants(Map<String, Role> roles) {
+    return roles.entrySet().stream()
+        .map(entry -> new Participant(entry.getKey(), name(entry.getValue())))
+        .toList();
+  }
+
+  static String name(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  static Role role(String name) {
+    for (Role role : Role.values()) {
+      if (name(role).equals(name)) {
+        return role;
+      }
+    }
+    throw HttpException.badRequest("A role is owner, editor or reader.");
+  }
+
+  static Message message(MessageInfo info, List<Span> spans) {
+    boolean plain = spans.stream().allMatch(span -> span.attributes().isEmpty());
+    return new Message(
+        info.id(),
+        info.parent() == 0 ? null : info.parent(),
+        info.author(),
+        info.timeMillis(),
+        info.deleted(),
+        spans.stream().map(Span::text).collect(joining()),
+        plain ? null : spans.stream().map(Bodies::text).toList());
+  }
+
+  static String hex(ByteString hash) {
+    return HexFormat.of().formatHex(hash.toByteArray());
+  }
+
+  /** The status that goes with the code of a denial or a refusal. */
+  static int status(String code) {
+    return switch (code) {
+      case DeniedException.UNAUTHORIZED -> 401;
+      case Refusal.FORBIDDEN, Refusal.NOT_PARTICIPANT -> 403;
+      case DeniedException.NOT_FOUND, Refusal.NO_MESSAGE -> 404;
+      case DeniedException.EXISTS, Refusal.LAST_OWNER, Refusal.DUPLICATE_MESSAGE -> 409;
+      case Refusal.TOO_LARGE -> 413;
+      default -> 422;
+    };
+  }
+
+  private static Text text(Span span) {
+    return new Text(span.text(), span.attributes().isEmpty() ? null : span.attributes().asMap());
+  }
+}

@@ -1,0 +1,97 @@
+package org.lattice.node.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.inbox.Inbox;
+import org.lattice.domain.inbox.RefusedTexts;
+import org.lattice.domain.inbox.Summary;
+import org.lattice.node.http.Request;
+import org.lattice.node.http.Response;
+
+/** An account's list of conversations, what it has read, and its refused text. */
+final class InboxCalls {
+  private static final int USUAL_LIMIT = 50;
+  private static final int MOST_LIMIT = 200;
+
+  private record Entry(
+      String id,
+      String title,
+      String snippet,
+      long version,
+      long readVersion,
+      int unread,
+      long updatedMs,
+      List<Bodies.Participant> participants,
+      int participantCount,
+      @Nullable String parent) {}
+
+  private record Page(List<Entry> conversations, @Nullable String next) {}
+
+  private record Mark(Long version) {}
+
+  private record Refused(String id, String conversation, String reason, String text, long timeMs) {}
+
+  private record RefusedPage(List<Refused> refused, boolean more) {}
+
+  private InboxCalls() {}
+
+  static CompletableFuture<Response> list(Call call) {
+    Request request = call.request();
+    String parent = request.query("parent", "");
+    Inbox.Query query =
+        new Inbox.Query(
+            request.query("q", ""),
+            parent.isEmpty() ? null : parent,
+            request.query("after", ""),
+            (int) request.number("limit", 1, MOST_LIMIT, USUAL_LIMIT));
+    return new Inbox(call.domain(), call.address())
+        .list(query)
+        .thenApply(
+            page ->
+                Bodies.json(
+                    new Page(
+                        page.conversations().stream().map(InboxCalls::entry).toList(),
+                        page.next())));
+  }
+
+  static CompletableFuture<Response> markRead(Call call) {
+    return new Inbox(call.domain(), call.address())
+        .markRead(call.conversation(), call.request().json(Mark.class).version())
+        .thenApply(_ -> Response.empty(204));
+  }
+
+  static CompletableFuture<Response> refused(Call call) {
+    return new RefusedTexts(call.domain(), call.address())
+        .list()
+        .thenCompose(page -> call.render(() -> Bodies.json(refused(page))));
+  }
+
+  static CompletableFuture<Response> discard(Call call) {
+    return new RefusedTexts(call.domain(), call.address())
+        .discard(call.request().parameter("id"))
+        .thenApply(_ -> Response.empty(204));
+  }
+
+  private static RefusedPage refused(RefusedTexts.Page page) {
+    return new RefusedPage(
+        page.texts().stream()
+            .map(t -> new Refused(t.id(), t.conversation(), t.reason(), t.text(), t.timeMillis()))
+            .toList(),
+        page.more());
+  }
+
+  private static Entry entry(Summary summary) {
+    return new Entry(
+        summary.id(),
+        summary.title(),
+        summary.snippet(),
+        summary.version(),
+        summary.readVersion(),
+        summary.unread(),
+        summary.updatedMillis(),
+        Bodies.participants(summary.participants()),
+        summary.participantCount(),
+        summary.parent());
+  }
+}

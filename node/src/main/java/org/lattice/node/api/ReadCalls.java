@@ -1,0 +1,181 @@
+package org.lattice.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.lattice.document.Document;
+import org.lattice.document.LocalConversation;
+import org.lattice.document.MessageInfo;
+import org.lattice.document.Refusal;
+import org.lattice.domain.program.DeniedException;
+import org.lattice.domain.program.Reads;
+import org.lattice.domain.session.Messages;
+import org.lattice.node.admin.HistoryExport;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Response;
+import org.lattice.protocol.proto.ClientProto.Update;
+
+/** The calls that read one conversation. */
+final class ReadCalls {
+  private static final String PROTOBUF = "application/x-protobuf";
+  private static final int USUAL_CHANGES = 1000;
+  private static final int MOST_CHANGES = 10_000;
+
+  /** A rendering is made in memory, and takes several times the content's size. */
+  private static final int MOST_RENDERED_BYTES = 16 << 20;
+
+  private record Whole(
+      String id,
+      long version,
+      String hash,
+      Map<String, String> attributes,
+      List<Bodies.Participant> participants,
+      List<Bodies.Message> messages) {}
+
+  private record Single(long version, Bodies.Message message) {}
+
+  private record Changes(List<ChangeBody> changes, long version, boolean more) {}
+
+  private ReadCalls() {}
+
+  static CompletableFuture<Response> conversation(Call call) {
+    if (wantsProtobuf(call)) {
+      return snapshot(call)
+          .thenApply(
+              snapshot ->
+                  Response.bytes(PROTOBUF, snapshot.content().toByteArray())
+                      .header("Lattice-Version", Long.toString(snapshot.version())));
+    }
+    return render(
+        call,
+        (snapshot, document) ->
+            Bodies.json(
+                new Whole(
+                    snapshot.conversation(),
+                    snapshot.version(),
+                    Bodies.hex(snapshot.hash()),
+                    document.attributes(),
+                    Bodies.participants(document.participants()),
+                    document.messages().stream()
+                        .map(info -> Bodies.message(info, document.spans(info.id())))
+                        .toList())));
+  }
+
+  static CompletableFuture<Response> message(Call call) {
+    long id = call.message();
+    if (call.version("version").isPresent()) {
+      return render(call, (snapshot, at) -> Bodies.json(single(at, snapshot.version(), id)));
+    }
+    return call.reads()
+        .document(call.conversation(), document -> single(document, document.version(), id))
+        .thenApply(Bodies::json);
+  }
+
+  static CompletableFuture<Response> changes(Call call) {
+    String conversation = call.conversation();
+    long after = call.version("after").orElse(0);
+    int limit = (int) call.request().number("limit", 1, MOST_CHANGES, USUAL_CHANGES);
+    boolean protobuf = wantsProtobuf(call);
+    return call.reads()
+        .changes(conversation, after, limit)
+        .thenCompose(page -> call.render(() -> changes(conversation, after, page, protobuf)));
+  }
+
+  static CompletableFuture<Response> export(Call call) {
+    String conversation = call.conversation();
+    return switch (call.request().query("format", "markdown")) {
+      case "markdown" ->
+          render(
+              call,
+              (_, document) ->
+                  file(
+                      call,
+                      "text/markdown",
+                      "md",
+                      new Transcript(conversation, document).markdown()));
+      case "html" ->
+          render(
+              call,
+              (_, document) ->
+                  file(call, "text/html", "html", new Transcript(conversation, document).html()));
+      case "history" -> history(call, conversation);
+      default -> throw HttpException.badRequest("format must be markdown, html or history.");
+    };
+  }
+
+  private static CompletableFuture<Response> history(Call call, String conversation) {
+    if (call.version("version").isPresent()) {
+      throw HttpException.badRequest("A history is exported whole, so it takes no version.");
+    }
+    return call.reads()
+        .document(conversation, Document::messageCount)
+        .thenCompose(_ -> HistoryExport.respond(call.domain().inspector(), conversation))
+        .thenApply(response -> attach(call, "lattice", response));
+  }
+
+  private static Response changes(
+      String conversation, long after, Reads.Changes page, boolean protobuf) {
+    Update update =
+        page.versions().isEmpty()
+            ? Update.newBuilder().setConversation(conversation).setVersion(after).build()
+            : Messages.update(conversation, page.versions());
+    return protobuf
+        ? Response.bytes(PROTOBUF, update.toByteArray())
+        : Bodies.json(
+            new Changes(
+                ChangeBody.all(update), update.getVersion(), update.getVersion() < page.head()));
+  }
+
+  private static Single single(Document document, long version, long id) {
+    MessageInfo info = document.message(id);
+    if (info == null) {
+      throw new DeniedException(Refusal.NO_MESSAGE, "There is no message " + id + ".");
+    }
+    return new Single(version, Bodies.message(info, document.spans(id)));
+  }
+
+  private static CompletableFuture<Reads.Snapshot> snapshot(Call call) {
+    OptionalLong version = call.version("version");
+    return version.isPresent()
+        ? call.reads().at(call.conversation(), version.getAsLong())
+        : call.reads().latest(call.conversation());
+  }
+
+  /** Renders a copy of the document off the loop, so that typing does not wait for it. */
+  private static CompletableFuture<Response> render(
+      Call call, BiFunction<Reads.Snapshot, Document, Response> renderer) {
+    String reader = call.address();
+    return snapshot(call)
+        .thenCompose(
+            snapshot -> {
+              if (snapshot.content().size() > MOST_RENDERED_BYTES) {
+                throw new DeniedException(
+                    Refusal.TOO_LARGE,
+                    "The conversation is too large to render. Read it with Accept: "
+                        + PROTOBUF
+                        + ", or export its history.");
+              }
+              return call.render(
+                  () ->
+                      renderer.apply(snapshot, LocalConversation.load(reader, snapshot.content())));
+            });
+  }
+
+  private static Response file(Call call, String type, String extension, String text) {
+    return attach(call, extension, Response.bytes(type + "; charset=utf-8", text.getBytes(UTF_8)));
+  }
+
+  private static Response attach(Call call, String extension, Response response) {
+    String name = call.request().parameter("name") + "." + extension;
+    return response.header("Content-Disposition", "attachment; filename=\"" + name + "\"");
+  }
+
+  private static boolean wantsProtobuf(Call call) {
+    String accept = call.request().header("Accept");
+    return accept != null && accept.contains(PROTOBUF);
+  }
+}

@@ -1,0 +1,72 @@
+package org.lattice.node.api;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Response;
+import org.lattice.node.session.SignIn;
+
+/** An account's own tokens. */
+final class TokenCalls {
+  private static final int MOST_TOKENS = 1000;
+
+  /** {@code current} marks the token that made the call. */
+  private record Token(String id, String label, long createdMs, boolean current) {}
+
+  private record Tokens(List<Token> tokens) {}
+
+  private record Wanted(String label) {}
+
+  private record Issued(String id, String label, String token) {}
+
+  private TokenCalls() {}
+
+  static CompletableFuture<Response> list(Call call) {
+    String own = Accounts.tokenId(call.request().bearer());
+    return call.domain()
+        .accounts()
+        .tokens(call.account())
+        .thenApply(
+            tokens ->
+                tokens.stream()
+                    .map(t -> new Token(t.id(), t.label(), t.createdMillis(), t.id().equals(own)))
+                    .sorted(comparingLong(Token::createdMs))
+                    .toList())
+        .thenApply(tokens -> Bodies.json(new Tokens(tokens)));
+  }
+
+  static CompletableFuture<Response> issue(Call call) {
+    String label = call.request().json(Wanted.class).label();
+    if (label.isBlank() || label.equals(SignIn.LABEL)) {
+      throw HttpException.badRequest("Give the token a label that says what it is for.");
+    }
+    Accounts accounts = call.domain().accounts();
+    return accounts
+        .tokens(call.account())
+        .thenCompose(
+            tokens -> {
+              if (tokens.size() >= MOST_TOKENS) {
+                throw HttpException.conflict(
+                    "An account has at most " + MOST_TOKENS + " tokens. Revoke one first.");
+              }
+              return accounts.issueToken(call.account(), label);
+            })
+        .thenApply(token -> Response.json(201, new Issued(Accounts.tokenId(token), label, token)));
+  }
+
+  static CompletableFuture<Response> revoke(Call call) {
+    return call.domain()
+        .accounts()
+        .revokeToken(call.account(), call.request().parameter("id"))
+        .thenApply(
+            found -> {
+              if (!found) {
+                throw HttpException.notFound("You have no token with this id.");
+              }
+              return Response.empty(204);
+            });
+  }
+}

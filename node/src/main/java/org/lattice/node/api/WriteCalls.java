@@ -1,0 +1,235 @@
+package org.lattice.node.api;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Attributes;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Span;
+import org.lattice.document.VisibleEdit;
+import org.lattice.domain.program.Change;
+import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.Write;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Response;
+
+/** The calls that change a conversation. Each is one delta, so it applies wholly or not at all. */
+final class WriteCalls {
+  private static final String KEY_HEADER = "Idempotency-Key";
+  private static final int MOST_KEY_LENGTH = 255;
+  private static final int USUAL_WAIT_SECONDS = 5;
+  private static final int MOST_WAIT_SECONDS = 60;
+
+  private record Creation(
+      @Nullable String name,
+      @Nullable String title,
+      @Nullable Map<String, String> attributes,
+      @Nullable List<Bodies.Participant> participants,
+      @Nullable String text,
+      @Nullable List<Bodies.Text> spans) {}
+
+  private record Naming(@Nullable String title, @Nullable Map<String, String> attributes) {}
+
+  private record Post(
+      @Nullable Long parent, @Nullable String text, @Nullable List<Bodies.Text> spans) {}
+
+  private record Revision(
+      Long version,
+      @Nullable List<Edit> edits,
+      @Nullable String text,
+      @Nullable List<Bodies.Text> spans) {}
+
+  private record Edit(
+      Integer position,
+      @Nullable Integer delete,
+      @Nullable String insert,
+      @Nullable Integer format,
+      @Nullable Map<String, String> attributes) {}
+
+  private record Rank(String role) {}
+
+  private record Accepted(
+      String state,
+      String conversation,
+      @Nullable Long message,
+      @Nullable Long version,
+      @Nullable String hash) {}
+
+  private record Refused(String state, String error, String message) {}
+
+  private WriteCalls() {}
+
+  static CompletableFuture<Response> create(Call call) {
+    Creation body = call.request().json(Creation.class);
+    Write write = write(call);
+    String conversation =
+        call.domain().settings().domain()
+            + "/"
+            + requireNonNullElse(body.name(), write.conversationName());
+    if (!Names.isConversation(conversation)) {
+      throw HttpException.badRequest(
+          "A name is 1 to 128 of A-Z a-z 0-9 . _ - and does not start with a dot.");
+    }
+    List<Op> ops = new ArrayList<>(attributeOps(new Naming(body.title(), body.attributes())));
+    if (body.participants() != null) {
+      body.participants()
+          .forEach(one -> ops.add(new Op.SetParticipant(one.address(), Bodies.role(one.role()))));
+    }
+    boolean posts = body.text() != null || body.spans() != null;
+    if (posts) {
+      ops.addAll(Change.post(write.messageId(), 0, spans(body.text(), body.spans())));
+    }
+    Long message = posts ? write.messageId() : null;
+    return write
+        .create(conversation, ops)
+        .thenApply(outcome -> answer(201, conversation, message, outcome));
+  }
+
+  static CompletableFuture<Response> setAttributes(Call call) {
+    List<Op> ops = attributeOps(call.request().json(Naming.class));
+    if (ops.isEmpty()) {
+      throw HttpException.badRequest("Give a title or some attributes.");
+    }
+    return apply(call, null, new Change.Plain(ops));
+  }
+
+  static CompletableFuture<Response> post(Call call) {
+    Post body = call.request().json(Post.class);
+    String conversation = call.conversation();
+    Write write = write(call);
+    long parent = requireNonNullElse(body.parent(), 0L);
+    List<Op> ops = Change.post(write.messageId(), parent, spans(body.text(), body.spans()));
+    return write
+        .apply(conversation, new Change.Plain(ops))
+        .thenApply(outcome -> answer(201, conversation, write.messageId(), outcome));
+  }
+
+  static CompletableFuture<Response> edit(Call call) {
+    Revision body = call.request().json(Revision.class);
+    long message = call.message();
+    if ((body.edits() == null) == (body.text() == null && body.spans() == null)) {
+      throw HttpException.badRequest("Give one of edits, text and spans.");
+    }
+    return apply(
+        call,
+        message,
+        body.edits() == null
+            ? new Change.Replace(body.version(), message, spans(body.text(), body.spans()))
+            : new Change.Edit(
+                body.version(), message, body.edits().stream().map(WriteCalls::visible).toList()));
+  }
+
+  static CompletableFuture<Response> delete(Call call) {
+    long version =
+        call.version("version")
+            .orElseThrow(
+                () -> HttpException.badRequest("Say which version you saw, with ?version=."));
+    return apply(call, call.message(), new Change.Delete(version, call.message()));
+  }
+
+  static CompletableFuture<Response> setParticipant(Call call) {
+    Op op =
+        new Op.SetParticipant(
+            call.request().parameter("address"),
+            Bodies.role(call.request().json(Rank.class).role()));
+    return apply(call, null, new Change.Plain(List.of(op)));
+  }
+
+  static CompletableFuture<Response> remove(Call call) {
+    Op op = new Op.RemoveParticipant(call.request().parameter("address"));
+    return apply(call, null, new Change.Plain(List.of(op)));
+  }
+
+  private static CompletableFuture<Response> apply(
+      Call call, @Nullable Long message, Change change) {
+    String conversation = call.conversation();
+    return write(call)
+        .apply(conversation, change)
+        .thenApply(outcome -> answer(200, conversation, message, outcome));
+  }
+
+  private static Write write(Call call) {
+    String key = call.request().header(KEY_HEADER);
+    if (key == null) {
+      key = UUID.randomUUID().toString();
+    } else if (key.isEmpty() || key.length() > MOST_KEY_LENGTH) {
+      throw HttpException.badRequest(
+          "An " + KEY_HEADER + " has 1 to " + MOST_KEY_LENGTH + " characters.");
+    }
+    long wait = call.request().number("wait", 0, MOST_WAIT_SECONDS, USUAL_WAIT_SECONDS);
+    return new Write(
+        call.domain(),
+        call.server().loop(),
+        new Write.Caller(call.address(), call.request().bearer(), key, SECONDS.toMillis(wait)));
+  }
+
+  private static Response answer(
+      int savedStatus, String conversation, @Nullable Long message, Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Saved saved ->
+          Response.json(
+              savedStatus,
+              new Accepted(
+                  "saved", conversation, message, saved.version(), Bodies.hex(saved.hash())));
+      case Outcome.Held _ ->
+          Response.json(202, new Accepted("held", conversation, message, null, null));
+      case Outcome.Refused refused ->
+          Response.json(
+              Bodies.status(refused.code()),
+              new Refused("refused", refused.code(), refused.reason()));
+    };
+  }
+
+  /** In key order, so that the order in the JSON does not make a repeat a different request. */
+  private static List<Op> attributeOps(Naming naming) {
+    Map<String, String> all = new TreeMap<>(attributes(naming.attributes()).asMap());
+    if (naming.title() != null) {
+      all.put("title", naming.title());
+    }
+    return all.entrySet().stream()
+        .<Op>map(entry -> new Op.SetAttribute(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private static List<Span> spans(@Nullable String text, @Nullable List<Bodies.Text> spans) {
+    if (text != null && spans == null) {
+      return List.of(new Span(text, Attributes.NONE));
+    }
+    if (text != null || spans == null) {
+      throw HttpException.badRequest("Give either text or spans.");
+    }
+    return spans.stream()
+        .map(span -> new Span(span.text(), attributes(span.attributes())))
+        .toList();
+  }
+
+  private static VisibleEdit visible(Edit edit) {
+    if ((edit.format() == null) == (edit.delete() == null && edit.insert() == null)) {
+      throw HttpException.badRequest("An edit has insert, delete or both, or else format.");
+    }
+    Attributes attributes = attributes(edit.attributes());
+    return edit.format() != null
+        ? new VisibleEdit.Format(edit.position(), edit.format(), attributes)
+        : new VisibleEdit.Splice(
+            edit.position(),
+            requireNonNullElse(edit.delete(), 0),
+            requireNonNullElse(edit.insert(), ""),
+            attributes);
+  }
+
+  private static Attributes attributes(@Nullable Map<String, String> given) {
+    if (given != null && given.values().stream().anyMatch(Objects::isNull)) {
+      throw HttpException.badRequest("An attribute's value is a string; an empty one removes it.");
+    }
+    return given == null ? Attributes.NONE : Attributes.of(given);
+  }
+}
