@@ -1,0 +1,102 @@
+package org.lattice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.client.Credentials;
+import org.lattice.client.net.SignIn;
+import org.lattice.node.ClientTls;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.http.Json;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(300)
+class UpTest {
+  @TempDir Path dir;
+  private final List<Process> started = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    started.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void keepsItsDataAndLeavesNoProcessBehindHoweverItEnds() throws Exception {
+    Process up = up();
+    assertThat(Run.lattice("up", "--dir", dir).fails()).contains("Another federation is running");
+    try (User alice = alice()) {
+      alice.create("alpha.test/notes", "bob@alpha.test").type("still here").awaitSaved();
+    }
+    List<ProcessHandle> children = up.children().toList();
+    up.destroy();
+    assertThat(up.waitFor()).isZero();
+    awaitEnd(children);
+
+    up = up();
+    try (User alice = alice()) {
+      alice.open("alpha.test/notes").awaitText("still here");
+    }
+    children = up.children().toList();
+    long paused = domain().get("pids").get(0).asLong();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + paused).start().waitFor()).isZero();
+    up.destroyForcibly();
+    awaitEnd(children);
+  }
+
+  private Process up() throws IOException {
+    Path output = dir.resolve("output");
+    Process up =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djava.library.path=" + System.getProperty("java.library.path"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Lattice.class.getName(),
+                "up",
+                "--domains=1",
+                "--dir=" + dir)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    started.add(up);
+    await()
+        .atMost(User.PATIENCE)
+        .until(() -> !up.isAlive() || Files.readString(output).contains("Ready"));
+    assertThat(Files.readString(output))
+        .contains("Ready", "alpha.test  " + domain().get("urls").get(0).asString());
+    return up;
+  }
+
+  private JsonNode domain() {
+    return Json.MAPPER.readTree(dir.resolve("federation.json")).get("domains").get(0);
+  }
+
+  private User alice() throws Exception {
+    NodeConfig config = NodeConfig.read(Path.of(domain().get("configs").get(0).asString()));
+    URI url = config.self().url();
+    String password = domain().get("users").get(0).get("password").asString();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      Credentials credentials = SignIn.withPassword(http, url, "alice", password);
+      return new User(credentials, config.urls(), ClientTls.forNetty(config));
+    }
+  }
+
+  /** An orphan that nothing has reaped yet counts as alive, but has no command any more. */
+  private static void awaitEnd(List<ProcessHandle> children) {
+    assertThat(children).hasSizeGreaterThanOrEqualTo(4);
+    await()
+        .atMost(User.PATIENCE)
+        .until(() -> children.stream().allMatch(child -> child.info().command().isEmpty()));
+  }
+}

@@ -1,0 +1,67 @@
+package org.lattice.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lattice.network.Addresses;
+import org.lattice.platform.local.DataFolder;
+
+/** Starts from the example in docs/configuration.md. */
+class NodeConfigTest {
+  @TempDir Path dir;
+
+  private NodeConfig exampleWith(String before, String after) throws Exception {
+    String page = Files.readString(Path.of("../docs/configuration.md"));
+    int start = page.indexOf("domain =");
+    String example = page.substring(start, page.indexOf("```", start));
+    return NodeConfig.read(
+        Files.writeString(dir.resolve("node.toml"), example.replace(before, after)));
+  }
+
+  @Test
+  void defaultsFollowFromTheNodesOwnEntry() throws Exception {
+    NodeConfig config = exampleWith("node = 0", "node = 1");
+    assertThat(Addresses.format(config.listening().clients())).isEqualTo("chat1.example.org:443");
+    assertThat(Addresses.format(config.listening().siblings())).isEqualTo("chat1.example.org:7400");
+    assertThat(config.paths().keys()).isEqualTo(dir.resolve("keys"));
+    assertThat(config.listening().tls()).isTrue();
+    assertThat(config.faultInjection()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "example.org"           | "Example.org"           | :1: domain must be a DNS name
+          node = 0                | node = 3                | :2: node must be from 0 to 2
+          net:7000                | net                     | :4: relay must look like "host:port"
+          certificate =           | certficate =            | :6: listen.certificate is missing
+          https://chat1           | http://chat1            | :15: nodes.url must look like "https:
+          //chat1.example.org     | //chat1.example.org/app | :15: nodes.url must look like
+          chat2.example.org:7400  | chat1.example.org:7400  | :20: nodes.address is the same as
+          """)
+  void aMistakeIsNamedWithItsLine(String before, String after, String message) {
+    assertThatThrownBy(() -> exampleWith(before, after))
+        .hasMessageContaining("node.toml" + message);
+  }
+
+  @Test
+  void aDataFolderServesOnlyTheNodeThatMadeIt() throws Exception {
+    NodeConfig first = exampleWith("/var/lib/lattice", "data");
+    NodeData.open(first, Runnable::run).close();
+    Path file = dir.resolve("node.toml");
+    Files.writeString(file, Files.readString(file).replace("node = 0", "node = 1"));
+    assertThatThrownBy(() -> NodeData.open(NodeConfig.read(file), Runnable::run))
+        .hasMessageContaining("node 0 of example.org");
+    try (DataFolder data = NodeData.open(first, Runnable::run)) {
+      assertThat(data.storage().disk().list()).isEmpty();
+    }
+  }
+}
