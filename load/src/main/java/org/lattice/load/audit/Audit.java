@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -34,7 +36,12 @@ public final class Audit {
 
   /** The run that is checked, as one worker saw it. The logs are sealed. */
   public record Subject(
-      Plan plan, Timeline timeline, Share share, double copiesRead, List<ObservationLog> logs) {}
+      Plan plan,
+      Timeline timeline,
+      Share share,
+      double copiesRead,
+      boolean converged,
+      List<ObservationLog> logs) {}
 
   private final Subject subject;
   private final Servers servers;
@@ -102,6 +109,7 @@ public final class Audit {
         histories.put(index, new History(plans.get(index), reportTo));
       }
     }
+    Int2IntMap sources = new Int2IntOpenHashMap();
     read(
         bucket,
         seen -> {
@@ -111,10 +119,20 @@ public final class Audit {
           if (seen.kind() == Kind.SNAPSHOT || seen.kind() == Kind.FINAL) {
             history.wantContentAt(seen.version());
           }
+          // Every worker needs a hot conversation's history, which its host alone would take
+          // minutes to send. The worker that compares the copies shows that they are the same.
+          if (seen.kind() == Kind.OPENING
+              && seen.client() >= 0
+              && !compares
+              && subject.converged()) {
+            sources.put(seen.conversation(), subject.plan().clients().get(seen.client()).domain());
+          }
         });
-    ListMultimap<Integer, Download.Reader> byHost = ArrayListMultimap.create();
-    histories.values().forEach(history -> byHost.put(history.plan().host(), history));
-    download(byHost);
+    ListMultimap<Integer, History> bySource = ArrayListMultimap.create();
+    for (History history : histories.values()) {
+      bySource.put(sources.getOrDefault(history.plan().index(), history.plan().host()), history);
+    }
+    download(bySource, servers::heads);
     return histories.values();
   }
 
@@ -141,7 +159,7 @@ public final class Audit {
             .put(domain, new CopyCheck(history, domain, findings, recorder));
       }
     }
-    download(toRead);
+    download(toRead, servers::inspect);
     Parallel.forEach(byHash.keySet(), domain -> compareHeads(domain, byHash.get(domain)));
   }
 
@@ -152,10 +170,11 @@ public final class Audit {
     }
   }
 
-  private void download(ListMultimap<Integer, ? extends Download.Reader> byDomain)
+  private void download(
+      ListMultimap<Integer, ? extends Download.Reader> byDomain, Download.Heads heads)
       throws IOException, InterruptedException {
     Parallel.forEach(
-        byDomain.keySet(), domain -> Download.run(servers, domain, byDomain.get(domain)));
+        byDomain.keySet(), domain -> Download.run(servers, heads, domain, byDomain.get(domain)));
   }
 
   private void read(int bucket, Consumer<Observation> reader) throws IOException {

@@ -25,6 +25,11 @@ final class Download {
     void end();
   }
 
+  /** {@link Servers#heads}, or the dearer {@link Servers#inspect}. */
+  interface Heads {
+    List<Copy> of(int domain, List<String> conversations) throws IOException;
+  }
+
   private record Rest(Reader reader, long afterVersion, long head) {
     Page page() {
       int limit = (int) Math.min(head - afterVersion, ENTRIES_A_REQUEST);
@@ -34,9 +39,10 @@ final class Download {
 
   private Download() {}
 
-  static void run(Servers servers, int domain, List<? extends Reader> readers) throws IOException {
+  static void run(Servers servers, Heads heads, int domain, List<? extends Reader> readers)
+      throws IOException {
     for (List<? extends Reader> batch : Lists.partition(readers, CONVERSATIONS_A_REQUEST)) {
-      List<Copy> copies = servers.inspect(domain, Lists.transform(batch, Reader::conversation));
+      List<Copy> copies = heads.of(domain, Lists.transform(batch, Reader::conversation));
       var queue = new ArrayDeque<Rest>();
       for (int i = 0; i < batch.size(); i++) {
         batch.get(i).begin(copies.get(i));

@@ -27,8 +27,8 @@ import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.plan.Naming;
 
 /**
- * A host's final history, against which all else is checked. It is replayed as it arrives, and only
- * some 40 bytes a version are kept.
+ * A conversation's final history, against which all else is checked. It is replayed as it arrives,
+ * and only some 40 bytes a version are kept.
  */
 final class History implements Download.Reader {
   private record Writer(String author, IntArrayList versions) {}

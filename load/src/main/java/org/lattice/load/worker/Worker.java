@@ -159,6 +159,7 @@ final class Worker implements Part {
             timeline,
             stage.share(),
             stage.run().manifest().overrides().copiesRead(),
+            converged,
             Lists.transform(lanes, l -> l.observations));
     Path recordDir = job.recordDir();
     if (recordDir == null) {

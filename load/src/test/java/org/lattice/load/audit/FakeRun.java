@@ -121,7 +121,9 @@ final class FakeRun implements Servers {
       reader.ended(host.version(), readersContentHash);
       log.seal();
       return Audit.run(
-          new Audit.Subject(plan, timeline, new Share(0, 1), copiesRead, List.of(log)), this, null);
+          new Audit.Subject(plan, timeline, new Share(0, 1), copiesRead, true, List.of(log)),
+          this,
+          null);
     }
   }
 
