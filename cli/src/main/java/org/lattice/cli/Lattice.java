@@ -15,6 +15,7 @@ import org.lattice.cli.operate.ResumeCommand;
 import org.lattice.cli.operate.StatusCommand;
 import org.lattice.cli.trust.KeysCommand;
 import org.lattice.cli.trust.TrustCommand;
+import org.lattice.cli.trust.VerifyCommand;
 import org.lattice.load.BenchCommand;
 import org.lattice.load.BenchException;
 import org.lattice.load.peers.PeersCommand;
@@ -50,7 +51,8 @@ import picocli.CommandLine.ScopeType;
       ReplayCommand.class,
       PeersCommand.class,
       KeysCommand.class,
-      TrustCommand.class
+      TrustCommand.class,
+      VerifyCommand.class
     })
 public final class Lattice {
   private Lattice() {}

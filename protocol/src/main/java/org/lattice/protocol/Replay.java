@@ -38,7 +38,8 @@ public final class Replay {
         document.replay(version.entry());
       } catch (Refusal refusal) {
         throw new BadHistoryException(
-            "version " + version.number() + " should have been refused: " + refusal.code());
+            "version %d is not allowed (%s: %s)"
+                .formatted(version.number(), refusal.code(), refusal.getMessage()));
       }
     }
   }

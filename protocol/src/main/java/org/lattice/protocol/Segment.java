@@ -18,6 +18,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
 public final class Segment {
   private static final int FULL_ENTRIES = 512;
   private static final int FULL_BYTES = 64 << 10;
+  private static final int VERSION_WEIGHT = 200;
 
   private final String conversation;
   private final ByteString afterHash;
@@ -126,6 +127,16 @@ public final class Segment {
       bytes += version.entry().bytes().size();
     }
     return bytes;
+  }
+
+  /** About its size in memory. */
+  public long weight() {
+    long weight = encoded == null ? 0 : encoded.size();
+    for (Version version : versions) {
+      Proof proof = version.proof();
+      weight += VERSION_WEIGHT + (proof == null ? 0 : proof.getSerializedSize());
+    }
+    return weight + entryBytes();
   }
 
   public ByteString bytes() {

@@ -26,6 +26,12 @@ import org.lattice.trust.proto.TrustProto.Proof;
 final class SegmentCodec {
   private static final int MAX_RUN_BYTES = 2 * Limits.ENTRY_BYTES;
   private static final int MAX_ENTRIES = 2048;
+  private static final int MAX_HEADER_BYTES = 2048;
+  private static final int MAX_PROOF_BYTES = 1100;
+  private static final int HASH_BYTES = 32;
+
+  /** Queues count compressed bytes, so this bounds the memory and work that they stand for. */
+  private static final int MAX_EXPANSION = 32;
 
   /** Below this, a run is mostly hashes and signatures, which do not compress. */
   private static final int COMPRESS_FROM_BYTES = 1536;
@@ -56,8 +62,9 @@ final class SegmentCodec {
             .setConversation(segment.conversation())
             .setAfter(segment.after())
             .setAfterHash(segment.hashAt(segment.after()));
-    if (run.length >= COMPRESS_FROM_BYTES) {
-      out.setZstdRun(UnsafeByteOperations.unsafeWrap(COMPRESSOR.get().compress(run)));
+    byte[] compressed = run.length >= COMPRESS_FROM_BYTES ? COMPRESSOR.get().compress(run) : run;
+    if (compressed.length < run.length && run.length <= (long) MAX_EXPANSION * compressed.length) {
+      out.setZstdRun(UnsafeByteOperations.unsafeWrap(compressed));
     } else {
       out.setRun(UnsafeByteOperations.unsafeWrap(run));
     }
@@ -71,16 +78,19 @@ final class SegmentCodec {
   static Segment decode(ByteString bytes) throws BadHistoryException {
     try {
       FederationProto.Segment in = FederationProto.Segment.parseFrom(bytes);
-      Run run =
-          in.hasZstdRun() ? Run.parseFrom(inflate(in.getZstdRun())) : Run.parseFrom(in.getRun());
-      int count = run.getEntriesCount();
+      ByteString body = in.hasZstdRun() ? in.getZstdRun() : in.getRun();
       if (!Names.isConversation(in.getConversation())
           || in.getAfter() < 0
           || in.getAfter() > Limits.VERSIONS
-          || count == 0
-          || count > MAX_ENTRIES
-          || bytes.size() > MAX_RUN_BYTES) {
+          || in.getAfterHash().size() != HASH_BYTES
+          || body.size() > MAX_RUN_BYTES
+          || bytes.size() - body.size() > MAX_HEADER_BYTES) {
         throw new BadHistoryException("a segment has a bad name, version or size");
+      }
+      Run run = in.hasZstdRun() ? Run.parseFrom(inflate(body)) : Run.parseFrom(body);
+      int count = run.getEntriesCount();
+      if (count == 0 || count > MAX_ENTRIES) {
+        throw new BadHistoryException("a segment has " + count + " entries");
       }
       List<Version> versions = new ArrayList<>(count);
       long number = in.getAfter();
@@ -89,19 +99,31 @@ final class SegmentCodec {
         Entry entry = Entry.parse(signed.getEntry());
         hash = entry.hashAfter(hash);
         versions.add(
-            new Version(++number, entry, hash, signed.hasProof() ? signed.getProof() : null));
+            new Version(
+                ++number, entry, hash, signed.hasProof() ? bounded(signed.getProof()) : null));
       }
       return new Segment(
-          in.getConversation(), in.getAfterHash(), versions, in.hasHead() ? in.getHead() : null);
+          in.getConversation(),
+          in.getAfterHash(),
+          versions,
+          in.hasHead() ? bounded(in.getHead()) : null);
     } catch (InvalidProtocolBufferException | MalformedException | ZstdException e) {
       throw new BadHistoryException("a segment cannot be read: " + e.getMessage());
     }
   }
 
+  /** Segments are joined before their proofs are checked, and the result must still be readable. */
+  private static Proof bounded(Proof proof) throws BadHistoryException {
+    if (proof.getSerializedSize() > MAX_PROOF_BYTES) {
+      throw new BadHistoryException("a segment has an oversized signature");
+    }
+    return proof;
+  }
+
   private static byte[] inflate(ByteString compressed) throws BadHistoryException {
     byte[] frame = compressed.toByteArray();
     long size = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
-    if (size <= 0 || size > MAX_RUN_BYTES) {
+    if (size <= 0 || size > Math.min(MAX_RUN_BYTES, (long) MAX_EXPANSION * frame.length)) {
       throw new BadHistoryException("a compressed segment states a bad size");
     }
     return DECOMPRESSOR.get().decompress(frame, (int) size);

@@ -11,11 +11,15 @@ import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
 import org.lattice.trust.Signer;
+import org.lattice.trust.Trust;
 import org.lattice.trust.Verifier;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /** Which signatures a segment needs, and whether it has them. */
 public final class Signatures {
+  /** How long a key outlasts its end: clocks differ, and a delta may be on its way. */
+  public static final long GRACE_MILLIS = 5 * 60_000;
+
   private final Function<ByteString, @Nullable Signer> signers;
   private final Verifier verifier = new Verifier();
 
@@ -25,7 +29,24 @@ public final class Signatures {
    * @param version the last entry that it covers, whose time its key must not predate
    * @param head whether it is the host's signature of the history, or an author's of a delta
    */
-  public record Claim(String domain, Proof proof, Version version, boolean head) {}
+  public record Claim(String domain, Proof proof, Version version, boolean head) {
+    /** When it was made, if the host is to be believed. Keys in stored history are judged then. */
+    public long writtenMillis(long nowMillis) {
+      return Math.min(nowMillis, version.entry().timeMillis());
+    }
+
+    /** Checks that the key is the right domain's, and had not ended by that time. */
+    public void checkKey(Signer signer, Trust trust, long atMillis) throws BadHistoryException {
+      if (!signer.domain().equals(domain)) {
+        throw new BadHistoryException(
+            "version " + version.number() + " is signed by " + signer.domain() + ", not " + domain);
+      }
+      if (!trust.vouches(signer, atMillis - GRACE_MILLIS)) {
+        throw new BadHistoryException(
+            "version " + version.number() + " is signed with an expired or revoked " + signer);
+      }
+    }
+  }
 
   /** The function finds signer info by its id. */
   public Signatures(Function<ByteString, @Nullable Signer> signers) {
@@ -79,8 +100,9 @@ public final class Signatures {
               ? Leaves.head(conversation, version.number(), version.hash())
               : Leaves.delta(conversation, version.entry().delta());
       if (!signed(claim.domain(), leaf, claim.proof())) {
+        String subject = claim.head() ? "the history up to version " : "version ";
         throw new BadHistoryException(
-            "version " + version.number() + " was not signed by " + claim.domain());
+            subject + version.number() + " was not signed by " + claim.domain());
       }
     }
   }

@@ -21,9 +21,6 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * wait until a node shows the history.
  */
 final class Screening {
-  /** Clocks differ, and a delta may be on its way when its key ends. */
-  private static final long GRACE_MILLIS = 5 * 60_000;
-
   private Screening() {}
 
   /** Returns the signers that must be fetched before the segment can be judged. */
@@ -35,17 +32,8 @@ final class Screening {
       Signer signer = office.admissions().find(claim.proof().getSigner());
       if (signer == null) {
         unknown.add(claim.proof().getSigner());
-        continue;
-      }
-      String subject = "version " + claim.version().number();
-      if (!signer.domain().equals(claim.domain())) {
-        throw new BadHistoryException(
-            subject + " is signed by " + signer.domain() + ", not " + claim.domain());
-      }
-      long at = live ? now : Math.min(now, claim.version().entry().timeMillis());
-      if (!office.admissions().vouches(signer, at - GRACE_MILLIS)) {
-        throw new BadHistoryException(
-            subject + " is signed with an expired or revoked key of " + claim.domain());
+      } else {
+        claim.checkKey(signer, office.admissions().trust(), live ? now : claim.writtenMillis(now));
       }
     }
     return unknown;
@@ -70,7 +58,9 @@ final class Screening {
     Signer signer = office.admissions().find(head.getProof().getSigner());
     ByteString leaf = Leaves.head(book.id(), head.getVersion(), head.getHash());
     if (signer == null
-        || !office.admissions().vouches(signer, office.loop().wallMillis() - GRACE_MILLIS)
+        || !office
+            .admissions()
+            .vouches(signer, office.loop().wallMillis() - Signatures.GRACE_MILLIS)
         || !office.ledger().signers().signatures().signed(book.host(), leaf, head.getProof())) {
       return false;
     }

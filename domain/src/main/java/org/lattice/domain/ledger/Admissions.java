@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
+import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
 
 /**
@@ -39,6 +40,11 @@ public final class Admissions {
       }
     }
     return signer;
+  }
+
+  /** Whom the operator trusts. */
+  public Trust trust() {
+    return keyring;
   }
 
   /** Whether the key had neither expired nor been revoked at that time. */

@@ -1,19 +1,14 @@
 package org.lattice.node.admin;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
-import org.lattice.node.proto.ExportProto.Page;
+import org.lattice.protocol.export.ExportPages;
 
 /** Streams a conversation's signed history in the format of export.proto. */
 public final class HistoryExport {
-  public static final int FORMAT = 1;
-
   private final Inspector inspector;
   private final String conversation;
   private final ResponseStream out;
@@ -40,21 +35,9 @@ public final class HistoryExport {
   }
 
   private void write(Inspector.Export export) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try {
-      Page.newBuilder()
-          .setFormat(FORMAT)
-          .setConversation(conversation)
-          .addAllSigners(export.signers())
-          .addAllSegments(export.segments())
-          .setVersion(export.end())
-          .setLast(!export.more())
-          .build()
-          .writeDelimitedTo(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    out.write(bytes.toByteArray());
+    out.write(
+        ExportPages.encode(
+            conversation, export.signers(), export.segments(), export.end(), !export.more()));
     if (export.more()) {
       out.whenWritable(() -> continueAfter(export.end()));
     } else {

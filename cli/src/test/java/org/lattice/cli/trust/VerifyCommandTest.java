@@ -1,0 +1,91 @@
+package org.lattice.cli.trust;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.cli.Lattice;
+import org.lattice.protocol.testing.ScriptedHistory;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.folder.FileKeyring;
+
+/** In a command, "@x" stands for the file x of the test. */
+class VerifyCommandTest {
+  private final Map<String, Keyring> keys = new HashMap<>();
+  private final ScriptedHistory history =
+      new ScriptedHistory(
+          "a.test/pad", domain -> requireNonNull(keys.get(domain)), System::currentTimeMillis);
+
+  @TempDir Path dir;
+
+  @BeforeEach
+  void exportAConversationOfTwoDomains() throws IOException {
+    for (String domain : List.of("a.test", "b.test")) {
+      run(0, "keys init " + domain + " --keys @" + domain);
+      keys.put(domain, FileKeyring.open(dir.resolve(domain)));
+    }
+    run(0, "trust add b.test @b.test/root.pem --keys @a.test");
+    history.create("alice@a.test", "Hi", List.of("bob@b.test")).type("bob@b.test", "Oh. ");
+    Files.write(dir.resolve("pad"), history.page(history.segmentsAfter(0, 1), true));
+  }
+
+  @Test
+  void printsTheVersionAndHashes() {
+    String content = HexFormat.of().formatHex(history.document().contentHash().toByteArray());
+
+    assertThat(run(0, "verify @pad --keys @a.test"))
+        .contains("a.test/pad is intact", "Version       2", hash(2), content, "a.test, b.test");
+  }
+
+  @Test
+  void trustsOnlyTheRootsThatItIsGiven() {
+    String host = "verify @pad --root a.test=@a.test/root.pem";
+
+    run(0, host + " --root b.test=@b.test/root.pem");
+    assertThat(run(1, host)).contains("version 2", "no root is trusted for b.test");
+    assertThat(run(1, host + " --root b.test=@a.test/root.pem")).contains("not of b.test");
+  }
+
+  @Test
+  void aKnownHashExposesAShortenedHistory() throws IOException {
+    Files.write(dir.resolve("short"), history.page(List.of(history.segment(0, 1)), true));
+
+    run(0, "verify @pad --keys @a.test --includes " + hash(1));
+    assertThat(run(1, "verify @short --keys @a.test --includes " + hash(2))).contains("none of");
+    assertThat(run(2, "verify @pad --keys @a.test --includes 12")).contains("64 hex digits");
+  }
+
+  @Test
+  void explainsAWrongFile() {
+    assertThat(run(1, "verify @a.test/root.pem --keys @a.test")).contains("not an exported");
+    assertThat(run(1, "verify @absent --keys @a.test")).contains("no such file");
+  }
+
+  private String hash(long version) {
+    return HexFormat.of().formatHex(history.hashAt(version).toByteArray());
+  }
+
+  private String run(int expectedStatus, String command) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    String[] words =
+        Arrays.stream(command.split(" "))
+            .map(word -> word.replace("@", dir + "/"))
+            .toArray(String[]::new);
+    int status = Lattice.commandLine().setOut(writer).setErr(writer).execute(words);
+    assertThat(status).as("%s", output).isEqualTo(expectedStatus);
+    return output.toString();
+  }
+}

@@ -1,0 +1,189 @@
+package org.lattice.protocol.export;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Names;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Replay;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Signatures;
+import org.lattice.protocol.proto.ExportProto.Page;
+import org.lattice.trust.Signer;
+import org.lattice.trust.Trust;
+import org.lattice.trust.UntrustedException;
+
+/**
+ * Runs a follower's checks on an exported history. It keeps the document and a hash for each
+ * version, and reads one page at a time.
+ */
+public final class ExportAudit {
+  private final Trust trust;
+  private final long nowMillis;
+  private final Conversation document;
+  private final List<ByteString> hashes = new ArrayList<>();
+  private final Map<ByteString, Signer> signers = new HashMap<>();
+  private final Signatures signatures = new Signatures(signers::get);
+  private final SortedSet<String> domains = new TreeSet<>();
+
+  /** A follower that dropped bad history keeps the good part of its block without a signed head. */
+  private final List<Segment> unsigned = new ArrayList<>();
+
+  private long read;
+
+  private ExportAudit(String conversation, Trust trust, long nowMillis) {
+    this.trust = trust;
+    this.nowMillis = nowMillis;
+    this.document = Conversation.empty(conversation);
+    hashes.add(document.hash());
+  }
+
+  /** Checks a whole file. The exception names its first fault, and how much is good before it. */
+  public static ExportAudit of(InputStream in, Trust trust, long nowMillis)
+      throws IOException, BadHistoryException {
+    Page first = nextPage(in);
+    if (first == null || !Names.isConversation(first.getConversation())) {
+      throw new BadHistoryException("the file is not an exported history");
+    }
+    ExportAudit audit = new ExportAudit(first.getConversation(), trust, nowMillis);
+    try {
+      audit.checkFile(first, in);
+    } catch (BadHistoryException e) {
+      long good = audit.hashes.size() - 1L;
+      throw good == 0
+          ? e
+          : new BadHistoryException(e.getMessage() + "; the history is good up to version " + good);
+    }
+    return audit;
+  }
+
+  /** The conversation at the file's last version. */
+  public Conversation document() {
+    return document;
+  }
+
+  /** Whether the history hash at some version of the file is this one. */
+  public boolean passesThrough(ByteString hash) {
+    return hashes.contains(hash);
+  }
+
+  /** The domains whose signatures were checked. */
+  public SortedSet<String> domains() {
+    return domains;
+  }
+
+  private void checkFile(Page first, InputStream in) throws IOException, BadHistoryException {
+    Page page = first;
+    checkPage(page);
+    while (!page.getLast()) {
+      page = nextPage(in);
+      if (page == null) {
+        throw new BadHistoryException("the file is cut short, or a page cannot be read");
+      }
+      checkPage(page);
+    }
+    if (!unsigned.isEmpty() || read == 0) {
+      throw new BadHistoryException("version " + read + " lacks the host's signature");
+    }
+    if (in.read() >= 0) {
+      throw new BadHistoryException("the file goes on after its last page");
+    }
+  }
+
+  private void checkPage(Page page) throws BadHistoryException {
+    if (page.getFormat() != ExportPages.FORMAT) {
+      throw new BadHistoryException(
+          "the file has format %d, and this release reads %d"
+              .formatted(page.getFormat(), ExportPages.FORMAT));
+    }
+    if (!page.getConversation().equals(document.id()) || !page.getUnknownFields().isEmpty()) {
+      throw new BadHistoryException("a page is damaged, or of another conversation");
+    }
+    for (ByteString info : page.getSignersList()) {
+      try {
+        Signer signer = Signer.parse(info);
+        signers.put(signer.id(), signer);
+      } catch (UntrustedException e) {
+        throw new BadHistoryException(String.valueOf(e.getMessage()));
+      }
+    }
+    for (ByteString segment : page.getSegmentsList()) {
+      add(Segment.parse(segment));
+    }
+    if (page.getVersion() != read) {
+      throw new BadHistoryException(
+          "a page should reach version " + page.getVersion() + " but ends at " + read);
+    }
+  }
+
+  private void add(Segment segment) throws BadHistoryException {
+    if (!segment.conversation().equals(document.id())) {
+      throw new BadHistoryException(span(segment) + " are of " + segment.conversation());
+    }
+    if (segment.after() > read || segment.end() <= read) {
+      throw new BadHistoryException(span(segment) + " stand where " + (read + 1) + " should");
+    }
+    ByteString hash = unsigned.isEmpty() ? document.hash() : unsigned.getLast().endHash();
+    if (!segment.hashAt(read).equals(hash)) {
+      throw new BadHistoryException(span(segment) + " continue another history");
+    }
+    // A node that writes a block while it exports may send the start of that block twice.
+    unsigned.add(segment.suffix(read));
+    read = segment.end();
+    if (segment.head() != null) {
+      check(Segment.join(unsigned));
+      unsigned.clear();
+    }
+  }
+
+  private void check(Segment segment) throws BadHistoryException {
+    for (Signatures.Claim claim : Signatures.claims(segment)) {
+      checkKey(claim);
+      domains.add(claim.domain());
+    }
+    signatures.verify(segment);
+    Replay.onto(document, segment, version -> hashes.get(Math.toIntExact(version)));
+    segment.versions().forEach(version -> hashes.add(version.hash()));
+  }
+
+  private void checkKey(Signatures.Claim claim) throws BadHistoryException {
+    String subject = "version " + claim.version().number() + " is signed with a key that ";
+    Signer signer = signers.get(claim.proof().getSigner());
+    if (signer == null) {
+      throw new BadHistoryException(subject + "the file lacks");
+    }
+    try {
+      trust.admit(signer.info());
+    } catch (UntrustedException e) {
+      throw new BadHistoryException(subject + "is not trusted: " + e.getMessage());
+    }
+    claim.checkKey(signer, trust, claim.writtenMillis(nowMillis));
+  }
+
+  /** Null at the end of the file, or if what follows is no page. */
+  private static @Nullable Page nextPage(InputStream in) throws IOException {
+    try {
+      // Not parseDelimitedFrom, which accepts a page that is cut between two fields.
+      int first = in.read();
+      int size = first < 0 ? -1 : CodedInputStream.readRawVarint32(first, in);
+      byte[] bytes = in.readNBytes(Math.max(0, size));
+      return bytes.length == size ? Page.parseFrom(bytes) : null;
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
+
+  private static String span(Segment segment) {
+    return "versions " + (segment.after() + 1) + " to " + segment.end();
+  }
+}

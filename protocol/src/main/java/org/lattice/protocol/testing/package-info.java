@@ -1,0 +1,2 @@
+/** Histories, honest or not, for the tests of every module. */
+package org.lattice.protocol.testing;
