@@ -127,6 +127,9 @@
           <fork>true</fork>
           <compilerArgs>
             <arg>-Xlint:all,-processing,-classfile,-serial</arg>
+            <!-- Each compiler lives for seconds, too short for its optimising JIT to pay. -->
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
             <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.lattice -XepOpt:NullAway:UnannotatedSubPackages=org.lattice.[a-z]+.proto -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand</arg>
