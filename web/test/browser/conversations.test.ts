@@ -48,7 +48,7 @@ test("threads, inline replies, the summary and deleting", async () => {
     edits.post("Last");
   });
   const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];
-  await bob.message(0).getByRole("button", { name: "Reply" }).click();
+  await bob.click(0, "Reply");
   await bob.type("Seen too");
   await bob.press("Control+Enter");
   await bob.type("And again");
@@ -77,7 +77,7 @@ test("threads, inline replies, the summary and deleting", async () => {
 test("a reply that is left empty leaves nothing behind", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("Hello"));
   const bob = await Person.arrive(BOB, conversation.id);
-  await bob.message(0).getByRole("button", { name: "Reply" }).click();
+  await bob.click(0, "Reply");
   await bob.point(0, "Hello");
   await bob.press("Control+Alt+m");
   await bob.sees("Hello", "");

@@ -49,7 +49,7 @@ test("an incident, in light, in dark and on a phone", async () => {
 
   const bob = await Person.arrive(BOB, id, { colorScheme: "dark" });
   await bob.reads("and falling");
-  await bob.message(0).getByRole("button", { name: "Reply" }).click();
+  await bob.click(0, "Reply");
   await bob.type(
     "Our connection pool has been full since your deploy:\n```09:14:02 pool exhausted (200/200)\n09:14:03 retry storm from alpha.test",
   );

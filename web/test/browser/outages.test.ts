@@ -104,6 +104,29 @@ test("someone removed with unsent edits is told, and can copy them", async () =>
   await bob.reads("There is none left");
 });
 
+test("after a refusal the text is kept, and typing carries on in the same message", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.linked = false;
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter", "Escape");
+  await bob.point(0, "Start.");
+  await bob.type(" Refused.");
+  // An editor may not change an owner's role, so Bob's deltas are refused from that one on.
+  conversation.edit((edits) => edits.setParticipant(CAROL, "owner"));
+  await saved(conversation);
+
+  bob.linked = true;
+  await bob.reads("Only an owner may");
+  await bob.sees("Start.");
+  await bob.type(" Again.");
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. Again.");
+  expect(await bob.page.locator(".kept-text").allInnerTexts()).toEqual(["Refused."]);
+  await bob.button("Discard").click();
+  await bob.hasStatus("Saved");
+});
+
 test("when its node stops answering, the page carries on through another", async () => {
   const conversation = await startWith(CAROL);
   const carol = await Person.arrive(CAROL, conversation.id);

@@ -1,5 +1,4 @@
 import { readFileSync } from "node:fs";
-import WebSocket from "ws";
 import {
   attributesOf,
   type Conversation,
@@ -9,10 +8,9 @@ import {
   type Message,
   NO_ATTRIBUTES,
 } from "../../src/client";
-import { Connection } from "../../src/client/session/connection";
 import { type Head, Writer } from "../../src/client/session/writer";
 import { randomFrom } from "../support/documents";
-import { credentialsOf, homeOf } from "../support/federation";
+import { clientOf } from "../support/federation";
 
 interface Scenario {
   clients: { count: number; rate: number; shared?: boolean }[];
@@ -38,53 +36,32 @@ export async function startHotLoad(
 ): Promise<() => void> {
   const scenario = JSON.parse(readFileSync("../scenarios/hot.json", "utf8")) as Scenario;
   const content = conversation.document?.content() ?? new Uint8Array();
-  const links = await Promise.all(authors.map(connect));
-  const timers: ReturnType<typeof setTimeout>[] = [];
-  for (const { count, rate, shared = false } of scenario.clients) {
-    for (let i = 0; i < count; i++) {
-      const slot = timers.length;
-      const link = links[slot % links.length];
-      if (!link) break;
-      const typist = new Typist(conversation.id, link.address, LocalDocument.load(content), shared);
-      const head = conversation.head;
-      let dueMs = performance.now();
-      const next = () => {
-        dueMs += (500 + random(1000)) / rate;
-        timers[slot] = setTimeout(
-          () => {
-            for (const { bytes } of typist.act(head)) {
-              link.connection.send({
-                case: "submit",
-                value: { conversation: conversation.id, delta: bytes },
-              });
-            }
-            next();
-          },
-          Math.max(1, dueMs - performance.now()),
-        );
+  const clients = await Promise.all(authors.map(clientOf));
+  const typists = scenario.clients
+    .flatMap((group) => Array.from({ length: group.count }, () => group))
+    .map(({ rate, shared = false }, i) => {
+      const author = authors[i % authors.length] ?? "";
+      return {
+        rate,
+        typist: new Typist(conversation.id, author, LocalDocument.load(content), shared),
       };
-      next();
-    }
-  }
-  return () => {
-    timers.forEach(clearTimeout);
-    for (const { connection } of links) connection.close();
-  };
-}
-
-async function connect(address: string): Promise<{ address: string; connection: Connection }> {
-  const { token } = await credentialsOf(address);
-  return new Promise((resolve) => {
-    const connection: Connection = new Connection(
-      { token, nodes: homeOf(address).urls, openSocket: (url) => new WebSocket(url) },
-      {
-        opened: () => resolve({ address, connection }),
-        received: () => undefined,
-        stateChanged: () => undefined,
-        isLoading: () => false,
-      },
-    );
+    });
+  const { head } = conversation;
+  let running = true;
+  typists.forEach(({ rate, typist }, i) => {
+    let dueMs = performance.now();
+    const schedule = () => {
+      dueMs += (500 + random(1000)) / rate;
+      setTimeout(act, Math.max(1, dueMs - performance.now()));
+    };
+    const act = () => {
+      if (!running) return;
+      clients[i % clients.length]?.resend(typist.act(head));
+      schedule();
+    };
+    schedule();
   });
+  return () => (running = false);
 }
 
 class Typist {
@@ -143,9 +120,7 @@ class Typist {
   }
 
   private behindCaret({ items }: Message, count: number): Item[] {
-    const live = items.slice();
-    const caret = items.liveAtOrBefore(this.caret);
-    const end = caret ? live.indexOf(caret) + 1 : 0;
-    return live.slice(Math.max(0, end - count), end);
+    const end = items.visiblePositionAfter(this.caret);
+    return items.slice(Math.max(0, end - count), end);
   }
 }

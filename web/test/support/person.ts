@@ -163,13 +163,17 @@ export class Person {
     );
   }
 
+  /** Clicks one of the buttons that show when the pointer is over a message. */
+  async click(index: number, name: string): Promise<void> {
+    await this.message(index).hover();
+    await this.message(index).getByRole("button", { name }).click();
+  }
+
   /** Chooses from a message's menu, or from a menu by its name. */
   async choose(menu: number | string, item: string): Promise<void> {
-    await (
-      typeof menu === "string"
-        ? this.button(menu)
-        : this.message(menu).getByRole("button", { name: "Message actions" })
-    ).click();
+    await (typeof menu === "string"
+      ? this.button(menu).click()
+      : this.click(menu, "Message actions"));
     await this.page.getByRole("menuitem", { name: item }).click();
   }
 

@@ -4,6 +4,7 @@ import { expect, test } from "vitest";
 import * as commands from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
 import { isSafeLink, linkFromInput } from "../../src/app/editor/links";
+import { replaceLines } from "../../src/app/editor/line-ranges";
 import { LocalEdits } from "../../src/app/editor/local-edits";
 import { Projection } from "../../src/app/editor/projection";
 import { schema } from "../../src/app/editor/schema";
@@ -25,13 +26,20 @@ class Editor {
 
   /** Selects between the items at two indexes. */
   select(from: number, to = from): this {
-    const at = (index: number) => this.projection.positionAfter(this.projection.leftOf(index + 1));
+    const at = (index: number) =>
+      this.projection.positionAfter(this.projection.leftOf(index + 1)) ?? 1;
     return this.run(
       ({ tr }, dispatch) => (
         dispatch?.(tr.setSelection(TextSelection.create(tr.doc, at(from), at(to)))),
         true
       ),
     );
+  }
+
+  refresh(from: number, to: number): void {
+    const { tr } = this.state;
+    replaceLines(tr, [from, to], this.projection.rebuild(from, to));
+    this.state = this.state.apply(tr);
   }
 
   run(command: Command): this {
@@ -78,7 +86,7 @@ test("whatever a person does, others see the same lines", () => {
       pasteFrom(random(5), 5 + random(20), random(3) === 0),
     ];
     for (let step = 0; step < 40; step++) {
-      const count = editor.projection.items.length;
+      const count = editor.projection.indexAt(Infinity);
       const from = random(count);
       if (random(15) === 0) editor.run(selectAll);
       else editor.select(from, random(2) ? from : random(count));
@@ -96,6 +104,37 @@ test("typing into a view that is behind lands beside what the person saw", () =>
   editor.pair.theyDo(typeAt(0, "first\n"));
   editor.run(type("X"));
   expect(editor.pair.theirs.messages[0]?.text).toBe("first\naXb");
+});
+
+test("a view that is refreshed a few lines at a time stays true to its items", () => {
+  for (let seed = 1; seed <= 12; seed++) {
+    const random = randomFrom(seed * 104_729);
+    const editor = new Editor(new Pair(`one\ntwo\n${"word ".repeat(2000)}\nthree\nfour`));
+    const { projection, pair } = editor;
+    for (let step = 0; step < 40; step++) {
+      const at =
+        [random(12), random(pair.message.items.length), pair.message.items.length - random(12)][
+          random(3)
+        ] ?? 0;
+      pair.theyDo(
+        random(2)
+          ? typeAt(at, ["\n", "xy "][random(2)] ?? "")
+          : (edits, message) => edits.delete(message, message.items.slice(at, at + 3)),
+      );
+      const from = random(editor.state.doc.childCount);
+      editor.refresh(from, Math.min(from + 1 + random(3), editor.state.doc.childCount));
+      editor
+        .select(random(projection.indexAt(Infinity)))
+        .run([type("Z"), commands.splitLine, commands.joinWithPrevious][random(3)] ?? selectAll);
+      const items = projection.slice(0, Infinity);
+      expect(new Set(items).size).toBe(items.length);
+      expect(items.map((item) => item.char).join("")).toBe(
+        editor.state.doc.children.map((line) => `\n${line.textContent}`).join(""),
+      );
+    }
+    editor.refresh(0, editor.state.doc.childCount);
+    expect(editor.state.doc.textContent).toBe(pair.theirs.messages[0]?.text.replaceAll("\n", ""));
+  }
 });
 
 test("an edit that splits a surrogate pair replaces the whole emoji", () => {

@@ -2,7 +2,7 @@ import { ArrowDown } from "lucide-preact";
 import { render } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { VirtualList } from "../ui/virtual-list";
-import { MessageRow } from "./message-row";
+import { MessageRow, rowProps } from "./message-row";
 import type { Row } from "./outline";
 import type { Stage } from "./stage";
 
@@ -23,7 +23,7 @@ export function MessageList({ stage }: { stage: Stage }) {
       key: ({ message }) => message.id,
       estimateHeightPx: ({ message }) =>
         ROW_PX + LINE_PX * Math.ceil((message.text.length + 1) / LINE_CHARS),
-      render: (row, element) => render(<MessageRow stage={stage} row={row} />, element),
+      render: (row, element) => render(<MessageRow {...rowProps(stage, row)} />, element),
       remove: (element) => render(null, element),
       isPinned: ({ message }) => stage.active.peek()?.editor.message === message,
     });

@@ -17,17 +17,28 @@ import type { Stage } from "./stage";
 
 const MAX_INDENT_LEVELS = 4;
 
-interface Props {
-  readonly stage: Stage;
-  readonly message: Message;
+/** All that a row shows apart from its text. It renders again only when some of this changes. */
+export function rowProps(stage: Stage, { message, depth }: Row) {
+  return {
+    stage,
+    message,
+    depth,
+    timeMs: message.timeMs,
+    deleted: message.deleted,
+    gone: message.gone,
+    canEdit: stage.canEdit(),
+    isDraft: stage.outline.isDraft(message),
+    isSummary: stage.document.attributes.get("summary") === String(message.id),
+    quote: stage.outline.quoteOf(message),
+  };
 }
 
-export function MessageRow({ stage, row: { message, depth } }: { stage: Stage; row: Row }) {
+type RowProps = Readonly<ReturnType<typeof rowProps>>;
+
+export function MessageRow(props: RowProps) {
+  const { stage, message, depth, timeMs, isDraft, isSummary, quote } = props;
   const isActive = useComputed(() => stage.active.value?.editor.message === message).value;
-  const isDraft = stage.outline.isDraft(message);
-  const isSummary = stage.document.attributes.get("summary") === String(message.id);
   const isUnread = stage.unread.value.has(message.id);
-  const quote = stage.outline.quoteOf(message);
   const kind = depth === 0 ? "Message" : "Reply";
   const label = isDraft ? `New ${kind.toLowerCase()}` : `${kind} by ${message.author}`;
   const classes = {
@@ -45,19 +56,17 @@ export function MessageRow({ stage, row: { message, depth } }: { stage: Stage; r
       style={{ "--depth": Math.min(depth, MAX_INDENT_LEVELS) }}
       aria-label={label}
     >
-      {message.gone ? (
+      {props.gone ? (
         <p class="deleted">This message was deleted.</p>
       ) : (
         <div class="card">
           <Avatar address={message.author} />
           <div class="byline">
             <Address address={message.author} />
-            {!isDraft && (
-              <time title={fullTime(message.timeMs)}>{messageTime(message.timeMs)}</time>
-            )}
+            {!isDraft && <time title={fullTime(timeMs)}>{messageTime(timeMs)}</time>}
             {isSummary && <span class="tag">Summary</span>}
             {isUnread && <span class="tag">New</span>}
-            {message.deleted && <span class="tag plain">Edited while being deleted</span>}
+            {props.deleted && <span class="tag plain">Edited while being deleted</span>}
           </div>
           {quote !== undefined && (
             <p class="quote">
@@ -65,9 +74,7 @@ export function MessageRow({ stage, row: { message, depth } }: { stage: Stage; r
             </p>
           )}
           <Editor stage={stage} message={message} label={label} />
-          {!isDraft && stage.conversation && (
-            <Actions stage={stage} message={message} isSummary={isSummary} />
-          )}
+          {!isDraft && stage.conversation && <Actions {...props} />}
           {isDraft && (
             <p class="hint">
               Others see your words as you type.
@@ -86,7 +93,7 @@ export function MessageRow({ stage, row: { message, depth } }: { stage: Stage; r
   );
 }
 
-function Editor({ stage, message, label }: Props & { label: string }) {
+function Editor({ stage, message, label }: { stage: Stage; message: Message; label: string }) {
   const ref = useRef<HTMLDivElement>(null);
   useLayoutEffect(() => {
     if (!ref.current) return;
@@ -101,12 +108,9 @@ function Editor({ stage, message, label }: Props & { label: string }) {
   return <div ref={ref} aria-label={label} />;
 }
 
-function Actions({ stage, message, isSummary }: Props & { isSummary: boolean }) {
-  const canEdit = stage.canEdit();
-  const link = new URL(
-    hrefOf({ conversation: stage.conversation?.id, message: message.id }),
-    location.href,
-  );
+function Actions({ stage, message, isSummary, canEdit }: RowProps) {
+  const link = () =>
+    new URL(hrefOf({ conversation: stage.conversation?.id, message: message.id }), location.href);
   const question = {
     title: "Delete this message?",
     text: "It goes for everyone, but its replies stay, and the conversation’s history still shows it.",
@@ -130,7 +134,7 @@ function Actions({ stage, message, isSummary }: Props & { isSummary: boolean }) 
         icon: PinOff,
         run: () => stage.actions.setSummary(undefined),
       },
-    { label: "Copy link", icon: Link, run: () => copyText(link.href) },
+    { label: "Copy link", icon: Link, run: () => copyText(link().href) },
     canEdit && {
       label: "Delete",
       icon: Trash,

@@ -83,9 +83,8 @@ export class Outline {
       (item) => item.attributes.get("reply") === String(reply.id),
     );
     if (!parent || !anchor) return undefined;
-    const items = parent.slice();
-    const end = items.indexOf(anchor);
-    const text = items
+    const end = parent.visiblePositionAfter(anchor) - 1;
+    const text = parent
       .slice(Math.max(0, end - QUOTE_ITEMS), end)
       .map((item) => item.char)
       .join("");

@@ -52,7 +52,7 @@ export class LocalEdits {
       }
     });
     // A marker that comes first in a message describes the first line, so an empty one needs its own.
-    const second = this.projection.items[1];
+    const [second] = this.projection.slice(1, 2);
     if (second?.char === LINE_MARKER && !isPhantom(second)) this.markerOfLineAt(0);
   }
 
@@ -75,7 +75,7 @@ export class LocalEdits {
     const { edits, message, projection } = this;
     const spans = spansOf(fresh.filter((token) => !unwritable.has(token)));
     const inserted = spans.length > 0 ? edits.insert(message, projection.leftOf(from), spans) : [];
-    const removed = projection.items.slice(from, to).filter((item) => !isPhantom(item));
+    const removed = projection.slice(from, to).filter((item) => !isPhantom(item));
     if (removed.length > 0) edits.delete(message, removed);
     let next = 0;
     const shown = fresh.map((token) =>
@@ -86,14 +86,14 @@ export class LocalEdits {
 
   private reformat(index: number, old: readonly Item[], fresh: readonly Item[]): void {
     const groups: { patch: Attributes; items: Item[] }[] = [];
+    const shown = old.length > 0 ? this.projection.slice(index, index + old.length) : [];
     old.forEach((token, i) => {
       const attributes = fresh[i]?.attributes ?? NO_ATTRIBUTES;
       if (sameAttributes(token.attributes, attributes)) return;
       const patch = difference(token.attributes, attributes);
-      const item =
-        token.char === LINE_MARKER
-          ? this.markerOfLineAt(index + i)
-          : this.projection.items[index + i];
+      const own = shown[i];
+      const lacksMarker = own?.char === LINE_MARKER && isPhantom(own);
+      const item = lacksMarker ? this.markerOfLineAt(index + i) : own;
       if (!item || isPhantom(item)) return;
       const last = groups.at(-1);
       if (!last || !sameAttributes(last.patch, patch)) groups.push({ patch, items: [item] });
@@ -104,9 +104,7 @@ export class LocalEdits {
 
   /** The first line gets a marker of its own only when it needs one. */
   private markerOfLineAt(index: number): Item | undefined {
-    const found = this.projection.items.findLast(
-      (item, i) => i <= index && item.char === LINE_MARKER && !isPhantom(item),
-    );
+    const found = this.projection.leftOf(index + 1, (item) => item.char === LINE_MARKER);
     if (found) return found;
     const marker = { text: LINE_MARKER, attributes: NO_ATTRIBUTES };
     const inserted = this.edits.insert(this.message, undefined, [marker]);

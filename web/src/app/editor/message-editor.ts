@@ -13,6 +13,7 @@ import {
 import { clipboard } from "./clipboard";
 import type { Action } from "./formats";
 import { actionKeys, editingKeys } from "./keys";
+import { type LineRange, linesInUse, replaceLines } from "./line-ranges";
 import { LocalEdits } from "./local-edits";
 import { markdownRules } from "./markdown-rules";
 import { pointer } from "./pointer";
@@ -24,6 +25,10 @@ import { schema } from "./schema";
 const UNDO_PAUSE_MS = 1500;
 /** A larger change, such as a paste, is undone by itself. */
 const KEYSTROKE_ITEMS = 2;
+
+/** While a larger message keeps changing, only the lines near the screen are kept up to date. */
+const LARGE_MESSAGE_ITEMS = 10_000;
+const QUIET_MS = 700;
 
 /** Outlives editors, which come and go as the list scrolls. */
 const histories = new WeakMap<Message, UndoHistory>();
@@ -39,6 +44,8 @@ export interface EditorHost {
   used(editor: MessageEditor, edited: boolean): void;
   perform(action: Action, editor: MessageEditor): void;
   openMessage(id: number): void;
+  /** Refreshes the editors that are stale. */
+  refresh(): void;
 }
 
 /**
@@ -52,6 +59,8 @@ export class MessageEditor {
   private shownRevision: number;
   private shownCursors: readonly Peer[] = [];
   private decorations = DecorationSet.empty;
+  private quietTimer: ReturnType<typeof setTimeout> | undefined;
+  private needsAllLines = false;
   /** When typing last left the caret, and after which item. */
   private typing: { timeMs: number; caret: Item | undefined } | undefined;
 
@@ -142,6 +151,7 @@ export class MessageEditor {
     if (this.view.composing) return false;
     const cursors = chooseCursors(peers, this.shownCursors);
     return (
+      this.needsAllLines ||
       this.shownRevision !== this.message.revision ||
       this.view.editable !== this.host.canEdit() ||
       cursors.length !== this.shownCursors.length ||
@@ -153,7 +163,17 @@ export class MessageEditor {
     // The caret may have moved without ProseMirror having heard yet, and must not be put back.
     if (this.view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
     this.shownCursors = chooseCursors(peers, this.shownCursors);
-    this.show();
+    clearTimeout(this.quietTimer);
+    if (this.needsAllLines || this.message.items.length < LARGE_MESSAGE_ITEMS) {
+      this.needsAllLines = false;
+      this.show();
+      return;
+    }
+    this.show(this.place, linesInUse(this.view));
+    this.quietTimer = setTimeout(() => {
+      this.needsAllLines = true;
+      this.host.refresh();
+    }, QUIET_MS);
   }
 
   /** A function that says how far down the screen the character at `position` is by then. */
@@ -162,13 +182,17 @@ export class MessageEditor {
     let { doc } = this.view.state;
     let current = position;
     return () => {
-      if (doc !== this.view.state.doc) current = this.projection.positionAfter(item);
+      if (doc !== this.view.state.doc)
+        current =
+          this.projection.positionAfter(item) ??
+          Math.min(current, this.view.state.doc.content.size);
       doc = this.view.state.doc;
       return this.view.coordsAtPos(current, -1).top;
     };
   }
 
   destroy(): void {
+    clearTimeout(this.quietTimer);
     this.view.destroy();
   }
 
@@ -199,14 +223,15 @@ export class MessageEditor {
   }
 
   /** Brings the view up to date. The selection stays with its characters. */
-  private show(place = this.place): void {
+  private show(place = this.place, range: LineRange = [0, this.view.state.doc.childCount]): void {
     const { projection, view } = this;
     const { tr, storedMarks } = view.state;
-    replaceLines(tr, projection.rebuild());
+    replaceLines(tr, range, projection.rebuild(...range));
     this.shownRevision = this.message.revision;
     const anchor = projection.positionAfter(place.anchor);
     const head = projection.positionAfter(place.head);
-    if (tr.docChanged) tr.setSelection(TextSelection.create(tr.doc, anchor, head));
+    if (tr.docChanged && anchor && head)
+      tr.setSelection(TextSelection.create(tr.doc, anchor, head));
     this.decorations = cursorDecorations(tr.doc, projection, this.shownCursors);
     view.updateState(tr.docChanged ? view.state.apply(tr.setStoredMarks(storedMarks)) : view.state);
   }
@@ -214,22 +239,4 @@ export class MessageEditor {
 
 function isBlank({ childCount, firstChild }: Node): boolean {
   return childCount === 1 && firstChild?.content.size === 0 && !firstChild.attrs.line;
-}
-
-/** Replaces only what lies between the unchanged lines at each end. */
-function replaceLines(tr: Transaction, lines: readonly Node[]): void {
-  const old = tr.doc.children;
-  const most = Math.min(old.length, lines.length);
-  const same = (i: number) => {
-    const line = lines.at(i);
-    return line !== undefined && old.at(i)?.eq(line);
-  };
-  let start = 0;
-  while (start < most && same(start)) start++;
-  let end = 0;
-  while (start + end < most && same(-1 - end)) end++;
-  if (start === old.length && start === lines.length) return;
-  const size = (nodes: readonly Node[]) => nodes.reduce((sum, node) => sum + node.nodeSize, 0);
-  const [from, to] = [size(old.slice(0, start)), size(old.slice(0, old.length - end))];
-  tr.replaceWith(from, to, lines.slice(start, lines.length - end));
 }

@@ -1,6 +1,7 @@
 import type { Node } from "prosemirror-model";
-import { ANCHOR_MARKER, Item, LINE_MARKER, type Message, NO_ATTRIBUTES } from "../../client";
-import { type LineAttrs, lineAttrsFrom, marksFrom, schema } from "./schema";
+import { Item, LINE_MARKER, type Message, NO_ATTRIBUTES } from "../../client";
+import { lineNode } from "./line-nodes";
+import { lineAttrsFrom } from "./schema";
 
 /** A browser lays a paragraph out whole for each keystroke, so longer lines are shown in parts. */
 const LONG_LINE_ITEMS = 8000;
@@ -11,16 +12,30 @@ export function isPhantom(item: Item): boolean {
   return item.chunk === undefined;
 }
 
+const isReal = (item: Item) => !isPhantom(item);
+
+/** A marker stands for the end of one line and the start of the next. */
+const widthOf = ({ char }: Item) => (char === LINE_MARKER ? 2 : char.length);
+
+class Line {
+  /** In ProseMirror's positions. */
+  readonly width: number;
+
+  /** The first item is the line's marker. */
+  constructor(readonly items: readonly Item[]) {
+    this.width = items.reduce((sum, item) => sum + widthOf(item), 0);
+  }
+}
+
 /**
- * The items that an editor shows, and their ProseMirror positions. It may lag behind the message.
+ * The items that an editor shows, and their ProseMirror positions. Any part of it may lag behind the
+ * message. An index counts these items, through all the lines.
  *
  * Every line starts with a marker here. Where the message has none, at its very start and between
  * the segments of a long line, the marker is a phantom.
  */
 export class Projection {
-  private shown: Item[] = [];
-  /** The position after each item; made when first needed. */
-  private ends: Int32Array | undefined;
+  private lines: Line[] = [];
   /** The spaces that end segments. They keep doing so, which keeps the text from jumping. */
   private readonly breaks = new WeakSet<Item>();
 
@@ -29,53 +44,62 @@ export class Projection {
     private readonly showAuthors: boolean,
   ) {}
 
-  get items(): readonly Item[] {
-    return this.shown;
+  /** Brings some lines, or all, up to date with the message. Returns the nodes that replace them. */
+  rebuild(from = 0, to = this.lines.length): Node[] {
+    const items = this.liveItemsFor(from, to);
+    if (items[0]?.char !== LINE_MARKER) items.unshift(phantomMarker());
+    const fresh = splitAtMarkers(items).flatMap((line) => this.segments(line));
+    let marker = this.lines.findLast((line, i) => i < from && line.items.slice(0, 1).some(isReal))
+      ?.items[0];
+    this.lines = this.lines.slice(0, from).concat(
+      fresh.map((line) => new Line(line)),
+      this.lines.slice(to),
+    );
+    return fresh.map((line, i) => {
+      const own = line.slice(0, 1).find(isReal);
+      marker = own ?? marker;
+      const attrs = lineAttrsFrom(marker?.attributes ?? NO_ATTRIBUTES);
+      return lineNode(line, { ...attrs, continues: !own && from + i > 0 }, this.showAuthors);
+    });
   }
 
-  /** Catches up with the message, and returns its lines. */
-  rebuild(): Node[] {
-    const items = this.message.items.slice();
-    if (items[0]?.char !== LINE_MARKER) items.unshift(phantomMarker());
-    const parts: Item[][] = [];
-    const lines: Node[] = [];
-    for (let start = 0, end = 1; start < items.length; start = end++) {
-      while (end < items.length && items[end]?.char !== LINE_MARKER) end++;
-      const attrs = lineAttrsFrom(items[start]?.attributes ?? NO_ATTRIBUTES);
-      this.segments(items.slice(start, end)).forEach((segment, i) => {
-        parts.push(segment);
-        lines.push(this.lineNode(segment, i === 0 ? attrs : { ...attrs, continues: true }));
-      });
-    }
-    this.shown = [];
-    for (const part of parts) for (const item of part) this.shown.push(item);
-    this.ends = undefined;
-    return lines;
+  slice(from: number, to: number): Item[] {
+    const { first, last, start } = this.linesAround(from, to);
+    return this.flatten(first, last).slice(from - start, to - start);
   }
 
   /** Follows a change that was made in the editor. */
   splice(from: number, to: number, items: readonly Item[]): void {
-    this.shown = this.shown.slice(0, from).concat(items, this.shown.slice(to));
-    this.ends = undefined;
+    const { first, last, start } = this.linesAround(from, to);
+    const old = this.flatten(first, last);
+    const fresh = splitAtMarkers(old.slice(0, from - start).concat(items, old.slice(to - start)));
+    this.lines = this.lines.slice(0, first).concat(
+      fresh.map((line) => new Line(line)),
+      this.lines.slice(last),
+    );
   }
 
   /** The number of items that end at or before a position. */
   indexAt(position: number): number {
-    const ends = this.positions();
-    let low = 0;
-    for (let high = ends.length; low < high;) {
-      const middle = (low + high) >> 1;
-      if ((ends[middle] ?? 0) <= position) low = middle + 1;
-      else high = middle;
+    let index = 0;
+    let end = -1;
+    for (const { items, width } of this.lines) {
+      if (end + width > position)
+        return index + items.findIndex((item) => (end += widthOf(item)) > position);
+      index += items.length;
+      end += width;
     }
-    return low;
+    return index;
   }
 
-  /** The message's own item that is nearest on the left of an index. */
-  leftOf(index: number): Item | undefined {
-    for (let i = index - 1; i >= 0; i--) {
-      const item = this.shown[i];
-      if (item && !isPhantom(item)) return item;
+  /** The message's own item that is nearest on the left of an index and passes the test. */
+  leftOf(index: number, test: (item: Item) => boolean = () => true): Item | undefined {
+    const { first, start } = this.linesAround(index, index);
+    for (let i = first; i >= 0; i--) {
+      const found = this.lines[i]?.items.findLast(
+        (item, j) => (i < first || j < index - start) && isReal(item) && test(item),
+      );
+      if (found) return found;
     }
     return undefined;
   }
@@ -84,71 +108,79 @@ export class Projection {
     return this.leftOf(this.indexAt(position));
   }
 
-  /** Where a caret that stood after this item belongs. The projection must be up to date. */
-  positionAfter(item: Item | undefined): number {
-    const live = this.message.items.liveAtOrBefore(item);
-    let index = live ? this.shown.indexOf(live) : 0;
-    const next = this.shown[index + 1];
-    if (next && isPhantom(next)) index++;
-    return this.positions()[index] ?? 1;
+  /** Where a caret that stood after this item belongs, unless that is in text not shown yet. */
+  positionAfter(item: Item | undefined): number | undefined {
+    return this.find(item) ?? this.find(this.message.items.liveAtOrBefore(item));
   }
 
-  private positions(): Int32Array {
-    if (this.ends) return this.ends;
-    const ends = new Int32Array(this.shown.length);
-    let position = -1;
-    this.shown.forEach(({ char }, i) => {
-      // A marker stands for the end of one line and the start of the next.
-      position += char === LINE_MARKER ? 2 : char.length;
-      ends[i] = position;
-    });
-    return (this.ends = ends);
+  private find(item: Item | undefined): number | undefined {
+    if (!item) return 1;
+    let end = -1;
+    for (const [i, { items, width }] of this.lines.entries()) {
+      const index = items.indexOf(item);
+      if (index < 0) {
+        end += width;
+        continue;
+      }
+      const endsSegment =
+        index === items.length - 1 && this.lines[i + 1]?.items.slice(0, 1).some(isPhantom);
+      return end + new Line(items.slice(0, index + 1)).width + (endsSegment ? 2 : 0);
+    }
+    return undefined;
+  }
+
+  /** What the message now has between the lines before `from` and those from `to` on. */
+  private liveItemsFor(from: number, to: number): Item[] {
+    const { items } = this.message;
+    const left = this.lines.findLast((line, i) => i < from && line.items.some(isReal));
+    const right = this.lines
+      .find((line, i) => i >= to && line.items.some(isReal))
+      ?.items.find(isReal);
+    const end = right ? items.visiblePositionAfter(right) - (right.deleted ? 0 : 1) : items.length;
+    return items.slice(items.visiblePositionAfter(left?.items.findLast(isReal)), end);
+  }
+
+  /** The lines that hold the items from just before `from` up to `to`, and their first index. */
+  private linesAround(from: number, to: number): { first: number; last: number; start: number } {
+    let [first, last, start, end] = [0, 0, 0, 0];
+    for (const { items } of this.lines) {
+      if (end < from) [first, start] = [last, end];
+      end += items.length;
+      last++;
+      if (end >= to) break;
+    }
+    return { first, last, start };
+  }
+
+  private flatten(first: number, last: number): Item[] {
+    return this.lines.slice(first, last).flatMap((line) => line.items);
   }
 
   private segments(line: Item[]): Item[][] {
-    if (line.length <= LONG_LINE_ITEMS) return [line];
+    if (line.length < SEGMENT_ITEMS.least) return [line];
+    const isBreak = (item: Item) => item.char === " " && this.breaks.has(item);
+    if (line.length <= LONG_LINE_ITEMS && !line.some(isBreak)) return [line];
+    const segments: Item[][] = [];
     let segment: Item[] = [];
-    const segments = [segment];
     for (const item of line) {
       const length = segment.push(item);
-      if (length < SEGMENT_ITEMS.least || (item.char !== " " && item.char !== "。")) continue;
-      if (length < SEGMENT_ITEMS.usual && !this.breaks.has(item)) continue;
+      if (length < SEGMENT_ITEMS.least || item.char !== " ") continue;
+      if (length < SEGMENT_ITEMS.usual && !isBreak(item)) continue;
       this.breaks.add(item);
-      segment = [phantomMarker()];
       segments.push(segment);
+      segment = [phantomMarker()];
     }
-    return segments;
+    return segment.length > 1 ? [...segments, segment] : segments;
   }
+}
 
-  private lineNode(line: readonly Item[], attrs: LineAttrs): Node {
-    const content: Node[] = [];
-    let first: Item | undefined;
-    let text = "";
-    const endSpan = () => {
-      if (first) content.push(this.inlineNode(first, text));
-      first = undefined;
-      text = "";
-    };
-    for (const item of line) {
-      if (item.char === LINE_MARKER) continue;
-      const differs =
-        item.attributes !== first?.attributes || (this.showAuthors && item.author !== first.author);
-      if (differs || item.char === ANCHOR_MARKER) endSpan();
-      first ??= item;
-      text += item.char;
-      if (item.char === ANCHOR_MARKER) endSpan();
-    }
-    endSpan();
-    return schema.nodes.line.create(attrs, content);
+function splitAtMarkers(items: readonly Item[]): Item[][] {
+  const lines: Item[][] = [];
+  for (let start = 0, end = 1; start < items.length; start = end++) {
+    while (end < items.length && items[end]?.char !== LINE_MARKER) end++;
+    lines.push(items.slice(start, end));
   }
-
-  private inlineNode({ attributes, author }: Item, text: string): Node {
-    const marks = marksFrom(attributes);
-    if (this.showAuthors && author) marks.unshift(schema.marks.author.create({ address: author }));
-    return text === ANCHOR_MARKER
-      ? schema.nodes.anchor.create({ reply: attributes.get("reply") ?? "" }, null, marks)
-      : schema.text(text, marks);
-  }
+  return lines;
 }
 
 function phantomMarker(): Item {

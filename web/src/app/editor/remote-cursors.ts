@@ -22,13 +22,14 @@ export function cursorDecorations(
   const decorations = peers.flatMap(({ author, writer, place, movedMs }) => {
     const head = projection.positionAfter(place?.head);
     const anchor = place?.anchor === place?.head ? head : projection.positionAfter(place?.anchor);
+    if (head === undefined) return [];
     const caret = Decoration.widget(head, () => caretElement(author), {
       // A new element for each move shows the name again.
       key: `${writer} ${movedMs}`,
       side: 1,
       ignoreSelection: true,
     });
-    if (anchor === head) return [caret];
+    if (anchor === head || anchor === undefined) return [caret];
     const attrs = { class: "remote-selection", style: `--hue:${hueOf(author)}` };
     return [caret, Decoration.inline(Math.min(anchor, head), Math.max(anchor, head), attrs)];
   });

@@ -102,17 +102,18 @@ export class ItemList {
     return this.slice(position - 1, position)[0];
   }
 
+  /** The number of live items up to and including this one. */
+  visiblePositionAfter(item: Item | undefined): number {
+    if (!item) return 0;
+    const { chunk, index } = this.placeOf(item);
+    const before = this.chunks.slice(0, this.chunks.indexOf(chunk));
+    const inChunk = chunk.items.filter((other, i) => i <= index && !other.deleted).length;
+    return before.reduce((sum, other) => sum + other.live, inChunk);
+  }
+
   /** The item itself if it is live, or else the nearest live one on its left. */
   liveAtOrBefore(item: Item | undefined): Item | undefined {
-    if (!item?.deleted) return item;
-    const { chunk, index } = this.placeOf(item);
-    return (
-      chunk.items.findLast((other, i) => i < index && !other.deleted) ??
-      this.chunks
-        .slice(0, this.chunks.indexOf(chunk))
-        .findLast((other) => other.live > 0)
-        ?.items.findLast((other) => !other.deleted)
-    );
+    return item?.deleted ? this.before(this.visiblePositionAfter(item)) : item;
   }
 
   /** The position just after an item as this writer's next delta counts: with every item. */

@@ -1,0 +1,34 @@
+import type { Node } from "prosemirror-model";
+import { ANCHOR_MARKER, type Item, LINE_MARKER } from "../../client";
+import { type LineAttrs, marksFrom, schema } from "./schema";
+
+/** One line's items as a ProseMirror node. */
+export function lineNode(line: readonly Item[], attrs: LineAttrs, showAuthors: boolean): Node {
+  const content: Node[] = [];
+  let first: Item | undefined;
+  let text = "";
+  const endSpan = () => {
+    if (first) content.push(inlineNode(first, text, showAuthors));
+    first = undefined;
+    text = "";
+  };
+  for (const item of line) {
+    if (item.char === LINE_MARKER) continue;
+    const differs =
+      item.attributes !== first?.attributes || (showAuthors && item.author !== first.author);
+    if (differs || item.char === ANCHOR_MARKER) endSpan();
+    first ??= item;
+    text += item.char;
+    if (item.char === ANCHOR_MARKER) endSpan();
+  }
+  endSpan();
+  return schema.nodes.line.create(attrs, content);
+}
+
+function inlineNode({ attributes, author }: Item, text: string, showAuthors: boolean): Node {
+  const marks = marksFrom(attributes);
+  if (showAuthors && author) marks.unshift(schema.marks.author.create({ address: author }));
+  return text === ANCHOR_MARKER
+    ? schema.nodes.anchor.create({ reply: attributes.get("reply") ?? "" }, null, marks)
+    : schema.text(text, marks);
+}
