@@ -3,7 +3,9 @@ package org.lattice.document;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.proto.DocumentProto;
@@ -50,6 +52,23 @@ public final class Entry {
     DocumentProto.Entry entry = out.build();
     checkSize(entry.getSerializedSize());
     return new Entry(delta, List.copyOf(rebased), timeMillis, entry.toByteString());
+  }
+
+  /**
+   * The part of a valid entry's bytes that names its author and writer, without decoding it all.
+   */
+  public static ByteString writerBytes(ByteString entry) {
+    CodedInputStream in = entry.newCodedInput();
+    try {
+      in.readTag();
+      in.readRawVarint32();
+      int start = in.getTotalBytesRead();
+      in.skipField(in.readTag());
+      in.skipField(in.readTag());
+      return entry.substring(start, in.getTotalBytesRead());
+    } catch (IOException e) {
+      throw new IllegalArgumentException("not an entry", e);
+    }
   }
 
   static void checkSize(long bytes) throws Refusal {

@@ -1,7 +1,7 @@
 package org.lattice.protocol;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -9,11 +9,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.protocol.proto.FederationProto.SignedEntry;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Consecutive versions of one conversation: the unit in which history is pushed, stored, pulled and
- * checked. The hashes are always computed from the entries, never taken on trust.
+ * checked. The hashes are always computed from the entries, never taken on a peer's word.
+ *
+ * <p>It holds its entries, its bytes, or both, and makes one from the other when asked. Most
+ * followed history is stored without anyone reading it, and so is never decoded.
  */
 public final class Segment {
   private static final int FULL_ENTRIES = 512;
@@ -21,18 +25,24 @@ public final class Segment {
   private static final int VERSION_WEIGHT = 200;
 
   private final String conversation;
-  private final ByteString afterHash;
-  private final List<Version> versions;
-  private final @Nullable Proof head;
+  private final Outline outline;
+  private @Nullable List<Version> versions;
+  private @Nullable Proof head;
   private @Nullable ByteString encoded;
 
   public Segment(
       String conversation, ByteString afterHash, List<Version> versions, @Nullable Proof head) {
-    checkArgument(!versions.isEmpty(), "a segment needs an entry");
     this.conversation = conversation;
-    this.afterHash = afterHash;
+    this.outline = Outline.of(afterHash, versions);
     this.versions = versions;
     this.head = head;
+  }
+
+  /** For bytes that this domain has parsed before, with the outline that it found. */
+  public Segment(String conversation, Outline outline, ByteString encoded) {
+    this.conversation = conversation;
+    this.outline = outline;
+    this.encoded = encoded;
   }
 
   public static Segment parse(ByteString bytes) throws BadHistoryException {
@@ -47,11 +57,19 @@ public final class Segment {
     if (parts.size() == 1) {
       return first;
     }
-    List<Version> all = new ArrayList<>();
-    for (Segment part : parts) {
-      all.addAll(part.versions);
+    Proof head = parts.getLast().head();
+    if (parts.stream().allMatch(part -> part.versions != null)) {
+      List<Version> all = new ArrayList<>();
+      parts.forEach(part -> all.addAll(part.versions()));
+      return new Segment(first.conversation, first.outline.afterHash(), all, head);
     }
-    return new Segment(first.conversation, first.afterHash, all, parts.getLast().head);
+    List<SignedEntry> entries = new ArrayList<>();
+    parts.forEach(part -> entries.addAll(SegmentCodec.entries(part.bytes())));
+    Outline outline = parts.stream().map(Segment::outline).reduce(Outline::then).orElseThrow();
+    return new Segment(
+        first.conversation,
+        outline,
+        SegmentCodec.encode(first.conversation, outline, entries, head));
   }
 
   /** Whether a segment this large should end. It keeps every step of work near a millisecond. */
@@ -63,76 +81,92 @@ public final class Segment {
     return conversation;
   }
 
+  public Outline outline() {
+    return outline;
+  }
+
   /** The version before the first entry. */
   public long after() {
-    return versions.getFirst().number() - 1;
+    return outline.after();
   }
 
   /** The last version. */
   public long end() {
-    return versions.getLast().number();
+    return outline.end();
+  }
+
+  /** How many entries it holds. */
+  public int size() {
+    return offset(end());
   }
 
   public ByteString endHash() {
-    return versions.getLast().hash();
+    return outline.endHash();
   }
 
   /** The history hash at a version from {@link #after} to {@link #end}. */
   public ByteString hashAt(long version) {
-    return version == after() ? afterHash : versions.get(offset(version) - 1).hash();
+    return version == after() ? outline.afterHash() : versions().get(offset(version) - 1).hash();
   }
 
   public List<Version> versions() {
+    if (versions == null) {
+      Segment decoded = SegmentCodec.decodeAgain(requireNonNull(encoded));
+      head = decoded.head;
+      versions = decoded.versions();
+    }
     return versions;
   }
 
   public List<Version> versionsAfter(long version) {
-    return version <= after() ? versions : versions.subList(offset(version), versions.size());
+    return version <= after() ? versions() : versions().subList(offset(version), size());
+  }
+
+  /** Whether its last entry removes someone, so that no later segment may be joined to it. */
+  public boolean endsAtRemoval() {
+    return !outline.messagesOnly() && versions().getLast().endsSegment();
   }
 
   /** The host's signature of the last version. The host's own newest segments have none yet. */
   public @Nullable Proof head() {
-    return head;
+    return versions == null ? SegmentCodec.head(bytes()) : head;
   }
 
   /** The ids of the signer info that its signatures need. */
   public Set<ByteString> signers() {
     return Stream.concat(
-            Stream.ofNullable(head),
-            versions.stream().flatMap(version -> Stream.ofNullable(version.proof())))
+            Stream.ofNullable(head()),
+            versions().stream().flatMap(version -> Stream.ofNullable(version.proof())))
         .map(Proof::getSigner)
         .collect(toImmutableSet());
   }
 
   public Segment signed(Proof proof) {
-    return new Segment(conversation, afterHash, versions, proof);
+    return new Segment(conversation, outline.afterHash(), versions(), proof);
   }
 
   /** The part after a version that lies before the end. */
   public Segment suffix(long version) {
     return version <= after()
         ? this
-        : new Segment(conversation, hashAt(version), List.copyOf(versionsAfter(version)), head);
+        : new Segment(conversation, hashAt(version), List.copyOf(versionsAfter(version)), head());
   }
 
   /** The part up to a version. Nobody signed that end. */
   public Segment prefix(long version) {
-    return new Segment(conversation, afterHash, versions.subList(0, offset(version)), null);
+    return new Segment(
+        conversation, outline.afterHash(), versions().subList(0, offset(version)), null);
   }
 
   /** The size of the entries, without signatures or compression. */
   public long entryBytes() {
-    long bytes = 0;
-    for (Version version : versions) {
-      bytes += version.entry().bytes().size();
-    }
-    return bytes;
+    return outline.entryBytes();
   }
 
-  /** About its size in memory. */
+  /** About its size in memory, once decoded. */
   public long weight() {
     long weight = encoded == null ? 0 : encoded.size();
-    for (Version version : versions) {
+    for (Version version : versions()) {
       Proof proof = version.proof();
       weight += VERSION_WEIGHT + (proof == null ? 0 : proof.getSerializedSize());
     }
@@ -141,7 +175,7 @@ public final class Segment {
 
   public ByteString bytes() {
     if (encoded == null) {
-      encoded = SegmentCodec.encode(this);
+      encoded = SegmentCodec.encode(conversation, outline, SegmentCodec.entries(versions()), head);
     }
     return encoded;
   }

@@ -12,11 +12,11 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Entry;
 import org.lattice.document.Limits;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
-import org.lattice.document.WriterId;
 import org.lattice.protocol.proto.FederationProto;
 import org.lattice.protocol.proto.FederationProto.Run;
 import org.lattice.protocol.proto.FederationProto.SignedEntry;
@@ -43,36 +43,57 @@ final class SegmentCodec {
 
   private SegmentCodec() {}
 
-  static ByteString encode(Segment segment) {
-    List<Version> versions = segment.versions();
-    SignedEntry[] entries = new SignedEntry[versions.size()];
-    Set<WriterId> vouched = new HashSet<>();
-    for (int i = entries.length - 1; i >= 0; i--) {
-      Version version = versions.get(i);
-      SignedEntry.Builder entry = SignedEntry.newBuilder().setEntry(version.entry().bytes());
-      Proof proof = version.proof();
-      if (proof != null && vouched.add(version.writer())) {
-        entry.setProof(proof);
+  /** Keeps only the last proof of each writer, which covers the others. */
+  static ByteString encode(
+      String conversation, Outline outline, List<SignedEntry> entries, @Nullable Proof head) {
+    SignedEntry[] kept = entries.toArray(SignedEntry[]::new);
+    Set<ByteString> vouched = new HashSet<>();
+    for (int i = kept.length - 1; i >= 0 && kept.length > 1; i--) {
+      if (kept[i].hasProof() && !vouched.add(Entry.writerBytes(kept[i].getEntry()))) {
+        kept[i] = SignedEntry.newBuilder().setEntry(kept[i].getEntry()).build();
       }
-      entries[i] = entry.build();
     }
-    byte[] run = Run.newBuilder().addAllEntries(Arrays.asList(entries)).build().toByteArray();
+    byte[] run = Run.newBuilder().addAllEntries(Arrays.asList(kept)).build().toByteArray();
     FederationProto.Segment.Builder out =
         FederationProto.Segment.newBuilder()
-            .setConversation(segment.conversation())
-            .setAfter(segment.after())
-            .setAfterHash(segment.hashAt(segment.after()));
+            .setConversation(conversation)
+            .setAfter(outline.after())
+            .setAfterHash(outline.afterHash());
     byte[] compressed = run.length >= COMPRESS_FROM_BYTES ? COMPRESSOR.get().compress(run) : run;
     if (compressed.length < run.length && run.length <= (long) MAX_EXPANSION * compressed.length) {
       out.setZstdRun(UnsafeByteOperations.unsafeWrap(compressed));
     } else {
       out.setRun(UnsafeByteOperations.unsafeWrap(run));
     }
-    Proof head = segment.head();
     if (head != null) {
       out.setHead(head);
     }
     return out.build().toByteString();
+  }
+
+  static List<SignedEntry> entries(List<Version> versions) {
+    List<SignedEntry> entries = new ArrayList<>(versions.size());
+    for (Version version : versions) {
+      SignedEntry.Builder entry = SignedEntry.newBuilder().setEntry(version.entry().bytes());
+      Proof proof = version.proof();
+      entries.add((proof == null ? entry : entry.setProof(proof)).build());
+    }
+    return entries;
+  }
+
+  /** Of bytes that were decoded before. */
+  static List<SignedEntry> entries(ByteString bytes) {
+    return again(() -> run(FederationProto.Segment.parseFrom(bytes)).getEntriesList());
+  }
+
+  /** Of bytes that were decoded before. */
+  static @Nullable Proof head(ByteString bytes) {
+    FederationProto.Segment in = again(() -> FederationProto.Segment.parseFrom(bytes));
+    return in.hasHead() ? in.getHead() : null;
+  }
+
+  static Segment decodeAgain(ByteString bytes) {
+    return again(() -> decode(bytes));
   }
 
   static Segment decode(ByteString bytes) throws BadHistoryException {
@@ -87,7 +108,7 @@ final class SegmentCodec {
           || bytes.size() - body.size() > MAX_HEADER_BYTES) {
         throw new BadHistoryException("a segment has a bad name, version or size");
       }
-      Run run = in.hasZstdRun() ? Run.parseFrom(inflate(body)) : Run.parseFrom(body);
+      Run run = run(in);
       int count = run.getEntriesCount();
       if (count == 0 || count > MAX_ENTRIES) {
         throw new BadHistoryException("a segment has " + count + " entries");
@@ -110,6 +131,23 @@ final class SegmentCodec {
     } catch (InvalidProtocolBufferException | MalformedException | ZstdException e) {
       throw new BadHistoryException("a segment cannot be read: " + e.getMessage());
     }
+  }
+
+  private interface Reading<T> {
+    T read() throws BadHistoryException, InvalidProtocolBufferException;
+  }
+
+  private static <T> T again(Reading<T> reading) {
+    try {
+      return reading.read();
+    } catch (BadHistoryException | InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a segment that was read before cannot be read again", e);
+    }
+  }
+
+  private static Run run(FederationProto.Segment in)
+      throws BadHistoryException, InvalidProtocolBufferException {
+    return in.hasZstdRun() ? Run.parseFrom(inflate(in.getZstdRun())) : Run.parseFrom(in.getRun());
   }
 
   /** Segments are joined before their proofs are checked, and the result must still be readable. */

@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.ledger.Appends;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.link.Link;
-import org.lattice.domain.proto.LedgerProto.Append;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.domain.schedule.Nanos;
@@ -261,8 +261,7 @@ public final class Fetcher {
     if (verify) {
       office.ledger().signers().signatures().verify(segment);
     }
-    Append.Builder append = Append.newBuilder().setSegment(segment.bytes()).setVerified(verify);
-    office.rounds().add(Command.newBuilder().setConversation(book.id()).setAppend(append).build());
+    office.rounds().add(Appends.command(segment, verify));
     lack.proposed = segment.end();
     lack.proposedHash = segment.endHash();
     lack.failures = 0;

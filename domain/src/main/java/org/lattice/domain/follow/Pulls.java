@@ -45,6 +45,8 @@ final class Pulls {
   private final Alarm watch;
   private long lastHistoryNanos;
   private int timeouts;
+  private long firstId;
+  private long nextId;
 
   /**
    * How a request ended for one conversation, beside how that stood when it was asked for.
@@ -84,6 +86,7 @@ final class Pulls {
     this.sender = new Batcher(loop, 0, this::send);
     this.watch = new Alarm(loop, this::watch);
     this.lastHistoryNanos = loop.nanos();
+    reset();
   }
 
   void add(Lack lack) {
@@ -105,8 +108,11 @@ final class Pulls {
     ordinary.remove(lack);
   }
 
+  /**
+   * A late answer is still good history. Dropping it would let a slow peer never be caught up with.
+   */
   boolean expects(History history) {
-    return requests.containsKey(history.getPull());
+    return history.getPull() >= firstId && history.getPull() < nextId;
   }
 
   void received(History history, @Nullable String problem) {
@@ -138,6 +144,8 @@ final class Pulls {
 
   void reset() {
     requests.clear();
+    firstId = loop.random().nextLong() >>> 2;
+    nextId = firstId;
   }
 
   List<Lack> urgentLacks() {
@@ -179,7 +187,7 @@ final class Pulls {
   }
 
   private void request(SequencedSet<Lack> queue, boolean isUrgent, int mostRanges) {
-    Request request = new Request(loop.random().nextLong() >>> 1, isUrgent, loop.nanos());
+    Request request = new Request(nextId++, isUrgent, loop.nanos());
     Pull.Builder pull = Pull.newBuilder().setId(request.id).setUrgent(isUrgent);
     while (!queue.isEmpty() && pull.getRangesCount() < mostRanges) {
       Lack lack = queue.removeFirst();

@@ -34,6 +34,7 @@ public final class Pusher implements Ledger.Listener {
   private static final int ROUND_BYTES = 768 << 10;
 
   private static final int FRAME_BYTES = 128 << 10;
+  private static final int REPEATED_BYTES = 4 << 10;
   private static final long LONGEST_REPEAT_NANOS = 10 * SECOND;
 
   private final Office office;
@@ -54,6 +55,7 @@ public final class Pusher implements Ledger.Listener {
 
     long confirmedIndex = -1;
     int repeats;
+    @Nullable Push last;
     Push.@Nullable Builder next;
     int nextBytes;
 
@@ -62,23 +64,31 @@ public final class Pusher implements Ledger.Listener {
     }
 
     void send(Push.Builder push, long index) {
-      if (link.reachable()) {
-        link.out()
-            .setPush(
-                push.setFrom(toldIndex)
-                    .setTo(Position.newBuilder().setEpoch(office.epoch()).setIndex(index)));
-        link.flush();
-        repeat.after(Nanos.backoff(3 * link.timeoutNanos(), repeats, LONGEST_REPEAT_NANOS));
-      }
+      Position to = Position.newBuilder().setEpoch(office.epoch()).setIndex(index).build();
+      transmit(push.setFrom(toldIndex).setTo(to).build());
       toldIndex = index;
-      link.expectReply();
     }
 
     void announce() {
       if (confirmedIndex < toldIndex && link.reachable()) {
-        repeats++;
-        send(Push.newBuilder(), toldIndex);
+        // If the last push was lost, its copy saves the peer a listing and a pull.
+        if (repeats++ == 0 && last != null) {
+          transmit(last);
+        } else {
+          send(Push.newBuilder(), toldIndex);
+        }
       }
+    }
+
+    private void transmit(Push push) {
+      last = null;
+      if (link.reachable()) {
+        last = push.getSerializedSize() <= REPEATED_BYTES ? push : null;
+        link.out().setPush(push);
+        link.flush();
+        repeat.after(Nanos.backoff(link.timeoutNanos(), 2 * repeats, LONGEST_REPEAT_NANOS));
+      }
+      link.expectReply();
     }
   }
 
@@ -111,6 +121,7 @@ public final class Pusher implements Ledger.Listener {
     Feed feed = feed(link.peer());
     feed.confirmedIndex = -1;
     feed.repeats = 0;
+    feed.last = null;
     feed.announce();
   }
 
@@ -132,7 +143,10 @@ public final class Pusher implements Ledger.Listener {
     for (int i = 0; i < signed.size(); i++) {
       Segment segment = signed.get(i);
       findReaders(audiences.get(i), segment.end(), readers);
-      long cost = readers.stream().filter(feed -> feed.link.reachable()).count();
+      long cost = 0;
+      for (Feed feed : readers) {
+        cost += feed.link.reachable() ? 1 : 0;
+      }
       ByteString bytes = cost == 0 ? ByteString.EMPTY : segment.bytes();
       cost *= bytes.size();
       // A keystroke always goes at once, however many domains read it.

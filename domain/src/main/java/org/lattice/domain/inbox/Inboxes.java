@@ -67,7 +67,9 @@ public final class Inboxes implements Ledger.Listener {
     }
     changed.put(book.id(), book);
     batcher.request();
-    // Only a segment's last entry may remove anyone.
+    if (!segment.endsAtRemoval()) {
+      return;
+    }
     for (Op op : segment.versions().getLast().entry().ops()) {
       if (op instanceof Op.RemoveParticipant removal) {
         update(removal.address(), book);

@@ -207,7 +207,7 @@ final class Application {
 
   private void append(Append append) {
     closeSegment();
-    Segment whole = Stored.segment(append.getSegment());
+    Segment whole = Appends.segment(book, append);
     if (whole.end() <= book.version) {
       return;
     }
@@ -257,7 +257,9 @@ final class Application {
     if (book.hosted()) {
       book.changedIndex = index;
     }
-    updateLocals(segment);
+    if (!segment.outline().messagesOnly()) {
+      updateLocals(segment);
+    }
     announce(listener -> listener.appended(book, segment));
   }
 

@@ -68,11 +68,11 @@ public final class Histories {
 
   void append(Book book, Segment segment) {
     book.tail.add(segment);
-    book.tailEntries += segment.versions().size();
+    book.tailEntries += segment.size();
     book.tailBytes += segment.entryBytes();
     book.version = segment.end();
     book.hash = segment.endHash();
-    book.timeMillis = segment.versions().getLast().entry().timeMillis();
+    book.timeMillis = segment.outline().timeMillis();
   }
 
   /** Moves the tail into blocks. */
@@ -136,13 +136,13 @@ public final class Histories {
     long bytes = 0;
     while (end < tail.size()) {
       Segment next = tail.get(end);
-      entries += next.versions().size();
+      entries += next.size();
       bytes += next.entryBytes();
       if (end > from && Segment.isFull(entries, bytes)) {
         break;
       }
       end++;
-      if (next.versions().getLast().endsSegment()) {
+      if (next.endsAtRemoval()) {
         break;
       }
     }

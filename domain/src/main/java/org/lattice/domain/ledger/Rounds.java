@@ -15,20 +15,26 @@ import org.lattice.replication.ReplicatedLog;
  * entry. While the leadership lasts, commands are applied in the order added.
  */
 public final class Rounds {
-  /** When disks or siblings are slow, rounds grow instead of queueing up. */
-  private static final int MOST_UNAPPLIED = 3;
+  /** When disks, siblings or processors are slow, rounds grow instead of queueing up. */
+  private static final int MOST_UNAPPLIED = 2;
 
+  private static final int LONGEST_GAP_FACTOR = 5;
   private static final int ROUND_BYTES = 2 << 20;
-  private static final int BUSY_BYTES = 96 << 10;
+  private static final int BUSY_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
 
+  private final Loop loop;
   private final ReplicatedLog log;
+  private final long gapNanos;
   private final Batcher batcher;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final ArrayDeque<List<Runnable>> unapplied = new ArrayDeque<>();
+  private final ArrayDeque<Proposed> unapplied = new ArrayDeque<>();
   private final List<Source> sources = new ArrayList<>();
   private long waitingBytes;
+  private long commitNanos;
   private boolean wanted;
+
+  private record Proposed(long nanos, List<Runnable> callbacks) {}
 
   private record Waiting(Command command, @Nullable Runnable applied) {}
 
@@ -39,7 +45,9 @@ public final class Rounds {
   }
 
   public Rounds(Loop loop, ReplicatedLog log, long gapNanos) {
+    this.loop = loop;
     this.log = log;
+    this.gapNanos = gapNanos;
     this.batcher = new Batcher(loop, gapNanos, this::propose);
   }
 
@@ -77,7 +85,12 @@ public final class Rounds {
 
   /** The ledger has applied the oldest round. */
   public void applied() {
-    unapplied.remove().forEach(Runnable::run);
+    Proposed round = unapplied.remove();
+    // Much of a round's cost is fixed, so a machine that is slow to commit gets fewer.
+    long longest = LONGEST_GAP_FACTOR * gapNanos;
+    commitNanos += (Math.min(loop.nanos() - round.nanos(), longest) - commitNanos) / 16;
+    batcher.setGapNanos(Math.clamp(2 * commitNanos, gapNanos, longest));
+    round.callbacks().forEach(Runnable::run);
     if (wanted) {
       request();
     }
@@ -105,7 +118,7 @@ public final class Rounds {
       }
     }
     if (bytes > 0 && log.propose(round.build().toByteArray())) {
-      unapplied.add(callbacks);
+      unapplied.add(new Proposed(loop.nanos(), callbacks));
       waitingBytes -= bytes;
       for (int i = round.getCommandsCount(); i > 0; i--) {
         waiting.remove();

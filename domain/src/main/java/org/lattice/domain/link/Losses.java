@@ -23,7 +23,7 @@ final class Losses {
   private int wanted = 2;
   private int judged;
   private int lossy;
-  private int lostWhole;
+  private int lostTwo;
   private long periodStartNanos;
   private double lossRate;
 
@@ -60,13 +60,13 @@ final class Losses {
     }
     if (newest - sequence < WINDOW) {
       arrived[slot(sequence)] = 1;
-      sent[slot(sequence)] = (byte) Math.clamp(copies, 1, 2);
+      sent[slot(sequence)] = (byte) Math.clamp(copies, 1, 3);
     }
   }
 
   void repeated(long sequence) {
     if (sequence <= newest && newest - sequence < WINDOW) {
-      arrived[slot(sequence)] = 2;
+      arrived[slot(sequence)] = (byte) Math.min(3, arrived[slot(sequence)] + 1);
     }
   }
 
@@ -77,19 +77,18 @@ final class Losses {
     if (lost) {
       lossy++;
       // Bulk is sent once, so a hole near it proves nothing.
-      boolean both = got == 0 && wanted > 1 && newest - lastBulk > 2 * WINDOW;
-      lostWhole += both ? 1 : 0;
-      wanted = Math.max(wanted, lostWhole >= 3 ? 3 : 2);
+      boolean two =
+          got == 0 ? wanted > 1 && newest - lastBulk > 2 * WINDOW : sent[slot(sequence)] - got >= 2;
+      lostTwo += two ? 1 : 0;
+      wanted = Math.max(wanted, lostTwo >= 2 ? 3 : 2);
     }
     if (++judged == MEMORY_FRAMES) {
-      if (lossy == 0 && wanted < 3 && now - periodStartNanos < BUSY_NANOS) {
-        wanted = 1;
-      } else if (wanted == 3 && lossy == 0) {
-        wanted = 2;
+      if (lostTwo < 2) {
+        wanted = lossy == 0 && now - periodStartNanos < BUSY_NANOS ? 1 : 2;
       }
       judged = 0;
       lossy = 0;
-      lostWhole = 0;
+      lostTwo = 0;
       periodStartNanos = now;
     }
   }

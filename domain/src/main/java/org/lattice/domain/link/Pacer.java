@@ -12,7 +12,7 @@ import java.util.Arrays;
  */
 final class Pacer {
   private static final double LEAST_BYTES_PER_SECOND = 32 << 10;
-  private static final long TOLERATED_NANOS = 6 * MILLI;
+  private static final long TOLERATED_NANOS = 8 * MILLI;
   private static final long FORGET_NANOS = 10 * SECOND;
   private static final int BURST_BYTES = 32 << 10;
   private static final double CUT = 0.7;
@@ -54,6 +54,15 @@ final class Pacer {
     return readyNanos - now;
   }
 
+  /**
+   * Live traffic earns bulk as much again, so that catching up always outruns what is being typed.
+   */
+  void sentLive(int bytes, long now) {
+    if (readyNanos - now > 0) {
+      readyNanos -= cost(bytes);
+    }
+  }
+
   void sent(int bytes, long now) {
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
@@ -68,12 +77,14 @@ final class Pacer {
     }
     long roundTrip = Math.max(roundTripNanos, 10 * MILLI);
     long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
-    if (queue > tolerated) {
+    // Only a pace that holds something back can be the cause of a queue, or be shown to be safe.
+    boolean limiting = now - lastLimitedNanos < 2 * roundTrip;
+    if (limiting && queue > tolerated) {
       if (now - lastCutNanos > roundTrip + queue) {
         rate = Math.max(LEAST_BYTES_PER_SECOND, rate * CUT);
         lastCutNanos = now;
       }
-    } else if (now - lastLimitedNanos < 2 * roundTrip) {
+    } else if (limiting) {
       double boldness =
           Math.min(1, (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS);
       double roundTrips = Math.min(1, (double) (now - lastReportNanos) / roundTrip);

@@ -8,9 +8,9 @@ import org.lattice.platform.Loop;
  */
 public final class Batcher {
   private final Loop loop;
-  private final long gapNanos;
   private final Runnable flush;
   private final Runnable run = this::run;
+  private long gapNanos;
   private boolean requested;
   private long lastNanos;
 
@@ -19,6 +19,10 @@ public final class Batcher {
     this.gapNanos = gapNanos;
     this.flush = flush;
     this.lastNanos = loop.nanos() - gapNanos;
+  }
+
+  public void setGapNanos(long nanos) {
+    gapNanos = nanos;
   }
 
   public void request() {

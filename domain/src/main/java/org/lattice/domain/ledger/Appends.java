@@ -1,0 +1,42 @@
+package org.lattice.domain.ledger;
+
+import org.lattice.domain.proto.LedgerProto.Append;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.protocol.Outline;
+import org.lattice.protocol.Segment;
+
+/** A segment's way through the log. Only the leader must decode it, to compute its hashes. */
+public final class Appends {
+  private Appends() {}
+
+  public static Command command(Segment segment, boolean verified) {
+    Outline outline = segment.outline();
+    Append append =
+        Append.newBuilder()
+            .setSegment(segment.bytes())
+            .setVerified(verified)
+            .setAfter(outline.after())
+            .setAfterHash(outline.afterHash())
+            .setEnd(outline.end())
+            .setEndHash(outline.endHash())
+            .setTimeMs(outline.timeMillis())
+            .setEntryBytes(outline.entryBytes())
+            .setMessagesOnly(outline.messagesOnly())
+            .build();
+    return Command.newBuilder().setConversation(segment.conversation()).setAppend(append).build();
+  }
+
+  static Segment segment(Book book, Append append) {
+    Outline outline =
+        new Outline(
+            append.getAfter(),
+            // Sharing the book's copy leaves less for the collector to move.
+            append.getAfterHash().equals(book.hash) ? book.hash : append.getAfterHash(),
+            append.getEnd(),
+            append.getEndHash(),
+            append.getTimeMs(),
+            append.getEntryBytes(),
+            append.getMessagesOnly());
+    return new Segment(book.id(), outline, append.getSegment());
+  }
+}

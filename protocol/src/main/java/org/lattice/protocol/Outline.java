@@ -1,0 +1,54 @@
+package org.lattice.protocol;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.lattice.document.Op;
+
+/**
+ * All that storing a segment needs to know of it.
+ *
+ * @param timeMillis of the last entry
+ * @param entryBytes the size of the entries, without signatures or compression
+ * @param messagesOnly no entry changes the participants or the conversation's attributes
+ */
+public record Outline(
+    long after,
+    ByteString afterHash,
+    long end,
+    ByteString endHash,
+    long timeMillis,
+    long entryBytes,
+    boolean messagesOnly) {
+
+  static Outline of(ByteString afterHash, List<Version> versions) {
+    long bytes = 0;
+    boolean messagesOnly = true;
+    for (Version version : versions) {
+      bytes += version.entry().bytes().size();
+      for (Op op : version.entry().ops()) {
+        messagesOnly &=
+            op instanceof Op.Edit || op instanceof Op.AddMessage || op instanceof Op.DeleteMessage;
+      }
+    }
+    Version last = versions.getLast();
+    return new Outline(
+        versions.getFirst().number() - 1,
+        afterHash,
+        last.number(),
+        last.hash(),
+        last.entry().timeMillis(),
+        bytes,
+        messagesOnly);
+  }
+
+  Outline then(Outline next) {
+    return new Outline(
+        after,
+        afterHash,
+        next.end,
+        next.endHash,
+        next.timeMillis,
+        entryBytes + next.entryBytes,
+        messagesOnly && next.messagesOnly);
+  }
+}
