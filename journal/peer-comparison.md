@@ -8,7 +8,7 @@ choice and every check of the final text moved into the driver.
 
 ## First figures
 
-These only show that the harness works. Other work kept the machine's 32 cores at a load of 20 to 45,
+These only show that the harness works. Other work kept the machine's 32 cores at a load of 15 to 45,
 each row is one run, and the server had not been tuned. Ten cores, seven of them for clients.
 
 | Run | Warm-up | p99 or time | Keys per server CPU-second |
