@@ -23,8 +23,8 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 
 /**
  * After a restore from backup, gets this domain's newer history back from its followers. They hold
- * it under our own signatures, so they can withhold it but not change it. A conversation takes no
- * edits until all its members have reported, so no version is given out twice.
+ * it under our own signatures, so they can withhold it but not change it. No conversation takes
+ * edits until every peer has reported, so no version is given out twice.
  */
 public final class Recovery implements Ledger.Listener {
   private static final long LOOK_NANOS = 100 * MILLI;
@@ -71,9 +71,9 @@ public final class Recovery implements Ledger.Listener {
     }
   }
 
-  /** An unknown conversation waits for every peer, since any of them may hold it. */
-  public boolean takesEdits(Book book) {
-    return !active || (book.version() > 0 && reported.containsAll(book.members().domains()));
+  /** Any peer may have joined any conversation since the backup, so each waits for them all. */
+  public boolean takesEdits() {
+    return !active;
   }
 
   public List<String> unreported() {

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
@@ -39,7 +39,7 @@ final class Intake implements Rounds.Source {
   private static final long IDLE_NANOS = 10 * SECOND;
 
   private final Office office;
-  private final Predicate<Book> takesEdits;
+  private final BooleanSupplier takesEdits;
   private final Map<Key, Lane> lanes = new LinkedHashMap<>();
   private final LinkedHashSet<Lane> ready = new LinkedHashSet<>();
   private final Map<String, Long> bytesByDomain = new HashMap<>();
@@ -75,16 +75,16 @@ final class Intake implements Rounds.Source {
     }
   }
 
-  Intake(Office office, Predicate<Book> takesEdits) {
+  Intake(Office office, BooleanSupplier takesEdits) {
     this.office = office;
     this.takesEdits = takesEdits;
     this.sweep = new Alarm(office.loop(), this::sweep);
     office.rounds().register(this);
   }
 
-  /** Returns the writer's lane, or null if the conversation takes no edits for now. */
+  /** Returns the writer's lane, or null if the domain takes no edits for now. */
   @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof) {
-    if (!takesEdits.test(book)) {
+    if (!takesEdits.getAsBoolean()) {
       return null;
     }
     Lane lane = lanes.computeIfAbsent(new Key(book.id(), delta.writer()), this::open);

@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
@@ -43,7 +43,7 @@ public final class Reception implements Ledger.Listener {
   private final Set<Refusal> unsent = new LinkedHashSet<>();
   private final Batcher refusalSender;
 
-  public Reception(Office office, Links links, Predicate<Book> takesEdits) {
+  public Reception(Office office, Links links, BooleanSupplier takesEdits) {
     this.office = office;
     this.links = links;
     this.intake = new Intake(office, takesEdits);

@@ -45,6 +45,7 @@ public final class Link {
   private boolean expecting = true;
   private long silentSinceNanos;
   private long lastProbeNanos;
+  private long lastWantedNanos;
   private long lastBackNanos;
   private String lastError = "";
 
@@ -60,6 +61,7 @@ public final class Link {
     this.report = new Alarm(loop, this::report);
     this.silentSinceNanos = now;
     this.lastProbeNanos = now;
+    this.lastWantedNanos = now;
     this.lastBackNanos = now - 60 * SECOND;
     silence.after(0);
   }
@@ -145,7 +147,10 @@ public final class Link {
   public void expectReply() {
     long now = loop.nanos();
     if (!reachable) {
-      silence.within(lastProbeNanos + probeGap(512) - now);
+      // The first thing to send after a lull is worth a probe at once. A stream of them is not.
+      boolean lull = now - lastWantedNanos > LONGEST_PROBE_GAP_NANOS;
+      lastWantedNanos = now;
+      silence.within(lull ? 0 : lastProbeNanos + probeGap(512) - now);
     } else if (!expecting) {
       expecting = true;
       silentSinceNanos = now;

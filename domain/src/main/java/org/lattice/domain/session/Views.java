@@ -141,8 +141,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
       return status.setState(Status.State.STOPPED).setReason(stop.getReason()).build();
     }
     if (book.hosted()) {
-      if (health.getUnreportedList().stream()
-          .anyMatch(peer -> book.version() == 0 || book.members().domains().contains(peer))) {
+      if (health.getUnreportedCount() > 0) {
         status.setState(Status.State.STOPPED).setReason("the server is recovering from a backup");
       }
     } else if (health.getUnreachableList().contains(book.host())) {
