@@ -103,6 +103,10 @@ public final class Checker implements Observer {
     histories.values().forEach(history -> history.restored(domain));
   }
 
+  Trace trace() {
+    return trace;
+  }
+
   int restores(String domain) {
     return restores.getOrDefault(domain, 0);
   }

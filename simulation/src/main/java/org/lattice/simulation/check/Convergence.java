@@ -39,11 +39,21 @@ public final class Convergence {
   public void await(Supplier<Optional<String>> clients) {
     long deadline = federation.scheduler().nanos() + LIMIT.toNanos();
     while (true) {
-      Optional<String> lag = clients.get().or(this::heldDeltas).or(this::nodes);
+      Optional<String> lag = nodes().or(this::heldDeltas).or(clients);
       if (lag.isEmpty()) {
         return;
       }
-      require(federation.scheduler().nanos() < deadline, "%s after healing, %s", LIMIT, lag.get());
+      if (federation.scheduler().nanos() >= deadline) {
+
+        for (SimulatedDomain domain : federation.domains()) {
+          domain
+              .nodes()
+              .forEach(
+                  node ->
+                      checker.trace().add(() -> node + " " + node.domain().inspector().status()));
+        }
+        throw new BrokenPromise(LIMIT + " after healing, " + lag.get());
+      }
       federation.runFor(LOOK);
     }
   }

@@ -197,6 +197,8 @@ public final class History {
     versions.add(version);
     Set<String> present = new HashSet<>(document.participants().keySet());
     present.addAll(document.domains());
+    // A first delta may add its author and remove them again.
+    removedAt.putIfAbsent(delta.writer().author(), head());
     removedAt.replaceAll((reader, at) -> at == PRESENT && !present.contains(reader) ? head() : at);
     for (String reader : present) {
       if (!Objects.equals(removedAt.put(reader, PRESENT), PRESENT)) {

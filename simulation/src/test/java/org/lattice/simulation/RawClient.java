@@ -1,0 +1,71 @@
+package org.lattice.simulation;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.lattice.client.ClientListener;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.domain.ClientLink;
+import org.lattice.domain.Connection;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.protocol.proto.ClientProto.ClientFrame;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Hello;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Submit;
+
+/** A client without the library's good manners. It keeps every answer. */
+final class RawClient implements ClientLink {
+  private final List<ServerMessage> received = new ArrayList<>();
+  private final ClientListener watch;
+  private final Connection connection;
+  private boolean closed;
+
+  RawClient(Federation federation, String address) {
+    String token = federation.account(address).token();
+    watch = federation.observer().client(address);
+    connection = federation.domain(Names.domainOf(address)).leader().domain().connect(this);
+    request(ClientMessage.newBuilder().setHello(Hello.newBuilder().setProtocol(1).setToken(token)));
+  }
+
+  void request(ClientMessage.Builder message) {
+    watch.sent(message.build());
+    write(ClientFrame.newBuilder().addMessages(message).build().toByteString());
+  }
+
+  void write(ByteString frame) {
+    connection.receive(frame);
+  }
+
+  void submit(String conversation, Delta delta) {
+    request(
+        ClientMessage.newBuilder()
+            .setSubmit(Submit.newBuilder().setConversation(conversation).setDelta(delta.bytes())));
+  }
+
+  List<ServerMessage> received(Predicate<ServerMessage> kind) {
+    return received.stream().filter(kind).toList();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void send(ByteString frame) {
+    received.addAll(Stored.parse(ServerFrame.parser(), frame.toByteArray()).getMessagesList());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  @Override
+  public long queuedBytes() {
+    return 0;
+  }
+}
