@@ -1,1 +1,664 @@
 openapi: 3.1.0
+info:
+  title: Lattice HTTP API
+  version: "1"
+  description: |
+    Read, write and follow conversations as one account. Call any node of the account's own domain,
+    whichever domain hosts the conversation. A conversation's id is `host/name`.
+servers:
+  - url: /
+security:
+  - token: []
+
+paths:
+  /v1/server:
+    get:
+      operationId: getServer
+      summary: The domain, and the URLs of its nodes
+      security: []
+      responses:
+        "200":
+          description: The server.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [domain, nodes]
+                properties:
+                  domain: { type: string }
+                  nodes: { type: array, items: { type: string, format: uri } }
+
+  /v1/sign-in:
+    post:
+      operationId: signIn
+      summary: Exchange a password for a token
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, password]
+              properties:
+                name: { type: string }
+                password: { type: string, format: password }
+      responses:
+        "200":
+          description: Signed in.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, address]
+                properties:
+                  token: { type: string }
+                  address: { $ref: "#/components/schemas/Address" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/sign-out:
+    post:
+      operationId: signOut
+      summary: Revoke the token that makes the call
+      responses:
+        "204": { description: Revoked. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List your tokens, oldest first
+      responses:
+        "200":
+          description: The tokens, without their secrets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, label, createdMs, current]
+                      properties:
+                        id: { type: string }
+                        label: { type: string }
+                        createdMs: { $ref: "#/components/schemas/Time" }
+                        current: { type: boolean, description: Whether it made this call. }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: issueToken
+      summary: Issue a token
+      description: It can do all that the account can. A repeat issues another.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [label]
+              properties:
+                label: { type: string, minLength: 1, maxLength: 200 }
+      responses:
+        "201":
+          description: The token, which cannot be read again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, label, token]
+                properties:
+                  id: { type: string }
+                  label: { type: string }
+                  token: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token, and end its sockets and event streams
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      responses:
+        "204": { description: Revoked. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations:
+    get:
+      operationId: listConversations
+      summary: List or search your conversations, most recently changed first
+      parameters:
+        - name: q
+          in: query
+          description: Words that must each occur in the title, an address or a message, in any case.
+          schema: { type: string, maxLength: 200 }
+        - name: parent
+          in: query
+          description: Only private replies to this conversation.
+          schema: { $ref: "#/components/schemas/ConversationId" }
+        - name: after
+          in: query
+          description: The `next` of the page before.
+          schema: { type: string }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 50 } }
+      responses:
+        "200":
+          description: A page. It may be short or empty; only one without `next` is the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conversations]
+                properties:
+                  conversations: { type: array, items: { $ref: "#/components/schemas/InboxEntry" } }
+                  next: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createConversation
+      summary: Create a conversation on your own domain, as its owner
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: With `text` or `spans`, the conversation starts with one message.
+              properties:
+                name:
+                  type: string
+                  pattern: "^[A-Za-z0-9_-][A-Za-z0-9._-]{0,127}$"
+                  description: Derived from the Idempotency-Key if left out.
+                title: { type: string }
+                attributes: { $ref: "#/components/schemas/Attributes" }
+                participants: { type: array, items: { $ref: "#/components/schemas/Participant" } }
+                text: { type: string }
+                spans: { $ref: "#/components/schemas/Spans" }
+      responses:
+        "201": { $ref: "#/components/responses/Saved" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getConversation
+      summary: Read a conversation, now or at any version
+      parameters:
+        - $ref: "#/components/parameters/Version"
+      responses:
+        "200":
+          description: The conversation.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, version, hash, attributes, participants, messages]
+                properties:
+                  id: { $ref: "#/components/schemas/ConversationId" }
+                  version: { $ref: "#/components/schemas/Version" }
+                  hash: { $ref: "#/components/schemas/Hash" }
+                  attributes: { $ref: "#/components/schemas/Attributes" }
+                  participants: { type: array, items: { $ref: "#/components/schemas/Participant" } }
+                  messages:
+                    type: array
+                    description: In the order that the host added them.
+                    items: { $ref: "#/components/schemas/Message" }
+            application/x-protobuf:
+              schema:
+                description: A lattice.document.Content. The header Lattice-Version gives its version.
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: setAttributes
+      summary: Set the title or other attributes, such as `summary`
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                title: { type: string }
+                attributes: { $ref: "#/components/schemas/Attributes" }
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        "202": { $ref: "#/components/responses/Held" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/messages:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: postMessage
+      summary: Post a message or a reply
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              oneOf: [{ required: [text] }, { required: [spans] }]
+              properties:
+                parent: { $ref: "#/components/schemas/MessageId" }
+                text: { type: string }
+                spans: { $ref: "#/components/schemas/Spans" }
+      responses:
+        "201": { $ref: "#/components/responses/Saved" }
+        "202": { $ref: "#/components/responses/Held" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/messages/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+      - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/MessageId" } }
+    get:
+      operationId: getMessage
+      summary: Read one message, now or at any version
+      parameters:
+        - $ref: "#/components/parameters/Version"
+      responses:
+        "200":
+          description: The message, and the version to base an edit on.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, message]
+                properties:
+                  version: { $ref: "#/components/schemas/Version" }
+                  message: { $ref: "#/components/schemas/Message" }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: editMessage
+      summary: Edit a message as it was at a version
+      description: |
+        The edit is merged with whatever was typed since. `text` or `spans` replaces all that the
+        message held at that version.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              oneOf: [{ required: [edits] }, { required: [text] }, { required: [spans] }]
+              properties:
+                version: { $ref: "#/components/schemas/Version" }
+                edits:
+                  type: array
+                  description: Ascending and not overlapping. All count the text before any of them.
+                  items: { $ref: "#/components/schemas/Edit" }
+                text: { type: string }
+                spans: { $ref: "#/components/schemas/Spans" }
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        "202": { $ref: "#/components/responses/Held" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteMessage
+      summary: Delete a message
+      description: Replies, and text typed after the version, stay. So does the history.
+      parameters:
+        - { name: version, in: query, required: true, schema: { $ref: "#/components/schemas/Version" } }
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        "202": { $ref: "#/components/responses/Held" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/participants/{address}:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+      - { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
+      - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Wait"
+    put:
+      operationId: setParticipant
+      summary: Add a participant, who can then read the whole history, or change their role
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role]
+              properties:
+                role: { $ref: "#/components/schemas/Role" }
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        "202": { $ref: "#/components/responses/Held" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeParticipant
+      summary: Remove a participant, or leave
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        "202": { $ref: "#/components/responses/Held" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/changes:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: listChanges
+      summary: Read the history
+      parameters:
+        - { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+      responses:
+        "200":
+          description: The next versions. A page may be short.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, version, more]
+                properties:
+                  changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
+                  version: { type: integer, description: The `after` of the next page. }
+                  more: { type: boolean }
+            application/x-protobuf:
+              schema: { description: A lattice.client.Update. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/events:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: followConversation
+      summary: Follow a conversation, without gap or repeat
+      parameters:
+        - name: after
+          in: query
+          description: Start after this version, rather than after the newest.
+          schema: { $ref: "#/components/schemas/Version" }
+        - name: Last-Event-ID
+          in: header
+          description: The same, for reconnecting to any node. It wins over `after`.
+          schema: { $ref: "#/components/schemas/Version" }
+      responses:
+        "200":
+          description: |
+            Server-sent events: `ready` {version}, `change` (a Change; its id is its version),
+            `status` {state, reason} and `end` {cause}. Something is sent at least every 3.6 s.
+          content:
+            text/event-stream:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/export:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: exportConversation
+      summary: Export as Markdown, HTML, or signed history for `lattice verify`
+      parameters:
+        - name: format
+          in: query
+          schema: { type: string, enum: [markdown, html, history], default: markdown }
+        - $ref: "#/components/parameters/Version"
+      responses:
+        "200":
+          description: The file. A history is always whole, and takes no `version`.
+          content:
+            text/markdown: {}
+            text/html: {}
+            application/x-protobuf: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/read:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: markRead
+      summary: Mark a conversation as read up to a version
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: { $ref: "#/components/schemas/Version" }
+      responses:
+        "204": { description: "Marked, unless a later version was already." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/events:
+    get:
+      operationId: followInbox
+      summary: Hear which of your conversations change, new ones included
+      responses:
+        "200":
+          description: |
+            Server-sent events: `ready`, `changed` {conversation} at most once a second for each,
+            and `end` {cause}. This stream does not resume: after `ready`, list the conversations.
+          content:
+            text/event-stream:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/refused:
+    get:
+      operationId: listRefused
+      summary: Text of yours that a host refused
+      responses:
+        "200":
+          description: One item for each editor or write. With `more`, discard some to see the rest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [refused, more]
+                properties:
+                  more: { type: boolean }
+                  refused:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, conversation, reason, text, timeMs]
+                      properties:
+                        id: { type: string }
+                        conversation: { $ref: "#/components/schemas/ConversationId" }
+                        reason: { type: string }
+                        text: { type: string }
+                        timeMs: { $ref: "#/components/schemas/Time" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/refused/{id}:
+    delete:
+      operationId: discardRefused
+      summary: Discard refused text
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      responses:
+        "204": { description: Gone. }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  parameters:
+    Host: { name: host, in: path, required: true, schema: { type: string } }
+    Name: { name: name, in: path, required: true, schema: { type: string } }
+    Version:
+      name: version
+      in: query
+      description: The newest, if left out.
+      schema: { $ref: "#/components/schemas/Version" }
+    Key:
+      name: Idempotency-Key
+      in: header
+      description: |
+        Makes the write safe to repeat, through any node and at any later time. It names one write
+        by one account to one conversation.
+      schema: { type: string, minLength: 1, maxLength: 255 }
+    Wait:
+      name: wait
+      in: query
+      description: Seconds to wait for another domain's host before answering `held`.
+      schema: { type: integer, minimum: 0, maximum: 60, default: 5 }
+
+  responses:
+    Saved:
+      description: In the history, at this version for ever.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [state, conversation, version, hash]
+            properties:
+              state: { type: string, enum: [saved] }
+              conversation: { $ref: "#/components/schemas/ConversationId" }
+              message: { $ref: "#/components/schemas/MessageId" }
+              version: { $ref: "#/components/schemas/Version" }
+              hash: { $ref: "#/components/schemas/Hash" }
+    Held:
+      description: Your server has it and will deliver it. The host may still refuse it.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [state, conversation]
+            properties:
+              state: { type: string, enum: [held] }
+              conversation: { $ref: "#/components/schemas/ConversationId" }
+              message: { $ref: "#/components/schemas/MessageId" }
+    Error:
+      description: After a 4xx nothing has changed. After a 503 a write may yet be applied.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, message]
+            properties:
+              error: { type: string, description: A code for programs. }
+              message: { type: string }
+              state:
+                type: string
+                enum: [refused]
+                description: The host refused the write. That is final for its Idempotency-Key.
+
+  schemas:
+    Address: { type: string, examples: [alice@a.example] }
+    ConversationId: { type: string, examples: [a.example/outage] }
+    MessageId: { type: integer, format: int64, minimum: 1, maximum: 9007199254740991 }
+    Version: { type: integer, minimum: 0 }
+    Time: { type: integer, format: int64, description: Milliseconds since 1970. }
+    Hash: { type: string, description: "The history hash, in hexadecimal." }
+    Role: { type: string, enum: [owner, editor, reader] }
+    Attributes:
+      type: object
+      description: When setting, an empty value removes its key.
+      additionalProperties: { type: string }
+    Participant:
+      type: object
+      required: [address, role]
+      properties:
+        address: { $ref: "#/components/schemas/Address" }
+        role: { $ref: "#/components/schemas/Role" }
+    Spans:
+      type: array
+      description: Rich text. A line feed starts a line, and carries that line's attributes.
+      items:
+        type: object
+        required: [text]
+        properties:
+          text: { type: string }
+          attributes: { $ref: "#/components/schemas/Attributes" }
+    Message:
+      type: object
+      description: Has `spans` only if some of its text has attributes.
+      required: [id, author, timeMs, deleted, text]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        parent: { $ref: "#/components/schemas/MessageId" }
+        author: { $ref: "#/components/schemas/Address" }
+        timeMs: { $ref: "#/components/schemas/Time" }
+        deleted: { type: boolean }
+        text: { type: string }
+        spans: { $ref: "#/components/schemas/Spans" }
+    Edit:
+      type: object
+      description: Has `insert`, `delete` or both, or else `format`. Counts are of code points.
+      required: [position]
+      properties:
+        position: { type: integer, minimum: 0 }
+        insert: { type: string }
+        delete: { type: integer, minimum: 0 }
+        format: { type: integer, minimum: 1 }
+        attributes: { $ref: "#/components/schemas/Attributes" }
+    InboxEntry:
+      type: object
+      required: [id, title, snippet, version, readVersion, unread, updatedMs, participants, participantCount]
+      properties:
+        id: { $ref: "#/components/schemas/ConversationId" }
+        title: { type: string }
+        snippet: { type: string, description: "The match, or the message typed in last." }
+        version: { $ref: "#/components/schemas/Version" }
+        readVersion: { $ref: "#/components/schemas/Version" }
+        unread: { type: integer, description: Messages with text that others typed since then. }
+        updatedMs: { $ref: "#/components/schemas/Time" }
+        participants:
+          type: array
+          maxItems: 50
+          items: { $ref: "#/components/schemas/Participant" }
+        participantCount: { type: integer }
+        parent: { type: string, description: "Of a private reply: `conversation#message`." }
+    Change:
+      type: object
+      required: [version, author, timeMs, ops]
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+        author: { $ref: "#/components/schemas/Address" }
+        timeMs: { $ref: "#/components/schemas/Time" }
+        ops:
+          type: array
+          items:
+            type: object
+            required: [type]
+            properties:
+              type:
+                type: string
+                enum: [edit, add_message, delete_message, set_participant, remove_participant, set_attribute]
+              message: { $ref: "#/components/schemas/MessageId" }
+              parent: { $ref: "#/components/schemas/MessageId" }
+              address: { $ref: "#/components/schemas/Address" }
+              role: { $ref: "#/components/schemas/Role" }
+              key: { type: string }
+              value: { type: string }
+              steps:
+                type: array
+                description: Unlike an Edit's, these counts include deleted items.
+                items:
+                  type: object
+                  required: [keep]
+                  properties:
+                    keep: { type: integer }
+                    insert: { type: string }
+                    delete: { type: integer }
+                    format: { type: integer }
+                    attributes: { $ref: "#/components/schemas/Attributes" }

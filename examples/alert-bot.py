@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Opens a conversation for an alert, and waits until someone acknowledges it.
+
+    LATTICE_URL=http://127.0.0.1:8000 LATTICE_TOKEN=bot.secret \\
+        examples/alert-bot.py disk-db1-0412 "Disk is 97% full on db1" oncall@b.test
+
+Anyone in the conversation acknowledges with a message that starts with "ack". The bot keeps no
+state: run it again with the same arguments, after a crash say, and it carries on where it was.
+"""
+
+import argparse
+import http.client
+import itertools
+import json
+import os
+import re
+import sys
+import time
+import urllib.error
+import urllib.request
+
+FAILURES = (OSError, http.client.HTTPException)
+OPEN = "Open: "
+
+
+class Lattice:
+    """Calls one domain, and moves to its next node when one fails."""
+
+    def __init__(self, url, token):
+        self.token = token
+        self.nodes = [url]
+        self.nodes = self.call("GET", "server")["nodes"]
+
+    def call(self, method, path, body=None, key=None):
+        headers = {"Idempotency-Key": key} if key else {}
+        for attempt in itertools.count():
+            try:
+                with self._open(method, path, headers, body) as response:
+                    return json.load(response)
+            except FAILURES as failure:
+                self._recover(failure, attempt)
+
+    def changes(self, conversation, after):
+        """Yields each version after the given one, once, for as long as the caller asks."""
+        attempt = 0
+        while True:
+            try:
+                path = f"conversations/{conversation}/events"
+                with self._open("GET", path, {"Last-Event-ID": str(after)}) as stream:
+                    for event, data in events(stream):
+                        attempt = 0
+                        if event == "change":
+                            yield data
+                            after = data["version"]
+                raise ConnectionError("the stream ended")
+            except FAILURES as failure:
+                self._recover(failure, attempt)
+                attempt += 1
+
+    def _open(self, method, path, headers, body=None):
+        request = urllib.request.Request(
+            f"{self.nodes[0].rstrip('/')}/v1/{path}",
+            data=None if body is None else json.dumps(body).encode(),
+            headers={"Authorization": f"Bearer {self.token}", **headers},
+            method=method,
+        )
+        return urllib.request.urlopen(request, timeout=15)
+
+    def _recover(self, failure, attempt):
+        if isinstance(failure, urllib.error.HTTPError) and failure.code < 500:
+            sys.exit(f"{failure.code}: {json.load(failure)['message']}")
+        print(f"{self.nodes[0]}: {failure}; trying again", file=sys.stderr)
+        self.nodes.append(self.nodes.pop(0))
+        time.sleep(min(0.1 * 2 ** min(attempt, 7), 10))
+
+
+def events(stream):
+    event = None
+    for line in stream:
+        field, _, value = line.decode().partition(": ")
+        if field == "event":
+            event = value.strip()
+        elif field == "data" and value.endswith("\n"):  # A broken connection can cut a line.
+            yield event, json.loads(value)
+
+
+def await_acknowledgement(lattice, conversation, after):
+    """Returns the first message that someone makes start with "ack", and who did."""
+    for change in lattice.changes(conversation, after):
+        for op in change["ops"]:
+            if op["type"] == "edit":
+                path = f"conversations/{conversation}/messages/{op['message']}"
+                text = lattice.call("GET", f"{path}?version={change['version']}")["message"]["text"]
+                if re.match(r"\s*ack\b", text, re.IGNORECASE):
+                    return op["message"], change["author"]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("alert", help="an id, different for each firing")
+    parser.add_argument("summary")
+    parser.add_argument("people", nargs="+", metavar="address")
+    args = parser.parse_args()
+    lattice = Lattice(os.environ["LATTICE_URL"], os.environ["LATTICE_TOKEN"])
+
+    body = {
+        "title": args.summary,
+        "text": OPEN + args.summary,
+        "participants": [{"address": address, "role": "editor"} for address in args.people],
+    }
+    created = lattice.call("POST", "conversations", body, key=args.alert)
+    conversation = created["conversation"]
+    print(conversation, flush=True)
+
+    message, person = await_acknowledgement(lattice, conversation, created["version"])
+    path = f"conversations/{conversation}/messages"
+    edit = {"position": 0, "delete": len(OPEN), "insert": f"Taken by {person}: "}
+    body = {"version": created["version"], "edits": [edit]}
+    lattice.call("PATCH", f"{path}/{created['message']}", body, key="taken")
+    lattice.call("POST", path, {"parent": message, "text": "Thanks. Paging stopped."}, key="thanks")
+    print(f"acknowledged by {person}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,387 @@
+package org.lattice.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.document.proto.DocumentProto;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.api.Program.Answer;
+import org.lattice.node.api.Program.Events;
+import org.lattice.node.launch.LocalDomain;
+import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
+import org.lattice.protocol.proto.ClientProto.Update;
+
+/** The API and its examples, on two domains of real processes. Alice's hosts; Bob's follows. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpApiTest {
+  private static final AtomicInteger TESTS = new AtomicInteger();
+  private static LocalFederation federation;
+  private static LocalDomain a;
+  private static LocalDomain b;
+
+  private Program alice;
+  private Program bob;
+  private String id;
+  private String pad;
+  private String first;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    federation =
+        LocalFederation.start(
+            LocalFederation.Options.of(dir, List.of("a.test", "b.test")).withFaultInjection());
+    a = federation.domain("a.test");
+    b = federation.domain("b.test");
+  }
+
+  @AfterAll
+  static void stop() {
+    federation.close();
+  }
+
+  @BeforeEach
+  void shareAConversation() throws Exception {
+    int test = TESTS.incrementAndGet();
+    alice = Program.signUp(a, "alice" + test);
+    bob = Program.signUp(b, "bob" + test);
+    Answer created =
+        alice.call(
+            "POST conversations",
+            "{'title':'Outage','text':'🔥 db is down','participants':[{'address':'%s','role':'editor'}]}"
+                .formatted(bob.address()));
+    id = created.ok().at("/conversation");
+    pad = "conversations/" + id;
+    first = pad + "/messages/" + created.at("/message");
+    bob.await(pad, 1);
+  }
+
+  @Test
+  void editsAtAnOldVersionMergeAndEveryVersionCanBeRead() throws Exception {
+    alice
+        .call("PATCH " + first, "{'version':1,'edits':[{'position':2,'insert':'the main '}]}")
+        .ok();
+    Answer saved =
+        bob.call(
+            "PATCH " + first + "?wait=60",
+            """
+            {'version':1,'edits':[{'position':2,'format':2,'attributes':{'bold':'1'}},
+              {'position':8,'delete':4,'insert':'up'}]}""");
+
+    Answer now = bob.call("GET " + pad);
+    assertThat(now.at("/messages/0/text")).isEqualTo("🔥 the main db is up");
+    assertThat(now.at("/messages/0/spans/1/text")).isEqualTo("db");
+    assertThat(now.at("/hash")).isEqualTo(saved.at("/hash"));
+    assertThat(bob.call("GET " + first + "?version=2").at("/message/text"))
+        .isEqualTo("🔥 the main db is down");
+    assertThat(bob.call("GET " + pad + "?version=1").all("text")).containsExactly("🔥 db is down");
+    assertThat(bob.call("GET " + pad + "?version=0").all("text")).isEmpty();
+    byte[] content =
+        bob.call("GET " + pad, "", "Accept", "application/x-protobuf").response().body();
+    assertThat(DocumentProto.Content.parseFrom(content).getParticipantsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void replacingAndDeletingSpareWhatWasTypedSince() throws Exception {
+    alice.call("PATCH " + first, "{'version':1,'edits':[{'position':12,'insert':'!'}]}").ok();
+
+    alice.call("PATCH " + first, "{'version':1,'text':'All well'}").ok();
+    assertThat(alice.call("GET " + first).at("/message/text")).isEqualTo("All well!");
+
+    alice.call("DELETE " + first + "?version=2").ok();
+    Answer deleted = alice.call("GET " + first);
+    assertThat(deleted.at("/message/text")).isEqualTo("All well");
+    assertThat(deleted.at("/message/deleted")).isEqualTo("true");
+  }
+
+  @Test
+  void aRepeatThroughAnyNodeGetsTheFirstAnswer() throws Exception {
+    String post = "POST " + pad + "/messages?wait=60";
+    Answer saved = bob.write("k", post, "{'text':'once'}");
+    assertThat(saved.status()).isEqualTo(201);
+    alice.write("k", post, "{'text':'her own key'}").ok();
+
+    for (URI node : b.urls()) {
+      assertThat(bob.through(node).write("k", post, "{'text':'once'}").text())
+          .isEqualTo(saved.text());
+    }
+    assertThat(bob.write("k", post, "{'text':'other'}").at("/error")).isEqualTo("key_reused");
+
+    String leave = "DELETE " + pad + "/participants/" + bob.address() + "?wait=60";
+    assertThat(bob.write("bye", leave, "").ok().text())
+        .isEqualTo(bob.write("bye", leave, "").text());
+    assertThat(alice.call("GET " + pad).at("/version")).isEqualTo("4");
+  }
+
+  @Test
+  void aWriteIsHeldWhileTheHostIsAwayThenSavedOrRefused() throws Exception {
+    String post = "POST " + pad + "/messages";
+    String promote = "PUT " + pad + "/participants/" + bob.address();
+    b.leader().orElseThrow().admin().cut();
+    try {
+      Answer held = bob.write("post", post + "?wait=0", "{'text':'anyone?'}");
+      assertThat(held.status()).isEqualTo(202);
+      assertThat(held.at("/state")).isEqualTo("held");
+      bob.write("orphan", post + "?wait=0", "{'parent':7,'text':'keep me'}").ok();
+      assertThat(bob.write("post", post + "?wait=0", "{'text':'else'}").status()).isEqualTo(422);
+    } finally {
+      b.leader().orElseThrow().admin().heal();
+    }
+
+    assertThat(bob.write("post", post + "?wait=60", "{'text':'anyone?'}").at("/version"))
+        .isEqualTo("2");
+    Answer refused = bob.write("orphan", post + "?wait=60", "{'parent':7,'text':'keep me'}");
+    assertThat(refused.at("/state")).isEqualTo("refused");
+    assertThat(refused.at("/error")).isEqualTo("no_message");
+    assertThat(bob.call(promote + "?wait=60", "{'role':'owner'}").status()).isEqualTo(403);
+
+    Answer kept = bob.call("GET refused");
+    assertThat(kept.all("text")).containsExactly("keep me");
+    alice.call("DELETE refused/" + kept.at("/refused/0/id")).ok();
+    assertThat(bob.call("GET refused").all("text")).hasSize(1);
+    bob.call("DELETE refused/" + kept.at("/refused/0/id")).ok();
+    assertThat(bob.call("GET refused").all("text")).isEmpty();
+  }
+
+  @Test
+  void aStreamResumesOnAnotherNodeAndEndsAtRemoval() throws Exception {
+    try (Events events = bob.follow(pad + "/events")) {
+      assertThat(events.next()).isEqualTo("id: 1 event: ready data: {'version':1}");
+      alice.call("PATCH " + pad, "{'title':'Over'}").ok();
+      assertThat(events.next())
+          .startsWith("id: 2 event: change")
+          .endsWith("'ops':[{'type':'set_attribute','key':'title','value':'Over'}]}");
+    }
+    alice.call("POST " + pad + "/messages", "{'text':'missed\\n\\ndata: forged'}").ok();
+
+    Program moved = bob.through(b.urls().getLast());
+    try (Events events = moved.follow(pad + "/events?after=0", "Last-Event-ID", "2")) {
+      assertThat(events.next()).startsWith("id: 2 event: ready");
+      assertThat(events.next()).startsWith("id: 3 event: change").contains("forged");
+      alice.call("DELETE " + pad + "/participants/" + bob.address()).ok();
+      assertThat(events.next()).startsWith("id: 4 event: change");
+      assertThat(events.next()).isEqualTo("event: end data: {'cause':'removed'}");
+      assertThat(events.next()).isEqualTo("closed");
+    }
+  }
+
+  @Test
+  void theInboxShowsWhatIsNew() throws Exception {
+    try (Events events = bob.follow("events")) {
+      assertThat(events.next()).startsWith("event: ready");
+      alice.call("POST " + pad + "/messages", "{'text':'Failing over'}").ok();
+      assertThat(events.next()).isEqualTo("event: changed data: {'conversation':'" + id + "'}");
+    }
+    bob.await(pad, 2);
+    assertThat(bob.call("GET conversations").at("/conversations/0/unread")).isEqualTo("2");
+
+    bob.call("PUT " + pad + "/read", "{'version':1}").ok();
+
+    Answer found = bob.through(b.urls().getLast()).call("GET conversations?q=OUTAGE+down");
+    assertThat(found.at("/conversations/0/unread")).isEqualTo("1");
+    assertThat(found.at("/conversations/0/snippet")).isEqualTo("🔥 db is down");
+  }
+
+  @Test
+  void historyComesInPagesAndExports() throws Exception {
+    alice.call("PATCH " + first, "{'version':1,'edits':[{'position':0,'delete':2}]}").ok();
+
+    assertThat(alice.call("GET " + pad + "/changes?limit=1").at("/more")).isEqualTo("true");
+    assertThat(alice.call("GET " + pad + "/changes?after=1").at("/changes/0/ops/0/steps/0/delete"))
+        .isEqualTo("2");
+    assertThat(alice.call("GET " + pad + "/changes?after=2").at("/more")).isEqualTo("false");
+    Answer binary = alice.call("GET " + pad + "/changes", "", "Accept", "application/x-protobuf");
+    assertThat(Update.parseFrom(binary.response().body()).getChangesCount()).isEqualTo(2);
+    assertThat(alice.call("GET " + pad + "/export?format=html").text())
+        .contains("<p>db is down</p>");
+    assertThat(alice.call("GET " + pad + "/export?version=1").text()).contains("🔥 db is down");
+    assertThat(alice.call("GET " + pad + "/export?format=history").ok().text()).contains(id);
+  }
+
+  @Test
+  void anOutsiderCannotTellAConversationFromNone() throws Exception {
+    for (Program outsider : List.of(Program.signUp(a, "eve"), Program.signUp(b, "eve"))) {
+      for (UserApi.Route route : UserApi.routes()) {
+        if (route.path().contains("{host}")) {
+          Answer real = probe(outsider, route, id);
+          assertThat(real.status()).as(route.path()).isEqualTo(404);
+          assertThat(real.text().replace(id, "a.test/none"))
+              .isEqualTo(probe(outsider, route, "a.test/none").text());
+        }
+      }
+      assertThat(outsider.call("GET " + pad + "/export?format=history").status()).isEqualTo(404);
+      assertThat(outsider.call("GET conversations?q=down").all("id")).isEmpty();
+    }
+  }
+
+  @Test
+  void aRevokedTokenLosesEveryRouteAndItsStream() throws Exception {
+    a.admin().putAccounts(List.of(new Admin.NewAccount("carol", "a long password", null)));
+    Program carol =
+        alice.bearing(
+            alice
+                .call("POST sign-in", "{'name':'carol','password':'a long password'}")
+                .at("/token"));
+    Answer issued = carol.call("POST tokens", "{'label':'bot'}");
+    Program bot = carol.bearing(issued.at("/token")).through(a.urls().getLast());
+    assertThat(bot.call("GET tokens").all("current")).containsExactly("false", "true");
+    assertThat(alice.call("DELETE tokens/" + issued.at("/id")).status()).isEqualTo(404);
+
+    try (Events events = bot.follow("events")) {
+      assertThat(events.next()).startsWith("event: ready");
+      carol.call("DELETE tokens/" + issued.at("/id")).ok();
+      assertThat(events.next()).isEqualTo("event: end data: {'cause':'unauthorized'}");
+    }
+    for (UserApi.Route route : UserApi.routes()) {
+      assertThat(probe(bot, route, id).status()).as(route.path()).isEqualTo(401);
+    }
+    carol.call("POST sign-out").ok();
+  }
+
+  @Test
+  void badInputGetsAClearErrorAndChangesNothing() throws Exception {
+    String post = "POST " + pad + "/messages";
+    String edit = "PATCH " + first;
+    String[][] cases = {
+      {post, "", "400", "not JSON"},
+      {post, "{}", "400", "either text or spans"},
+      {post, "{'txt':'x'}", "400", "no field txt"},
+      {post, "{'text':'\\ud800'}", "400", "surrogate"},
+      {post, "{'text':'x','parent':-1}", "400", "parent id"},
+      {post, "{'text':'" + "x".repeat(300_000) + "'}", "400", "at most 262144 bytes"},
+      {post, "{'spans':[{'text':'x','attributes':{'a b':'1'}}]}", "400", "attribute key"},
+      {post, "{'spans':[{'text':'x','attributes':{'bold':null}}]}", "400", "is a string"},
+      {post + "?wait=soon", "{'text':'x'}", "400", "wait must be"},
+      {edit, "{'text':'x'}", "400", "version is missing"},
+      {edit, "{'version':9,'text':'x'}", "400", "the newest is 1"},
+      {edit, "{'version':-1,'text':'x'}", "400", "no version -1"},
+      {edit, "{'version':1,'edits':[{'position':0}]}", "400", "An edit has"},
+      {edit, "{'version':1,'edits':[{'position':13,'insert':'x'}]}", "422", "outside"},
+      {edit, "{'version':1,'edits':[{'position':1,'delete':2147483647}]}", "422", "outside"},
+      {
+        edit,
+        "{'version':1,'edits':[{'position':1,'delete':3},{'position':2,'delete':1}]}",
+        "422",
+        "ascend"
+      },
+      {"PATCH " + pad + "/messages/7", "{'version':1,'text':'x'}", "404", "no message 7"},
+      {"GET " + pad + "/messages/x", "", "400", "id is a number"},
+      {"GET " + pad + "/messages/7?version=0", "", "404", "no message 7"},
+      {"DELETE " + first, "", "400", "?version="},
+      {"PUT " + pad + "/participants/Bob", "{'role':'editor'}", "400", "name@domain"},
+      {"PUT " + pad + "/participants/x@b.test", "{'role':'boss'}", "400", "owner, editor or"},
+      {"DELETE " + pad + "/participants/" + alice.address(), "", "409", "owner"},
+      {"POST conversations", "{'name':'../x'}", "400", "A name is"},
+      {"POST conversations", "{'name':'" + id.substring(7) + "'}", "409", "exists already"},
+      {"GET conversations/A.test/x", "", "400", "host-domain/name"},
+      {"GET conversations?after=x", "", "400", "next of an earlier page"},
+      {"GET conversations?limit=0", "", "400", "limit must be"},
+      {"GET conversations?parent=x", "", "400", "parent must be"},
+      {"GET " + pad + "/events?after=9", "", "400", "the newest is 1"},
+      {"GET " + pad + "/export?format=pdf", "", "400", "markdown, html or history"},
+      {"PUT " + pad + "/read", "{'version':9}", "400", "0 to 1"},
+      {"DELETE refused/x", "", "400", "not a refused text"},
+      {"POST tokens", "{'label':' '}", "400", "label"}
+    };
+    for (String[] bad : cases) {
+      Answer answer = alice.call(bad[0], bad[1]);
+      assertThat(answer.status() + " " + answer.at("/message"))
+          .as(bad[0])
+          .startsWith(bad[2])
+          .contains(bad[3]);
+    }
+    assertThat(alice.call("GET " + pad).at("/version")).isEqualTo("1");
+  }
+
+  @Test
+  void theNodeServesItsDescription() throws Exception {
+    var request = alice.request("GET openapi.yaml", "");
+
+    assertThat(Program.HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body())
+        .startsWith("openapi: 3.1");
+    assertThat(alice.call("GET server").at("/domain")).isEqualTo("a.test");
+  }
+
+  @Test
+  void theCurlTourRuns() throws Exception {
+    Process tour = example("tour.sh", bob.address());
+
+    String output = new String(tour.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(tour.waitFor()).as(output).isZero();
+    assertThat(output)
+        .containsSubsequence(
+            "At version 1: Status: investigating",
+            "Found: Checkout is down",
+            "id: 4\nid: 5\n# Checkout is down",
+            bob.address() + " (editor)",
+            "(summary)\n\nStatus: resolved")
+        .containsOnlyOnce("> Rolling back `v2.4`");
+  }
+
+  @Test
+  void theAlertBotOutlivesItsNodeAndCanBeRunAgain() throws Exception {
+    LocalNode node = a.nodes().getFirst();
+    Process bot = example("alert-bot.py", "disk-1", "Disk full", bob.address());
+    String alert;
+    try (BufferedReader output = bot.inputReader(UTF_8)) {
+      alert = "conversations/" + output.readLine();
+      bob.await(alert, 1);
+      node.process().kill();
+      bob.call("POST " + alert + "/messages", "{'text':'looking'}").ok();
+      bob.call("POST " + alert + "/messages", "{'text':'Ack, on it'}").ok();
+      assertThat(output.readLine()).isEqualTo("acknowledged by " + bob.address());
+    } finally {
+      bot.destroy();
+      node.process().start();
+      node.awaitReady();
+    }
+
+    assertThat(example("alert-bot.py", "disk-1", "Disk full", bob.address()).waitFor()).isZero();
+    assertThat(alice.call("GET " + alert).all("text"))
+        .containsExactlyInAnyOrder(
+            "Taken by " + bob.address() + ": Disk full",
+            "looking",
+            "Ack, on it",
+            "Thanks. Paging stopped.");
+  }
+
+  /** Calls a route with a request that is well formed. */
+  private Answer probe(Program caller, UserApi.Route route, String conversation) throws Exception {
+    String path =
+        route
+            .path()
+            .replace("/v1/", "")
+            .replace("{host}/{name}", conversation)
+            .replace("{id}", first.substring(first.lastIndexOf('/') + 1))
+            .replace("{address}", caller.address());
+    String body =
+        switch (route.method()) {
+          case "POST" -> "{'text':'x'}";
+          case "PUT" -> path.endsWith("/read") ? "{'version':1}" : "{'role':'reader'}";
+          case "PATCH" -> path.contains("/messages") ? "{'version':1,'text':'x'}" : "{'title':'x'}";
+          default -> "";
+        };
+    return caller.call(route.method() + " " + path + "?version=1", body);
+  }
+
+  private Process example(String file, String... arguments) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(Path.of("..", "examples", file).toString());
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("LATTICE_URL", alice.node().toString());
+    builder.environment().put("LATTICE_TOKEN", alice.token());
+    return builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+  }
+}

@@ -1,0 +1,128 @@
+package org.lattice.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.launch.LocalDomain;
+import tools.jackson.databind.JsonNode;
+
+/** Calls one node with one token. Requests are written "METHOD path", and JSON with ' for ". */
+record Program(URI node, String address, String token) {
+  static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  record Answer(HttpResponse<byte[]> response) {
+    int status() {
+      return response.statusCode();
+    }
+
+    String text() {
+      return new String(response.body(), UTF_8);
+    }
+
+    JsonNode json() {
+      return Bodies.JSON.readTree(response.body());
+    }
+
+    String at(String pointer) {
+      return json().requiredAt(pointer).asString();
+    }
+
+    /** Each value of a field, wherever it occurs. */
+    List<String> all(String field) {
+      return json().findValuesAsString(field);
+    }
+
+    Answer ok() {
+      assertThat(status()).as(this::text).isBetween(200, 299);
+      return this;
+    }
+  }
+
+  /** A stream of server-sent events. */
+  record Events(BufferedReader lines) implements AutoCloseable {
+    /** The next event's lines, joined by spaces. */
+    String next() throws IOException {
+      StringBuilder event = new StringBuilder();
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        if (line.isEmpty() && !event.isEmpty()) {
+          return event.toString().strip().replace('"', '\'');
+        } else if (!line.isEmpty() && !line.startsWith(":")) {
+          event.append(line).append(' ');
+        }
+      }
+      return "closed";
+    }
+
+    @Override
+    public void close() throws IOException {
+      lines.close();
+    }
+  }
+
+  static Program signUp(LocalDomain domain, String name) throws IOException {
+    String token = name + ".a-secret-for-the-tests";
+    domain.admin().putAccounts(List.of(new Admin.NewAccount(name, null, token)));
+    return new Program(domain.urls().getFirst(), name + "@" + domain.name(), token);
+  }
+
+  Program through(URI other) {
+    return new Program(other, address, token);
+  }
+
+  Program bearing(String other) {
+    return new Program(node, address, other);
+  }
+
+  Answer call(String request) throws IOException, InterruptedException {
+    return call(request, "");
+  }
+
+  Answer call(String request, String json, String... headers)
+      throws IOException, InterruptedException {
+    var response =
+        HTTP.send(request(request, json, headers), HttpResponse.BodyHandlers.ofByteArray());
+    Description.check(response);
+    return new Answer(response);
+  }
+
+  Answer write(String key, String request, String json) throws IOException, InterruptedException {
+    return call(request, json, "Idempotency-Key", key);
+  }
+
+  Events follow(String path, String... headers) throws IOException, InterruptedException {
+    var response =
+        HTTP.send(request("GET " + path, "", headers), HttpResponse.BodyHandlers.ofInputStream());
+    assertThat(response.statusCode()).isEqualTo(200);
+    return new Events(new BufferedReader(new InputStreamReader(response.body(), UTF_8)));
+  }
+
+  /** Waits until this server holds a version of a conversation. The test's timeout bounds it. */
+  void await(String conversation, long version) throws IOException, InterruptedException {
+    while (call("GET " + conversation + "/changes?after=" + version).status() != 200) {
+      Thread.sleep(20);
+    }
+  }
+
+  HttpRequest request(String request, String json, String... headers) {
+    int space = request.indexOf(' ');
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(node.resolve("/v1/" + request.substring(space + 1)))
+            .method(
+                request.substring(0, space),
+                HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')))
+            .header("Authorization", "Bearer " + token)
+            .timeout(Duration.ofMinutes(2));
+    return (headers.length == 0 ? builder : builder.headers(headers)).build();
+  }
+}

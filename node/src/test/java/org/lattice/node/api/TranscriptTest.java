@@ -1,0 +1,150 @@
+package org.lattice.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.commonmark.ext.gfm.strikethrough.StrikethroughExtension;
+import org.commonmark.parser.Parser;
+import org.commonmark.renderer.html.HtmlRenderer;
+import org.junit.jupiter.api.Test;
+import org.lattice.document.Attributes;
+import org.lattice.document.LocalConversation;
+
+class TranscriptTest {
+  private final LocalConversation document = LocalConversation.empty("alice@a.test");
+
+  @Test
+  void richTextAndThreadsKeepTheirShape() {
+    document.setAttribute("title", "Outage");
+    document.addMessage(1, 0);
+    line("Plan", "line", "h1");
+    line("roll ", "line", "number");
+    type("back ", "bold", "1");
+    type("now", "link", "https://a.test/x");
+    line("db1", "line", "check", "checked", "1", "indent", "1");
+    line("wait", "line", "number");
+    line("a < b", "line", "code");
+    line("```", "line", "code");
+    document.addMessage(2, 0);
+    document.addMessage(3, 1);
+    document.insert(3, 0, "Done");
+
+    assertThat(transcript().markdown())
+        .endsWith(
+            """
+            ## alice@a.test, 1970-01-01 00:00:00 UTC
+
+            ### Plan
+
+            1. roll **back** [now](https://a.test/x)
+               - ☑ db1
+            2. wait
+
+            ````
+            a < b
+            ```
+            ````
+
+            > ## alice@a.test, 1970-01-01 00:00:00 UTC
+            >\s
+            > Done
+            """);
+    assertThat(transcript().html()).contains("<title>Outage</title>", "<strong>back</strong>");
+  }
+
+  @Test
+  void typedTextNeverBecomesMarkup() {
+    List<String> pieces =
+        List.of(
+            "<script>",
+            "<img src=x>",
+            "`",
+            "``",
+            "\r",
+            "\r\r",
+            "\\",
+            "*",
+            "_",
+            "~~",
+            "!",
+            "[",
+            "]",
+            "(javascript:x)",
+            "[x]: javascript:x",
+            "# ",
+            "    ",
+            "\t",
+            "&lt;",
+            "a",
+            " ",
+            "\n");
+    List<String> keys = List.of("bold", "italic", "strike", "underline", "code", "link", "line");
+    List<String> values =
+        List.of(
+            "1",
+            "code",
+            "h1",
+            "quote",
+            "bullet",
+            "javascript:x",
+            "http://a/)<script>",
+            "http://a/");
+    Random random = new Random(1);
+    var extensions = List.of(StrikethroughExtension.create());
+    for (int round = 0; round < 20_000; round++) {
+      LocalConversation typed = LocalConversation.empty("alice@a.test");
+      typed.setAttribute("title", "</title><script>\n\n<img>");
+      typed.addMessage(1, 0);
+      for (int i = 0; i < 8; i++) {
+        Attributes attributes = Attributes.NONE;
+        while (random.nextBoolean()) {
+          attributes = attributes.with(Attributes.of(pick(keys, random), pick(values, random)));
+        }
+        typed.insert(1, typed.length(1), pick(pieces, random), attributes);
+      }
+      Transcript transcript = new Transcript("a.test/pad", typed);
+      String markdown = transcript.markdown();
+      String viewed =
+          HtmlRenderer.builder()
+              .extensions(extensions)
+              .build()
+              .render(Parser.builder().extensions(extensions).build().parse(markdown));
+
+      assertThat(viewed + transcript.html())
+          .as(markdown)
+          .doesNotContain("<script", "<img", "href=\"javascript");
+    }
+  }
+
+  @Test
+  void theDeepestThreadFits() {
+    for (int id = 1; id <= 10_000; id++) {
+      document.addMessage(id, id - 1L);
+      document.insert(id, 0, "reply " + id);
+    }
+
+    assertThat(transcript().markdown()).endsWith("\n> > > > > > reply 10000\n");
+  }
+
+  private static String pick(List<String> choices, Random random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private Transcript transcript() {
+    return new Transcript("a.test/pad", document);
+  }
+
+  private void line(String text, String... marker) {
+    type("\n", marker);
+    type(text);
+  }
+
+  private void type(String text, String... pairs) {
+    Attributes attributes = Attributes.NONE;
+    for (int i = 0; i < pairs.length; i += 2) {
+      attributes = attributes.with(Attributes.of(pairs[i], pairs[i + 1]));
+    }
+    document.insert(1, document.length(1), text, attributes);
+  }
+}
