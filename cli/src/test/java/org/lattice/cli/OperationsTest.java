@@ -31,7 +31,7 @@ import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
 import org.lattice.node.launch.ManagedProcess;
-import org.lattice.node.proto.ExportProto;
+import org.lattice.protocol.proto.ExportProto;
 
 /** The tasks of docs/operations.md, on real processes, while users of two domains type. */
 @Timeout(300)
