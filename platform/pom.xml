@@ -18,6 +18,7 @@
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>
+      <classifier>linux64</classifier>
     </dependency>
   </dependencies>
 
@@ -37,7 +38,7 @@
             </goals>
             <configuration>
               <includeArtifactIds>rocksdbjni</includeArtifactIds>
-              <includes>*-linux64.so,*-linux-aarch64.so</includes>
+              <includes>*-linux64.so</includes>
               <outputDirectory>${project.build.directory}/native</outputDirectory>
             </configuration>
           </execution>

@@ -31,6 +31,9 @@ public interface Disk {
     /** Writes all of the remaining bytes, extending the file if need be. */
     void write(long position, ByteBuffer bytes);
 
+    /** Shortens the file. A power loss may undo that. */
+    void truncate(long size);
+
     void sync();
 
     void close();

@@ -45,7 +45,8 @@ final class Applier {
     this.settled = settled;
     store = scope.storage().store();
     applied = settled.index();
-    flushed = settled.index();
+    // Counting from here, a node that restarts often still compacts.
+    flushed = log.first();
   }
 
   long applied() {
@@ -77,6 +78,7 @@ final class Applier {
     if (index > settled.index()) {
       settled = log.position(index);
       SettledMark.write(store, settled);
+      compact();
       flushIfDue();
     }
   }

@@ -14,9 +14,13 @@ import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.raft.Member;
 import org.lattice.replication.scope.Scope;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica whose store is open: it joins consensus to the state machine. */
 final class Running implements Member.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Running.class);
+
   /** What was found on disk. */
   record Recovered(NodeState state, DiskLog log, Position settled) {}
 
@@ -131,6 +135,12 @@ final class Running implements Member.Owner {
             || published.leading() != member.isLeading()
             || published.serving() != member.isServing())) {
       published = status();
+      LOG.info(
+          "Term {}, leader {}, {}: {}",
+          published.term(),
+          published.leader() == ReplicatedLog.NO_LEADER ? "unknown" : published.leader(),
+          published.serving() ? "serving" : "not serving",
+          published.state());
       machine.changed(published);
     }
   }

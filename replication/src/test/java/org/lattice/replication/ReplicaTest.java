@@ -7,6 +7,7 @@ import com.google.common.base.VerifyException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lattice.platform.Disk;
 import org.lattice.platform.simulated.SimulatedStorage;
 
 /** Stories of three nodes. Every time here is simulated, and so exact. */
@@ -76,6 +77,24 @@ class ReplicaTest {
     domain.node(leader).log().stepDown();
     assertThat(domain.node(leader).machine().propose(10)).isFalse();
     expectNewLeaderWithin(50);
+  }
+
+  @Test
+  void theBetterLogWinsThoughItsTermIsFarBehind() {
+    domain.network.isolate(leader);
+    domain.node(leader).machine().propose(100);
+    for (int election = 0; election < 2; election++) {
+      long term = status(other).term();
+      domain.await("a vote", () -> status(other).term() > term);
+      domain.network.cut(follower, other);
+      domain.await("a victory", () -> status(follower).leader() == follower);
+      domain.await("a resignation", () -> status(follower).leader() != follower);
+      domain.network.heal();
+      domain.network.isolate(leader);
+    }
+    domain.losePower(follower);
+    domain.network.heal();
+    assertThat(domain.awaitLeader()).isEqualTo(leader);
   }
 
   @Test
@@ -156,6 +175,19 @@ class ReplicaTest {
     }
     assertThat(domain.nodes)
         .allSatisfy(node -> assertThat(node.log().figures().logBytes()).isLessThan(48 << 10));
+  }
+
+  @Test
+  void frequentRestartsDoNotFillTheDisk() {
+    for (int restart = 0; restart < 100; restart++) {
+      domain.commit(10, 200);
+      domain.disks.get(follower).store().flush();
+      domain.restart(follower);
+      domain.converge();
+    }
+    Disk disk = domain.disks.get(follower).disk();
+    assertThat(disk.list().stream().mapToLong(name -> disk.open(name).size()).sum())
+        .isLessThan(64 << 10);
   }
 
   @Test

@@ -102,6 +102,15 @@ final class FileDisk implements Disk {
     }
 
     @Override
+    public void truncate(long size) {
+      try {
+        channel.truncate(size);
+      } catch (IOException e) {
+        throw failure("truncate", path, e);
+      }
+    }
+
+    @Override
     public void sync() {
       try {
         channel.force(false);

@@ -53,8 +53,9 @@ public final class MemoryDisk implements Disk {
     List<MemoryFile> all = List.copyOf(files.values());
     for (int attempt = 0; attempt < 1000 && !all.isEmpty(); attempt++) {
       MemoryFile file = all.get(random.nextInt(all.size()));
-      if (file.durable.length > 0) {
-        int position = random.nextInt(file.durable.length);
+      int length = Math.min(file.durable.length, file.written.length);
+      if (length > 0) {
+        int position = random.nextInt(length);
         if (file.durable[position] != 0) {
           int bit = 1 << random.nextInt(8);
           file.durable[position] = (byte) (file.durable[position] ^ bit);
@@ -123,7 +124,16 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public void truncate(long size) {
+      written = Arrays.copyOf(written, (int) Math.min(size, written.length));
+      unsynced.clear(Math.ceilDiv(written.length, SECTOR_BYTES), Integer.MAX_VALUE);
+    }
+
+    @Override
     public void sync() {
+      if (durable.length > written.length) {
+        durable = Arrays.copyOf(durable, written.length);
+      }
       unsynced.stream().forEach(this::persist);
       unsynced.clear();
     }

@@ -163,6 +163,11 @@ public final class SimulatedStorage {
     }
 
     @Override
+    public void truncate(long size) {
+      file.truncate(size);
+    }
+
+    @Override
     public void sync() {
       if (inUrgentJob) {
         syncing.add(file);

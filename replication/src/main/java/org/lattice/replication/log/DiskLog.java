@@ -204,13 +204,15 @@ public final class DiskLog {
       return;
     }
     long keptAddress = requireNonNull(segments.floorKey(entries.address(kept)));
-    entries.dropBefore(entries.firstAtOrAfter(keptAddress));
+    if (segments.firstKey() < keptAddress) {
+      entries.dropBefore(entries.firstAtOrAfter(keptAddress));
+    }
     while (segments.firstKey() < keptAddress) {
-      SegmentFile freed = requireNonNull(segments.pollFirstEntry()).getValue().source;
-      if (spares.size() < MAX_SPARE_FILES) {
-        spares.addLast(freed);
+      Segment freed = requireNonNull(segments.pollFirstEntry()).getValue();
+      if (spares.size() < MAX_SPARE_FILES && freed.end >= segmentBytes) {
+        spares.addLast(freed.source);
       } else {
-        scope.inBackground(() -> files.delete(freed), () -> {});
+        scope.inBackground(() -> files.delete(freed.source), () -> {});
       }
     }
   }
