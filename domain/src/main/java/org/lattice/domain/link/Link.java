@@ -123,7 +123,9 @@ public final class Link {
     Packet.Builder packet = next;
     next = null;
     if (packet != null) {
-      transmit(packet, copies);
+      int bytes = transmit(packet, copies);
+      pacer.sentLive(bytes, loop.nanos());
+      links.bulk().shared().sentLive(bytes, loop.nanos());
     }
   }
 
