@@ -1,0 +1,171 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.FIRST_MESSAGE;
+import static org.lattice.simulation.User.type;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.ClientListener;
+import org.lattice.client.OpenConversation;
+import org.lattice.document.Role;
+import org.lattice.domain.inbox.Inbox;
+import org.lattice.domain.inbox.RefusedTexts;
+import org.lattice.domain.inbox.Summary;
+
+class InboxTest extends Story {
+  private final User alicesClient = federation.user(ALICE);
+  private final OpenConversation alice = startPad(BOB, "bea@b.test");
+
+  @Test
+  void pagesRunByRecencyFollowChangesAndSurviveARestart() {
+    List<String> expected = new ArrayList<>(List.of(PAD));
+    IntStream.range(0, 300)
+        .forEach(i -> expected.addFirst(alicesClient.create("n" + i, "x", List.of(BOB)).id()));
+    assertThat(ids("")).isEqualTo(expected);
+
+    type(alice, "news");
+    expected.addFirst(expected.removeLast());
+    assertThat(ids("")).isEqualTo(expected);
+
+    powerCycle(B, ofSeconds(1));
+    assertThat(ids("")).isEqualTo(expected);
+
+    alice.edit(edit -> edit.removeParticipant(BOB));
+    assertThat(ids("")).isEqualTo(expected.subList(1, expected.size()));
+  }
+
+  @Test
+  void unreadCountsMessagesThatOthersTypedIn() {
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    markRead(1);
+    type(bob, " mine");
+    assertThat(first("").unread()).isZero();
+
+    "many keystrokes".chars().forEach(key -> type(alice, Character.toString(key)));
+    alice.edit(edit -> edit.addMessage(2, 0).insert(2, 0, "oops"));
+    alice.endDelta();
+    alice.edit(edit -> edit.addMessage(3, 0).insert(3, 0, "\nthe  latest\n"));
+    assertThat(first("").unread()).isEqualTo(3);
+    assertThat(first("").snippet()).isEqualTo("the latest");
+
+    alice.edit(edit -> edit.deleteMessage(2));
+    assertThat(first("").unread()).isEqualTo(2);
+
+    markRead(alice.version());
+    markRead(1);
+    assertThat(first("").unread()).isZero();
+  }
+
+  @Test
+  void searchNeedsEveryWordAndSeesOnlyTodaysText() {
+    alicesClient.create("theirs", "Postgres secret", List.of("bea@b.test"));
+    alice.edit(
+        edit ->
+            edit.setAttribute("title", "Übung")
+                .insert(FIRST_MESSAGE, 1, "and so on ".repeat(20) + "PostgreSQL failed"));
+
+    assertThat(ids("postgres ÜBUNG bea@")).containsExactly(PAD);
+    assertThat(first("postgres").snippet()).isEqualTo("…on and so on and so on PostgreSQL failed");
+    assertThat(ids("postgres secret")).isEmpty();
+
+    alice.edit(edit -> edit.delete(FIRST_MESSAGE, 201, 10).insert(FIRST_MESSAGE, 201, "secret"));
+    assertThat(ids("postgres")).isEmpty();
+    assertThat(ids("secret")).containsExactly(PAD);
+  }
+
+  @Test
+  void privateRepliesAreListedOnlyForThoseInThem() {
+    for (String name : List.of("ours", "theirs", "moved")) {
+      OpenConversation reply =
+          alicesClient.create(name, "psst", List.of(name.equals("theirs") ? "bea@b.test" : BOB));
+      reply.edit(edit -> edit.setAttribute("parent", PAD + "#1"));
+      reply.endDelta();
+      if (name.equals("moved")) {
+        reply.edit(edit -> edit.setAttribute("parent", PAD + "2#1"));
+      }
+    }
+
+    assertThat(list(new Inbox.Query("", PAD, "", 10)).conversations())
+        .extracting(Summary::id)
+        .containsExactly("a.test/ours");
+  }
+
+  @Test
+  void aWatcherHearsOnceASecondOfItsOwnConversations() {
+    List<String> heard = new ArrayList<>();
+    ClientListener listener =
+        new ClientListener() {
+          @Override
+          public void inboxChanged(String conversation) {
+            heard.add(conversation);
+          }
+        };
+    converge();
+    federation.user(BOB, 1, listener).client().watchInbox();
+    alicesClient.create("theirs", "x", List.of("bea@b.test"));
+    for (int i = 0; i < 100; i++) {
+      type(alice, "x");
+      federation.runFor(ofMillis(30));
+    }
+    federation.runFor(ofSeconds(3));
+    assertThat(heard).containsOnly(PAD).hasSizeBetween(3, 5);
+
+    for (Runnable news :
+        List.<Runnable>of(() -> markRead(5), () -> alice.edit(e -> e.removeParticipant(BOB)))) {
+      heard.clear();
+      news.run();
+      federation.runFor(ofSeconds(3));
+      assertThat(heard).containsExactly(PAD);
+    }
+  }
+
+  @Test
+  void aWritersRefusedKeystrokesComeBackAsOneText() {
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    federation.linkDown(A);
+    alice.edit(edit -> edit.setParticipant(BOB, Role.READER));
+    String typed = "0123456789".repeat(120);
+    typed.chars().forEach(key -> type(bob, Character.toString(key)));
+    federation.runFor(ofSeconds(2));
+    federation.heal(A);
+    converge();
+
+    assertThat(refused()).extracting(RefusedTexts.Text::text).containsExactly(typed);
+
+    String id = refused().getFirst().id();
+    federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).discard(id));
+    assertThat(refused()).isEmpty();
+  }
+
+  private List<RefusedTexts.Text> refused() {
+    return federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts();
+  }
+
+  private void markRead(long version) {
+    federation.domain(B).call(domain -> new Inbox(domain, BOB).markRead(PAD, version));
+  }
+
+  private Summary first(String words) {
+    return list(new Inbox.Query(words, null, "", 1)).conversations().getFirst();
+  }
+
+  private List<String> ids(String words) {
+    List<String> ids = new ArrayList<>();
+    for (String after = ""; after != null; ) {
+      Inbox.Page page = list(new Inbox.Query(words, null, after, 70));
+      page.conversations().forEach(summary -> ids.add(summary.id()));
+      after = page.next();
+    }
+    return ids;
+  }
+
+  private Inbox.Page list(Inbox.Query query) {
+    federation.runFor(ofSeconds(1));
+    return federation.domain(B).call(domain -> new Inbox(domain, BOB).list(query));
+  }
+}

@@ -1,0 +1,178 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.FIRST_MESSAGE;
+import static org.lattice.simulation.User.type;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.ClientListener;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.RemoteCursor;
+import org.lattice.domain.lead.Leader;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Cursor;
+import org.lattice.protocol.proto.ClientProto.Cursors;
+import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+class PresenceTest extends Story {
+  private static final String BEA = "bea@b.test";
+
+  private final OpenConversation alice = startPad(BOB, BEA, CAROL);
+  private final User bobsClient = federation.user(BOB);
+  private final OpenConversation bob = bobsClient.open(PAD);
+  private final OpenConversation carol = federation.user(CAROL).open(PAD);
+
+  @Test
+  void aSelectionOfUnsavedTextReachesOtherDomainsOnTheSameWords() {
+    type(bob, "hello");
+    bob.showCursor(FIRST_MESSAGE, 2, 6);
+    alice.edit(edit -> edit.insert(FIRST_MESSAGE, 0, "123"));
+
+    federation.runFor(ofSeconds(1));
+
+    RemoteCursor expected = new RemoteCursor(bob.writer(), FIRST_MESSAGE, 5, 9);
+    assertThat(alice.cursors()).containsExactly(expected);
+    assertThat(carol.cursors()).containsExactly(expected);
+  }
+
+  @Test
+  void someoneWhoNeverPausesIsStillSeenToMove() {
+    for (int i = 0; i < 100; i++) {
+      type(bob, "x");
+      bob.showCursor(FIRST_MESSAGE, i + 2, i + 2);
+      federation.runFor(ofMillis(30));
+    }
+
+    assertThat(carol.cursors().getFirst().head()).isGreaterThan(70);
+  }
+
+  @Test
+  void cursorsAreNeverLogged() {
+    converge();
+    federation.runFor(ofSeconds(5));
+    List<Long> before = logIndexes();
+
+    bob.showCursor(FIRST_MESSAGE, 0, 1);
+    federation.await("carol sees it", () -> !carol.cursors().isEmpty());
+
+    assertThat(logIndexes()).isEqualTo(before);
+  }
+
+  @Test
+  void aNewcomerNeedNotWaitForRepeats() {
+    alice.showCursor(0, 0, 0);
+    federation.runFor(ofSeconds(1));
+    OpenConversation bea = federation.user(BEA, 2, ClientListener.NONE).open(PAD);
+
+    bea.showCursor(0, 0, 0);
+    federation.runFor(ofMillis(1500));
+
+    assertThat(authors(bea)).containsExactly(ALICE);
+  }
+
+  @Test
+  void aCursorGoesWithItsConnectionOrElseExpires() {
+    bob.showCursor(0, 0, 0);
+    alice.showCursor(0, 0, 0);
+    federation.runFor(ofSeconds(20));
+    assertThat(authors(carol)).containsExactlyInAnyOrder(ALICE, BOB);
+
+    bobsClient.client().disconnect();
+    federation.runFor(ofSeconds(1));
+    assertThat(authors(carol)).containsExactly(ALICE);
+
+    federation.linkDown(A);
+    federation.runFor(ofSeconds(13));
+    assertThat(authors(carol)).isEmpty();
+    federation.heal(A);
+  }
+
+  @Test
+  void colleaguesSeeEachOtherWhileTheHostIsAway() {
+    OpenConversation bea = federation.user(BEA).open(PAD);
+    federation.linkDown(A);
+
+    type(bob, "held");
+    bob.showCursor(FIRST_MESSAGE, 5, 5);
+    federation.runFor(ofSeconds(2));
+
+    assertThat(bea.cursors()).containsExactly(new RemoteCursor(bob.writer(), 0, 0, 0));
+    federation.heal(A);
+  }
+
+  @Test
+  void anOutsiderNeitherSeesNorIsSeenAndNobodySpeaksForAnother() {
+    RawClient outsider = new RawClient(federation, "eve@b.test");
+    RawClient impostor = new RawClient(federation, BEA);
+    alice.showCursor(0, 0, 0);
+    for (RawClient client : List.of(outsider, impostor)) {
+      client.request(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(PAD)));
+      federation.runFor(ofMillis(20));
+      client.request(ClientMessage.newBuilder().setCursors(cursorOf(BOB)));
+    }
+    // A server can pass on whatever it likes, but the host believes it only about its own users.
+    Leader leader =
+        requireNonNull(
+            requireNonNull(federation.domain(B).leader().domain().live()).leadership().leader());
+    leader.exchange().fromNode(cursorOf(CAROL));
+    leader.exchange().fromNode(cursorOf("eve@b.test"));
+    federation.runFor(ofSeconds(2));
+
+    assertThat(authors(alice)).containsExactly(BEA);
+    assertThat(outsider.received(ServerMessage::hasCursors)).isEmpty();
+  }
+
+  @Test
+  void aCrowdCostsEachReaderAFewMessagesASecond() {
+    List<OpenConversation> crowd =
+        IntStream.range(0, 300)
+            .mapToObj(i -> federation.user(i % 2 == 0 ? BOB : CAROL, i % 3, ClientListener.NONE))
+            .map(user -> user.client().open(PAD, new Told()))
+            .toList();
+    List<Cursors> heard = new ArrayList<>();
+    ClientListener counter =
+        new ClientListener() {
+          @Override
+          public void received(ServerMessage message) {
+            if (message.hasCursors()) {
+              heard.add(message.getCursors());
+            }
+          }
+        };
+    OpenConversation reader = federation.user(BEA, 0, counter).open(PAD);
+    federation.await("all are in", () -> crowd.stream().allMatch(OpenConversation::isEditable));
+
+    for (int tick = 0; tick < 50; tick++) {
+      crowd.forEach(one -> one.showCursor(FIRST_MESSAGE, 0, 1));
+      federation.runFor(ofMillis(100));
+    }
+
+    assertThat(reader.cursors()).hasSize(300);
+    assertThat(heard).hasSizeLessThanOrEqualTo(26).allMatch(some -> some.getCursorsCount() <= 32);
+    crowd.forEach(OpenConversation::close);
+  }
+
+  private static Cursors cursorOf(String author) {
+    return Cursors.newBuilder()
+        .setConversation(PAD)
+        .addCursors(Cursor.newBuilder().setAuthor(author).setWriter(7))
+        .build();
+  }
+
+  private static List<String> authors(OpenConversation conversation) {
+    return conversation.cursors().stream().map(cursor -> cursor.writer().author()).toList();
+  }
+
+  private List<Long> logIndexes() {
+    return federation.domains().stream()
+        .map(domain -> domain.leader().domain().inspector().status().counters().appliedIndex())
+        .toList();
+  }
+}

@@ -1,0 +1,110 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.text;
+import static org.lattice.simulation.User.type;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.document.Attributes;
+import org.lattice.document.LocalConversation;
+import org.lattice.document.Span;
+import org.lattice.domain.program.Change;
+import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.Reads;
+import org.lattice.domain.program.Write;
+
+class ProgramTest {
+  private static final String BOT = "bot@b.test";
+
+  private final Federation federation = Federation.of(1, "a.test", "b.test");
+  private final OpenConversation alice =
+      federation.user("alice@a.test").create("pad", ">", List.of(BOT));
+  private final String token = federation.account(BOT).token();
+
+  @Test
+  void aWriteThatIsRacedAndRepeatedThroughFailoversAppliesOnce() {
+    Random random = new Random(1);
+    federation.runFor(ofSeconds(1));
+    for (int round = 0; round < 12; round++) {
+      String key = "key" + round;
+      List<CompletableFuture<Outcome>> tries = new ArrayList<>();
+      for (SimulatedNode node : federation.domain("b.test").nodes()) {
+        tries.add(post(node, key));
+        type(alice, "x");
+        federation.runFor(ofMillis(random.nextInt(20)));
+      }
+      SimulatedNode victim = federation.domain(round % 2 == 0 ? "a.test" : "b.test").leader();
+      victim.losePower();
+      federation.runFor(ofSeconds(5));
+      victim.restart();
+      federation.await("it is back", victim::isServing);
+
+      Outcome last = await(post(federation.domain("b.test").nodes().get(round % 3), key));
+
+      assertThat(last).isInstanceOf(Outcome.Saved.class);
+      assertThat(tries)
+          .filteredOn(earlier -> earlier.state() == Future.State.SUCCESS)
+          .isNotEmpty()
+          .allMatch(earlier -> earlier.join().equals(last));
+    }
+    federation.await("alice has it all", () -> alice.version() >= 1 + 12 * 4);
+    federation.runFor(ofSeconds(5));
+    assertThat(alice.document().messageCount()).isEqualTo(1 + 12);
+  }
+
+  @Test
+  void aRepeatFindsItsAnswerAnywhereInALongHistory() {
+    SimulatedNode node = federation.domain("b.test").leader();
+    List<Outcome> first = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      federation.runFor(ofSeconds(1));
+      first.add(await(post(node, "key" + i)));
+      typeMany(700);
+    }
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(await(post(node, "key" + i))).isEqualTo(first.get(i));
+    }
+  }
+
+  @Test
+  void earlierVersionsCanBeReadInAnyOrder() throws Exception {
+    typeMany(1500);
+
+    for (int version : new int[] {700, 1200, 1, 1501, 1200, 513}) {
+      Reads.Snapshot at =
+          federation
+              .domain("b.test")
+              .call(domain -> new Reads(domain, BOT).at(alice.id(), version));
+      assertThat(LocalConversation.load(BOT, at.content()).text(User.FIRST_MESSAGE))
+          .isEqualTo(text(alice).substring(0, version));
+    }
+  }
+
+  private void typeMany(int keys) {
+    for (int i = 0; i < keys; i++) {
+      type(alice, Character.toString('a' + i % 26));
+    }
+    federation.runFor(ofSeconds(8));
+  }
+
+  private CompletableFuture<Outcome> post(SimulatedNode node, String key) {
+    Write write =
+        new Write(node.domain(), node.process(), new Write.Caller(BOT, token, key, 60_000));
+    List<Span> text = List.of(new Span(key, Attributes.NONE));
+    return write.apply(alice.id(), new Change.Plain(Change.post(write.messageId(), 0, text)));
+  }
+
+  private Outcome await(CompletableFuture<Outcome> outcome) {
+    federation.await("the write is answered", outcome::isDone);
+    return outcome.join();
+  }
+}
