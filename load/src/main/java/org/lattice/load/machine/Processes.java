@@ -25,6 +25,7 @@ final class Processes {
   private static final List<String> WORKER_FLAGS =
       List.of(
           "-XX:+UseZGC",
+          "-XX:ErgoHeapSizeLimit=16g",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+PerfDisableSharedMem",
