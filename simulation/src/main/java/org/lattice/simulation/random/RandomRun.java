@@ -19,7 +19,7 @@ import org.lattice.simulation.check.Trace;
 /** One seed: users work while faults strike; then the faults end, and everything must converge. */
 public final class RandomRun {
   private static final List<String> NAMES = List.of("a.test", "b.test", "c.test", "d.test");
-  private static final int STEPS = 160;
+  private static final int STEPS = 200;
 
   /** Idle hours cost as much as several whole runs, so few seeds have them. */
   private static final int SEEDS_PER_LONG_OUTAGE = 100;
@@ -89,7 +89,7 @@ public final class RandomRun {
     crowd.gather();
     Nemesis nemesis = new Nemesis(world);
     int stepsPerFault = dice.scaled(3, 15);
-    int longestGapMillis = dice.scaled(200, 4000);
+    int longestGapMillis = dice.scaled(500, 10_000);
     int outageStep = dice.oneIn(SEEDS_PER_LONG_OUTAGE) ? dice.between(0, STEPS - 1) : -1;
     for (int step = 0; step < STEPS; step++) {
       crowd.act();
