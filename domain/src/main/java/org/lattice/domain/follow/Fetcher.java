@@ -31,6 +31,7 @@ import org.lattice.protocol.proto.FederationProto.History;
  * Each conversation moves alone, so a lost or bad segment holds up no other.
  */
 public final class Fetcher {
+  private static final int MOST_SIGNER_WAITS = 4;
   private static final int SMALL_SEGMENT_BYTES = 4 << 10;
   private static final long LONGEST_RETRY_NANOS = 30 * SECOND;
 
@@ -276,7 +277,7 @@ public final class Fetcher {
     if (awaitingSigners.isEmpty()) {
       office
           .loop()
-          .schedule(link.timeoutNanos() * (link.reachable() ? 2 : 50), this::signersArrived);
+          .schedule(link.timeoutNanos() * (link.reachable() ? 2 : 50), this::signersOverdue);
     }
     awaitingSigners.add(lack);
     for (ByteString id : unknown) {
@@ -285,6 +286,20 @@ public final class Fetcher {
         link.expectReply();
       }
     }
+  }
+
+  /**
+   * The peer may never know a signer: one node signed with a key that was then replaced, and that
+   * node no longer leads. So a segment waits only so long, and is then pulled again, signed afresh.
+   */
+  private void signersOverdue() {
+    for (Lack lack : awaitingSigners) {
+      if (link.reachable() && !lack.arrived.isEmpty() && ++lack.signerWaits >= MOST_SIGNER_WAITS) {
+        lack.signerWaits = 0;
+        holding.release(lack.arrived.pollFirstEntry().getValue());
+      }
+    }
+    signersArrived();
   }
 
   private void fail(Lack lack, String problem) {

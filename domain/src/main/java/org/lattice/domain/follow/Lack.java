@@ -37,6 +37,9 @@ final class Lack {
   boolean waitingOnTimer;
   int failures;
 
+  /** How often its next segment has waited in vain for signer info. */
+  int signerWaits;
+
   /** The log records that it is stuck, so it will be retried after any restart. */
   boolean recorded;
 

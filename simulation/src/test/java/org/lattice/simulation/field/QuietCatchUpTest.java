@@ -13,6 +13,7 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
 import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.simulation.SimulatedNode;
 import org.lattice.simulation.Story;
 import org.lattice.simulation.User;
 
@@ -80,6 +81,22 @@ class QuietCatchUpTest extends Story {
     federation.heal(B);
 
     awaitText(alice, ">bye");
+  }
+
+  @Test
+  void aPushSignedWithAKeyThatTheNextLeaderNeverUsedIsFetchedAgain() {
+    converge();
+    federation.relay().intercept(parcel -> !parcel.from().equals(B));
+    var _ = federation.trust().rotate(A);
+    type(alice, "rotated");
+    federation.runFor(ofMillis(200));
+    var _ = federation.trust().rotate(A);
+    SimulatedNode signer = federation.domain(A).leader();
+    signer.kill();
+    federation.relay().intercept(_ -> true);
+
+    awaitText(bob, ">rotated");
+    signer.restart();
   }
 
   private void losingWhatTheHostSends(Runnable edit) {
