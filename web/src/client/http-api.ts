@@ -5,6 +5,7 @@ import { UpdateSchema } from "./generated/lattice/client_pb";
 
 /** For a response's headers. Its body may take as long as it needs. */
 const ANSWER_TIMEOUT_MS = 15_000;
+const CHECK_MS = 1000;
 
 export interface Credentials {
   readonly address: string;
@@ -41,6 +42,8 @@ export interface TokenInfo {
   readonly id: string;
   readonly label: string;
   readonly createdMs: number;
+  /** Whether it is the token that asked. */
+  readonly current: boolean;
 }
 
 export type ExportFormat = "markdown" | "html" | "history";
@@ -149,12 +152,17 @@ export class HttpApi {
     if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
     if (call.body) headers.set("Content-Type", "application/json");
     const abort = new AbortController();
-    const timer = setTimeout(() => abort.abort(), ANSWER_TIMEOUT_MS);
+    const [inUse, startMs] = [this.nodes()[0], Date.now()];
+    // The socket's heartbeats find a dead node long before a request would time out.
+    const timer = setInterval(() => {
+      const abandoned = node === inUse && this.nodes()[0] !== inUse;
+      if (abandoned || Date.now() - startMs > ANSWER_TIMEOUT_MS) abort.abort();
+    }, CHECK_MS);
     try {
       const body = call.body && JSON.stringify(call.body);
       return await fetch(url, { method: call.method, headers, body, signal: abort.signal });
     } finally {
-      clearTimeout(timer);
+      clearInterval(timer);
     }
   }
 }

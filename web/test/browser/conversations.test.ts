@@ -1,6 +1,7 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { HttpApi } from "../../src/client";
+import { typeAt } from "../support/documents";
 import {
   ALICE,
   BOB,
@@ -40,6 +41,25 @@ test("the inbox shows what is new, and search finds the message", async () => {
   await expect.poll(() => bob.page.locator(".entry").count()).toBe(1);
   await entry.click();
   await bob.page.locator("article", { hasText: word }).waitFor();
+});
+
+test("coming back marks the messages that others have changed", async () => {
+  const conversation = await startConversation([BOB], (edits) => {
+    edits.post("Old");
+    edits.post("Changed");
+  });
+  const bob = await Person.arrive(BOB, "");
+  const entry = bob.page.locator(`a[href^="#/${conversation.id}"]`);
+  await Promise.all([bob.page.waitForResponse(/\/read$/), entry.click()]);
+  await bob.page.goto("/#/");
+  conversation.edit((edits) =>
+    typeAt(7, " since")(edits, edits.document.messages[1] ?? expect.unreachable()),
+  );
+  await expect.poll(() => entry.innerText()).toMatch(/Changed since\s+1\s+unread/);
+  await entry.click();
+  await expect
+    .poll(() => bob.page.locator("article.unread .text").allInnerTexts())
+    .toEqual(["Changed since"]);
 });
 
 test("threads, inline replies, the summary and deleting", async () => {

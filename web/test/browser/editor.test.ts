@@ -150,6 +150,31 @@ test("remote edits during composition", async () => {
   await alice.sees("The big city is 東京!.\nSecond line", "Other message");
 });
 
+test("composition can start a new message", async () => {
+  const { bob, stored } = await bobComposes();
+  const inputMethod = await bob.context.newCDPSession(bob.page);
+  for (const text of ["ㅎ", "하", "한"]) {
+    await inputMethod.send("Input.imeSetComposition", { text, selectionStart: 1, selectionEnd: 1 });
+    await expect.poll(stored).toBe(text);
+  }
+  await inputMethod.send("Input.insertText", { text: "한" });
+  await bob.type("!");
+  await expect.poll(stored).toBe("한!");
+});
+
+test("a very long paragraph edits and copies as one", async () => {
+  const text = `${"word ".repeat(399)}edge next ${"more ".repeat(3000)}end`;
+  const conversation = await startConversation([BOB], (edits) => edits.post(text));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.point(0, "edge next");
+  await bob.press(...Array<string>(4).fill("ArrowLeft"), "Backspace");
+  await bob.type("-");
+  const edited = text.replace("edge next", "edge-next");
+  await expect.poll(() => conversation.document?.messages[0]?.text === edited).toBe(true);
+  await bob.press("Control+a", "Control+c");
+  expect(await bob.page.evaluate(() => navigator.clipboard.readText())).toBe(edited);
+});
+
 test("emoji next to emoji", async () => {
   const { id } = await startConversation([BOB], (edits) => edits.post("a😀b🇯🇵👨‍👩‍👧c"));
   const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];

@@ -2,7 +2,7 @@
 // test-output/.
 import axe from "axe-core";
 import { expect, test } from "vitest";
-import { ALICE, BOB, CAROL } from "../support/federation";
+import { ALICE, BOB, CAROL, clientOf, saved } from "../support/federation";
 import { Person } from "../support/person";
 
 async function inspect(person: Person, name: string): Promise<void> {
@@ -15,16 +15,36 @@ async function inspect(person: Person, name: string): Promise<void> {
   expect.soft(problems).toEqual([]);
 }
 
+const EARLIER = [
+  [ALICE, "On-call handover", "Quiet night. One disk alert on db-3, cleared."],
+  [CAROL, "Postmortem: DNS outage", "The timeline is drafted. Please check your parts."],
+  [BOB, "Gateway certificate renewal", "The new chain goes live on Thursday."],
+] as const;
+
+async function fillInbox(): Promise<void> {
+  for (const [author, title, text] of EARLIER) {
+    const conversation = (await clientOf(author)).create();
+    conversation.edit((edits) => {
+      edits.setAttribute("title", title);
+      if (author !== ALICE) edits.setParticipant(ALICE, "editor");
+      edits.post(text);
+    });
+    await saved(conversation);
+  }
+}
+
 test("an incident, in light, in dark and on a phone", async () => {
   const alice = await Person.arrive(ALICE, "", {
     signedOut: true,
-    viewport: { width: 1280, height: 900 },
+    viewport: { width: 1280, height: 720 },
   });
   await alice.reads("Sign in to alpha.test");
   await inspect(alice, "sign-in");
   await alice.signIn();
   await alice.reads("Work it out together");
   await inspect(alice, "welcome");
+
+  await fillInbox();
 
   // From here on, Alice uses only the keyboard.
   await alice.press("c");
@@ -80,6 +100,20 @@ test("an incident, in light, in dark and on a phone", async () => {
   await bob.reads("Please do.");
   await alice.press("Escape", "?");
   await inspect(alice, "shortcuts");
+  await alice.press("Escape");
+  await alice.choose("Account and settings", "Tokens and sign-ins");
+  await alice.reads("This browser");
+  await inspect(alice, "tokens");
+  await alice.press("Escape");
+  await alice.choose(1, "Reply privately");
+  await inspect(alice, "private-reply-dialog");
+  await alice.press("Enter");
+  await alice.reads("Only the people here");
+  await alice.type("Can we mention your pool size in the postmortem?");
+  await bob.page.locator(".private-reply", { hasText: "postmortem?" }).waitFor();
+  await alice.page.getByLabel("Search").fill("pool");
+  await alice.page.locator(".entry", { hasText: "Our connection pool" }).first().waitFor();
+  await inspect(alice, "private-reply-and-search");
 
   await bob.button("People: 3").click();
   await inspect(bob, "people-dark");

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { Status_State } from "../../src/client/generated/lattice/client_pb";
 import { ALICE, BOB, CAROL, freeze, homeOf, saved, startConversation } from "../support/federation";
 import { Person } from "../support/person";
 
@@ -101,6 +102,7 @@ test("someone removed with unsent edits is told, and can copy them", async () =>
     "My careful analysis.",
   );
   await bob.button("Discard").click();
+  await bob.button("Discard for good").click();
   await bob.reads("There is none left");
 });
 
@@ -124,7 +126,25 @@ test("after a refusal the text is kept, and typing carries on in the same messag
   await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. Again.");
   expect(await bob.page.locator(".kept-text").allInnerTexts()).toEqual(["Refused."]);
   await bob.button("Discard").click();
+  await bob.button("Discard for good").click();
   await bob.hasStatus("Saved");
+});
+
+test("the page says when its server is catching up, or has stopped a conversation", async () => {
+  const { id } = await startWith(BOB);
+  const bob = await Person.arrive(BOB, id, { cuttable: true });
+  const tell = (state: Status_State, reason = "") =>
+    bob.hear({
+      case: "status",
+      value: { conversation: id, state, version: 1200n, target: 40_000n, reason },
+    });
+  tell(Status_State.CATCHING_UP);
+  await bob.reads("1,200 of 40,000 edits");
+  await bob.screenshot("catching-up");
+  tell(Status_State.STOPPED, "The host is recovering from a backup.");
+  await bob.reads("The host is recovering from a backup.");
+  tell(Status_State.LIVE);
+  await expect.poll(() => bob.page.locator(".notice").count()).toBe(0);
 });
 
 test("when its node stops answering, the page carries on through another", async () => {

@@ -4,7 +4,11 @@ import type { Socket } from "../../src/client";
 import * as wire from "../../src/client/generated/lattice/client_pb";
 import { type Delta, DeltaSchema } from "../../src/client/generated/lattice/document_pb";
 
-type ServerKind = NonNullable<MessageInitShape<typeof wire.ServerMessageSchema>["kind"]>;
+export type ServerKind = NonNullable<MessageInitShape<typeof wire.ServerMessageSchema>["kind"]>;
+
+export function frameOf(kind: ServerKind): Uint8Array {
+  return toBinary(wire.ServerFrameSchema, create(wire.ServerFrameSchema, { messages: [{ kind }] }));
+}
 
 /** The far end of one socket, which does only what a test tells it to. */
 export class FakeNode implements Socket {
@@ -32,11 +36,7 @@ export class FakeNode implements Socket {
   }
 
   tell(kind: ServerKind): void {
-    const frame = toBinary(
-      wire.ServerFrameSchema,
-      create(wire.ServerFrameSchema, { messages: [{ kind }] }),
-    );
-    this.events.emit("message", { data: frame.slice().buffer });
+    this.events.emit("message", { data: frameOf(kind).slice().buffer });
   }
 
   addEventListener(type: string, listener: (event: { data: unknown }) => void): void {

@@ -6,8 +6,10 @@ import {
   chromium,
   type Locator,
   type Page,
+  type WebSocketRoute,
 } from "playwright-core";
 import { afterAll, expect, onTestFinished } from "vitest";
+import { frameOf, type ServerKind } from "./fake-node";
 import { credentialsOf, homeOf, passwordOf } from "./federation";
 
 let browser: Promise<Browser> | undefined;
@@ -30,6 +32,7 @@ export interface Options extends BrowserContextOptions {
 export class Person {
   /** While false, a cuttable person's sockets carry nothing, and nobody is told. */
   linked = true;
+  private socket: WebSocketRoute | undefined;
 
   private constructor(
     readonly address: string,
@@ -182,6 +185,11 @@ export class Person {
     await this.press("Control+v");
   }
 
+  /** Gives a cuttable person a message as if from their server. */
+  hear(kind: ServerKind): void {
+    this.socket?.send(Buffer.from(frameOf(kind)));
+  }
+
   async screenshot(name: string): Promise<void> {
     await this.page.screenshot({
       path: `test-output/${name}.png`,
@@ -191,6 +199,7 @@ export class Person {
 
   private async interceptSockets(): Promise<void> {
     await this.context.routeWebSocket(/./, (socket) => {
+      this.socket = socket;
       const server = socket.connectToServer();
       // A socket that has lost a message stays dead, as a real one would.
       let alive = true;

@@ -179,6 +179,14 @@ test("never applies an update that skips a version", async () => {
   ]);
 });
 
+test("loads afresh after a change that it cannot apply", () => {
+  node().tell({
+    case: "update",
+    value: { conversation: ID, version: 2n, changes: [{ ops: [{}] }] },
+  });
+  expect([conversation.access, conversation.version]).toEqual(["loading", 1]);
+});
+
 test("splits a large paste into deltas that the host takes", async () => {
   conversation.edit((edits) => typeAt(1, "😀".repeat(200_000))(edits, message()));
   await tick();

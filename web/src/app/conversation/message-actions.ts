@@ -75,7 +75,8 @@ export class MessageActions {
     else addEventListener("pointerup", () => setTimeout(() => this.tidy(message)), { once: true });
   }
 
-  private leave(): void {
+  /** Moves the focus from a message to the list. */
+  leave(): void {
     this.stage.list?.scroller.focus({ preventScroll: true });
     getSelection()?.removeAllRanges();
     this.stage.deactivate();

@@ -139,7 +139,11 @@ function Actions({ stage, message, isSummary, canEdit }: RowProps) {
       label: "Delete",
       icon: Trash,
       danger: true,
-      run: () => confirmThen(question, () => stage.actions.delete(message)),
+      run: () =>
+        confirmThen(question, () => {
+          stage.actions.delete(message);
+          stage.actions.leave();
+        }),
     },
   ];
   return (

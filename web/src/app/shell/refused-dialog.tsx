@@ -1,3 +1,4 @@
+import { useState } from "preact/hooks";
 import type { Recoverable } from "../account/refused-texts";
 import { useSession } from "../account/session";
 import { Dialog } from "../ui/dialog";
@@ -5,6 +6,9 @@ import { messageTime } from "../ui/times";
 import { copyText, toastError } from "../ui/toasts";
 
 export function RefusedItem({ kept }: { kept: Recoverable }) {
+  // This may be the only copy, so one stray click must not lose it.
+  const [sure, setSure] = useState(false);
+  const discard = () => (sure ? void kept.discard().catch(toastError) : setSure(true));
   return (
     <section class="refused" aria-label={`Text refused at ${messageTime(kept.timeMs)}`}>
       <p>
@@ -15,8 +19,12 @@ export function RefusedItem({ kept }: { kept: Recoverable }) {
       </pre>
       <div class="buttons">
         <time class="note">{messageTime(kept.timeMs)}</time>
-        <button class="button" onClick={() => void kept.discard().catch(toastError)}>
-          Discard
+        <button
+          class={sure ? "button danger" : "button"}
+          onClick={discard}
+          onBlur={() => setSure(false)}
+        >
+          {sure ? "Discard for good" : "Discard"}
         </button>
         <button class="button primary" onClick={() => copyText(kept.text)}>
           Copy text

@@ -38,7 +38,11 @@ export function SignIn() {
       <form class="stack" onSubmit={submit}>
         <img src="/favicon.svg" alt="" width="44" height="44" />
         <h1>Sign in to {domain || "Lattice"}</h1>
-        <p class="note">Live conversations across organisations.</p>
+        <p class="note">
+          {currentAddress.value
+            ? "You are signed out."
+            : "Live conversations across organisations."}
+        </p>
         <label>
           Name
           <input

@@ -50,10 +50,14 @@ export function TokensDialog() {
         </div>
       )}
       <ul class="people" aria-label="Tokens">
-        {tokens.map(({ id, label, createdMs }) => (
+        {tokens.map(({ id, label, createdMs, current }) => (
           <li key={id}>
             <span class="grow">
-              {label} <small>{messageTime(createdMs)}</small>
+              {label}{" "}
+              <small>
+                {messageTime(createdMs)}
+                {current && " · This browser"}
+              </small>
             </span>
             <button
               class="button"

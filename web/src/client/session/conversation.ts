@@ -1,6 +1,7 @@
 import { decodeChange } from "../document/codec";
 import { Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
+import type { Change } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
 import { Listeners } from "./listeners";
@@ -139,17 +140,13 @@ export class Conversation {
       this.reload();
       return;
     }
-    for (const change of changes.map(decodeChange)) {
-      const mine = change.author === this.parts.address;
-      if (mine) this.parts.outbox.saved(change.writer, change.number);
-      if (mine && change.writer === this.writer.id) {
-        document.confirm(this.writer.confirm(change.number), change.timeMs);
-      } else {
-        const end = document.applyRemote(change);
-        if (end && !mine) this.presence.edited(change, end);
-      }
+    try {
+      for (const change of changes) this.apply(document, decodeChange(change));
+      this.head = { version: Number(version), hash: hash.slice() };
+    } catch {
+      // The document is now at no version, so nothing more may be based on it.
+      this.reload();
     }
-    this.head = { version: Number(version), hash: hash.slice() };
   }
 
   receiveCursors({ cursors }: wire.Cursors): void {
@@ -189,6 +186,17 @@ export class Conversation {
   close(): void {
     this.stop();
     this.parts.send({ case: "close", value: this.id });
+  }
+
+  private apply(document: LocalDocument, change: Change): void {
+    const mine = change.author === this.parts.address;
+    if (mine) this.parts.outbox.saved(change.writer, change.number);
+    if (mine && change.writer === this.writer.id) {
+      document.confirm(this.writer.confirm(change.number), change.timeMs);
+    } else {
+      const end = document.applyRemote(change);
+      if (end && !mine) this.presence.edited(change, end);
+    }
   }
 
   private reload(): void {
