@@ -20,6 +20,7 @@ import org.lattice.network.NettyLoop;
 /** Someone at a keyboard, through the real client library. Conversations have one message. */
 final class User implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration POLL = Duration.ofMillis(2);
   private static final long MESSAGE = 1;
 
   private final NettyLoop loop = new NettyLoop("user", Throwable::printStackTrace);
@@ -63,7 +64,7 @@ final class User implements AutoCloseable {
   }
 
   private void until(BooleanSupplier condition) {
-    await().atMost(PATIENCE).until(() -> loop.call(condition::getAsBoolean));
+    await().atMost(PATIENCE).pollInterval(POLL).until(() -> loop.call(condition::getAsBoolean));
   }
 
   final class Page {
@@ -78,9 +79,26 @@ final class User implements AutoCloseable {
       return this;
     }
 
+    /** Each character is a version of its own. */
+    Page typeOneByOne(int count) {
+      loop.call(
+          () -> {
+            for (int i = 0; i < count; i++) {
+              conversation.edit(editor -> editor.insert(MESSAGE, 0, "x"));
+              conversation.endDelta();
+            }
+            return count;
+          });
+      return this;
+    }
+
     Page awaitSaved() {
       until(() -> conversation.saveState() == SaveState.SAVED);
       return this;
+    }
+
+    void close() {
+      loop.execute(conversation::close);
     }
 
     void awaitText(String expected) {

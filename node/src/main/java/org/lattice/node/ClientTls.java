@@ -38,17 +38,22 @@ public final class ClientTls {
       return List.of(new KeysFolder(config.paths().keys()).root());
     }
     // The chain is included for an organisation's own authority, which Java may not know.
-    Path chain = certificate.chain();
-    try (InputStream in = Files.newInputStream(chain)) {
+    List<X509Certificate> all = new ArrayList<>(read(certificate.chain()));
+    try {
       var system = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       system.init((KeyStore) null);
-      List<X509Certificate> all =
-          new ArrayList<>(
-              List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
-      CertificateFactory.getInstance("X.509")
-          .generateCertificates(in)
-          .forEach(each -> all.add((X509Certificate) each));
+      all.addAll(List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
       return all;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot read Java's trusted certificates", e);
+    }
+  }
+
+  static List<X509Certificate> read(Path chain) throws IOException {
+    try (InputStream in = Files.newInputStream(chain)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
     } catch (GeneralSecurityException e) {
       throw new IOException(chain + ": " + e.getMessage(), e);
     }

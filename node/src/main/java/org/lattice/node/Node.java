@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
@@ -102,7 +103,15 @@ final class Node {
     UserApi.addTo(router, loop, domain, signIn);
     AdminApi.addTo(
         router,
-        new Machinery(config, loop, domain, log, siblings, relay, server.traffic(), keys::problem),
+        new Machinery(
+            config,
+            loop,
+            domain,
+            log,
+            siblings,
+            relay,
+            server.traffic(),
+            () -> keys.problems(Instant.now())),
         passwords);
     String web = System.getProperty("lattice.web");
     if (web != null) {

@@ -1,5 +1,6 @@
 package org.lattice.node;
 
+import com.google.common.net.InetAddresses;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -80,6 +81,9 @@ public record NodeConfig(
     List<Member> nodes = new ArrayList<>();
     for (ConfigFile table : file.tables("nodes")) {
       Member node = new Member(readUrl(table, tls), table.address("address"));
+      if (!tls && !isLoopback(node.url().getHost())) {
+        throw table.error("url", "must be on loopback when tls is false");
+      }
       if (nodes.stream().anyMatch(other -> other.url().equals(node.url()))) {
         throw table.error("url", "is the same as an earlier node's");
       }
@@ -92,6 +96,12 @@ public record NodeConfig(
       throw file.error("nodes", "must list three nodes, or one for a trial, not " + nodes.size());
     }
     return List.copyOf(nodes);
+  }
+
+  private static boolean isLoopback(String host) {
+    return host.equals("localhost")
+        || (InetAddresses.isUriInetAddress(host)
+            && InetAddresses.forUriString(host).isLoopbackAddress());
   }
 
   private static URI readUrl(ConfigFile table, boolean tls) throws ConfigException {

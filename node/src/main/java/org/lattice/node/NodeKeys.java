@@ -8,6 +8,9 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -25,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class NodeKeys {
   private static final Logger LOG = LoggerFactory.getLogger(NodeKeys.class);
   private static final long RELOAD_SECONDS = 5;
+  private static final Duration EXPIRY_WARNING = Duration.ofDays(14);
 
   private final NodeConfig config;
   private final FileKeyring keyring;
@@ -32,6 +36,7 @@ final class NodeKeys {
 
   private volatile @Nullable SslContext forClients;
   private volatile @Nullable String problem;
+  private volatile long certificateExpiresMillis = Long.MAX_VALUE;
   private List<FileTime> certificateTimes = List.of();
 
   NodeKeys(NodeConfig config) throws IOException {
@@ -69,9 +74,29 @@ final class NodeKeys {
     return tls == null ? null : () -> Objects.requireNonNull(forClients);
   }
 
-  /** Why the files as they are now cannot be used. */
-  @Nullable String problem() {
-    return problem;
+  /** Files that cannot be used, and whatever is about to expire. */
+  List<String> problems(Instant now) {
+    List<String> problems = new ArrayList<>();
+    String unusable = problem;
+    if (unusable != null) {
+      problems.add(unusable);
+    }
+    long signing =
+        keyring.keys().stream().mapToLong(key -> key.signer().notAfterMillis()).max().orElse(0);
+    checkExpiry(problems, "the signing key (lattice keys rotate)", signing, now);
+    if (tls != null) {
+      checkExpiry(
+          problems, "this node's certificate (lattice keys issue)", tls.expiresMillis(), now);
+    }
+    checkExpiry(problems, "the certificate for users", certificateExpiresMillis, now);
+    return problems;
+  }
+
+  private static void checkExpiry(List<String> problems, String what, long millis, Instant now) {
+    Instant expiry = Instant.ofEpochMilli(millis);
+    if (expiry.isBefore(now.plus(EXPIRY_WARNING))) {
+      problems.add(what + (expiry.isBefore(now) ? " expired at " : " expires at ") + expiry);
+    }
   }
 
   void followChanges() {
@@ -81,7 +106,7 @@ final class NodeKeys {
             .scheduleWithFixedDelay(this::reload, RELOAD_SECONDS, RELOAD_SECONDS, SECONDS);
   }
 
-  private void reload() {
+  void reload() {
     try {
       boolean changed = keyring.reload();
       changed |= tls != null && tls.reload();
@@ -110,7 +135,11 @@ final class NodeKeys {
       return false;
     }
     try {
-      forClients = build(SslContextBuilder.forServer(files.chain().toFile(), files.key().toFile()));
+      SslContext context =
+          build(SslContextBuilder.forServer(files.chain().toFile(), files.key().toFile()));
+      certificateExpiresMillis =
+          ClientTls.read(files.chain()).getFirst().getNotAfter().toInstant().toEpochMilli();
+      forClients = context;
     } catch (IllegalArgumentException | IOException e) {
       throw new IOException(
           "%s and %s are not a certificate chain and its key: %s"

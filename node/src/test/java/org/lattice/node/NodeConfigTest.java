@@ -16,12 +16,18 @@ import org.lattice.platform.local.DataFolder;
 class NodeConfigTest {
   @TempDir Path dir;
 
-  private NodeConfig exampleWith(String before, String after) throws Exception {
+  private static String example() throws Exception {
     String page = Files.readString(Path.of("../docs/configuration.md"));
     int start = page.indexOf("domain =");
-    String example = page.substring(start, page.indexOf("```", start));
-    return NodeConfig.read(
-        Files.writeString(dir.resolve("node.toml"), example.replace(before, after)));
+    return page.substring(start, page.indexOf("```", start));
+  }
+
+  private NodeConfig read(String text) throws Exception {
+    return NodeConfig.read(Files.writeString(dir.resolve("node.toml"), text));
+  }
+
+  private NodeConfig exampleWith(String before, String after) throws Exception {
+    return read(example().replace(before, after));
   }
 
   @Test
@@ -50,6 +56,13 @@ class NodeConfigTest {
   void aMistakeIsNamedWithItsLine(String before, String after, String message) {
     assertThatThrownBy(() -> exampleWith(before, after))
         .hasMessageContaining("node.toml" + message);
+  }
+
+  @Test
+  void plainTextIsOnlyForLoopback() throws Exception {
+    String text =
+        example().replace("https:", "http:").replace("\n\n[listen]", "\ntls = false\n[listen]");
+    assertThatThrownBy(() -> read(text)).hasMessageContaining(":11: nodes.url must be on loopback");
   }
 
   @Test

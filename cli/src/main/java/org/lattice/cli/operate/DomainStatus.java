@@ -138,8 +138,8 @@ record DomainStatus(String domain, List<Answer> nodes) {
       text.append('\n').append(stopped);
     }
     if (!leader.unreported().isEmpty()) {
-      text.append("\nRestored from a backup. Conversations shared with these domains take no edits")
-          .append(" until they report,\nor until lattice end-recovery: ")
+      text.append("\nRestored from a backup. Our conversations take no edits")
+          .append(" until these domains report,\nor until lattice end-recovery: ")
           .append(String.join(", ", leader.unreported()))
           .append('\n');
     }

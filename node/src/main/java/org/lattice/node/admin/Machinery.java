@@ -1,7 +1,7 @@
 package org.lattice.node.admin;
 
+import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.lattice.domain.Domain;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.NodeConfig;
@@ -19,4 +19,4 @@ public record Machinery(
     TcpSiblings siblings,
     RelayClient relay,
     Traffic traffic,
-    Supplier<@Nullable String> keysProblem) {}
+    Supplier<List<String>> keyProblems) {}

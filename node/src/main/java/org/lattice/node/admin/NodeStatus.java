@@ -20,6 +20,7 @@ public record NodeStatus(
     int leader,
     boolean leading,
     boolean serving,
+    boolean relayConnected,
     String state,
     List<String> problems,
     Inspector.Counters counters,
@@ -37,6 +38,7 @@ public record NodeStatus(
         status.log().leader(),
         status.log().leading(),
         status.log().serving(),
+        node.relay().problem() == null,
         status.log().state(),
         problemsOf(node),
         status.counters(),
@@ -57,10 +59,7 @@ public record NodeStatus(
     if (relay != null) {
       problems.add("not connected to the relay: " + relay);
     }
-    String keys = node.keysProblem().get();
-    if (keys != null) {
-      problems.add("keys: " + keys);
-    }
+    problems.addAll(node.keyProblems().get());
     return problems;
   }
 }

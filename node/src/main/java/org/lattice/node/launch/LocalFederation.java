@@ -58,7 +58,7 @@ public final class LocalFederation implements AutoCloseable {
     }
   }
 
-  /** Returns once every node serves clients. */
+  /** Returns once every node serves clients and has reached the relay. */
   public static LocalFederation start(Options options) throws IOException, InterruptedException {
     Layout layout =
         Layout.loopback(
@@ -74,10 +74,8 @@ public final class LocalFederation implements AutoCloseable {
         process.start();
       }
       for (LocalNode node : federation.nodes()) {
-        node.awaitReady();
-      }
-      for (ManagedProcess shard : federation.relay) {
-        shard.checkRunning();
+        node.awaitReady(federation.processes());
+        node.awaitRelay(federation.processes());
       }
       return federation;
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -41,9 +41,28 @@ public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient a
 
   /** Waits until the node serves clients, for which its siblings must be running too. */
   public void awaitReady() throws IOException, InterruptedException {
+    awaitReady(List.of(process));
+  }
+
+  void awaitReady(List<ManagedProcess> needed) throws IOException, InterruptedException {
+    await(admin::ready, needed);
+  }
+
+  void awaitRelay(List<ManagedProcess> needed) throws IOException, InterruptedException {
+    await(() -> admin.status().relayConnected(), needed);
+  }
+
+  private interface Condition {
+    boolean holds() throws IOException;
+  }
+
+  private void await(Condition condition, List<ManagedProcess> needed)
+      throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(READY_TIMEOUT);
-    while (!admin.ready()) {
-      process.checkRunning();
+    while (!condition.holds()) {
+      for (ManagedProcess each : needed) {
+        each.checkRunning();
+      }
       if (Instant.now().isAfter(deadline)) {
         throw new IOException(url() + " did not become ready; see " + process.log());
       }
