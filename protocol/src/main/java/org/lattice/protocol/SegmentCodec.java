@@ -117,6 +117,9 @@ final class SegmentCodec {
       long number = in.getAfter();
       ByteString hash = in.getAfterHash();
       for (SignedEntry signed : run.getEntriesList()) {
+        if (!signed.getUnknownFields().isEmpty()) {
+          throw new BadHistoryException("a segment's entry has unknown fields");
+        }
         Entry entry = Entry.parse(signed.getEntry());
         hash = entry.hashAfter(hash);
         versions.add(

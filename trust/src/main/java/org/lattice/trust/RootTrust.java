@@ -3,6 +3,7 @@ package org.lattice.trust;
 import com.google.protobuf.ByteString;
 import java.security.cert.CertificateException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Validity;
@@ -22,6 +23,11 @@ public final class RootTrust implements Trust {
 
   public RootTrust(Roots roots) {
     this.roots = roots;
+  }
+
+  @Override
+  public Set<String> domains() {
+    return roots.byDomain().keySet();
   }
 
   @Override

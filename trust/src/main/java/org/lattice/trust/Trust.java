@@ -1,9 +1,13 @@
 package org.lattice.trust;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
 
 /** Whose signatures count, and when. It needs no private key, so an offline audit can use it. */
 public interface Trust {
+  /** The domains for which a root is trusted. No other can be heard or believed. */
+  Set<String> domains();
+
   /**
    * Parses signer info that chains to a root trusted for its domain, whatever the time. Cheap when
    * repeated.

@@ -2,6 +2,7 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.lattice.document.Names;
@@ -24,9 +25,12 @@ public final class Comparisons implements Ledger.Listener {
   private static final long GAP_NANOS = 500 * MILLI;
   private static final int MOST_WAITING = 4096;
   private static final int MEMBERS_ASKED = 2;
+  private static final int MOST_HEAD_BYTES = 2048;
+  private static final int FAVOURS_PER_HEAD = 8;
 
   private final Office office;
   private final Links links;
+  private final Forks forks;
   private final Alarm alarm;
   private final LinkedHashSet<String> changed = new LinkedHashSet<>();
   private boolean checking;
@@ -34,6 +38,7 @@ public final class Comparisons implements Ledger.Listener {
   public Comparisons(Office office, Links links) {
     this.office = office;
     this.links = links;
+    this.forks = new Forks(office);
     this.alarm = new Alarm(office.loop(), this::next);
   }
 
@@ -45,18 +50,33 @@ public final class Comparisons implements Ledger.Listener {
   }
 
   public void receive(Link link, SignedHead theirs) {
-    if (!Names.isConversation(theirs.getConversation())) {
+    if (theirs.getSerializedSize() > MOST_HEAD_BYTES
+        || !Names.isConversation(theirs.getConversation())
+        || !link.grants(FAVOURS_PER_HEAD)) {
       return;
     }
+    ByteString signer = theirs.getProof().getSigner();
+    if (office.admissions().find(signer) != null) {
+      compare(link, theirs);
+    } else {
+      // A host could otherwise hide a fork by signing each branch with a key of its own.
+      link.out().addSignerRequests(signer);
+      office.loop().schedule(2 * link.timeoutNanos(), () -> compare(link, theirs));
+    }
+  }
+
+  private void compare(Link link, SignedHead theirs) {
     Book book = office.book(theirs.getConversation());
     long version = theirs.getVersion();
     if (!book.hosted()
         && !book.forked()
         && version > 0
         && version <= book.version()
-        && !office.ledger().histories().hashAt(book, version).equals(theirs.getHash())
-        && Screening.reportFork(office, book, theirs)) {
-      link.out().addComparisons(headAfter(book, version - 1));
+        && !office.ledger().histories().hashAt(book, version).equals(theirs.getHash())) {
+      forks.examine(
+          book,
+          new Forks.Conflict(theirs, version, theirs.getHash()),
+          forked -> link.out().addComparisons(headAfter(forked, version - 1)));
     }
   }
 
@@ -87,6 +107,7 @@ public final class Comparisons implements Ledger.Listener {
         office.ledger().documents().of(book).domains().stream()
             .filter(
                 domain -> !domain.equals(book.host()) && !domain.equals(office.ledger().domain()))
+            .filter(office.ledger()::trusts)
             .sorted()
             .toList();
     if (others.isEmpty()) {

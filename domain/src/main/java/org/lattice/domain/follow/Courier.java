@@ -22,6 +22,7 @@ import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.Signatures;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Receipt;
@@ -39,6 +40,7 @@ public final class Courier {
 
   private static final int LIVE_BYTES = 16 << 10;
   private static final int LIVE_RUN = 16;
+  private static final int MOST_REFUSAL_BYTES = 4 << 10;
   private static final int SLICE_DELTAS = 128;
   private static final int WINDOW_DELTAS = 2048;
   private static final long RECEIVED_PATIENCE_NANOS = 2 * SECOND;
@@ -163,32 +165,37 @@ public final class Courier {
     send(lane);
   }
 
-  public void refused(Refusal refusal) {
+  /** Returns false if the refusal cannot be believed, so that the rest need not be checked. */
+  public boolean refused(Refusal refusal) {
     Lane lane = lanes.get(new Key(refusal.getConversation(), Refusals.writer(refusal)));
     if (lane == null || lane.refusalLogged) {
-      return;
+      return true;
+    }
+    if (refusal.getNumber() < 1 || refusal.getSerializedSize() > MOST_REFUSAL_BYTES) {
+      link.blame("sent a malformed refusal");
+      return false;
     }
     Proof proof = refusal.getProof();
     var signer = office.admissions().find(proof.getSigner());
     if (signer == null) {
       link.out().addSignerRequests(proof.getSigner());
-    } else if (office.admissions().vouches(signer, office.loop().wallMillis())
-        && office
-            .ledger()
-            .signers()
-            .signatures()
-            .signed(link.peer(), Leaves.refusal(refusal), proof)) {
-      lane.refusalLogged = true;
-      office
-          .rounds()
-          .add(
-              Command.newBuilder()
-                  .setConversation(refusal.getConversation())
-                  .setRefusal(refusal)
-                  .build());
-    } else {
-      link.blame("sent a refusal without a valid signature");
+      return false;
     }
+    Signatures signatures = office.ledger().signers().signatures();
+    if (!office.admissions().vouches(signer, office.loop().wallMillis())
+        || !signatures.signed(link.peer(), Leaves.refusal(refusal), proof)) {
+      link.blame("sent a refusal without a valid signature");
+      return false;
+    }
+    lane.refusalLogged = true;
+    office
+        .rounds()
+        .add(
+            Command.newBuilder()
+                .setConversation(refusal.getConversation())
+                .setRefusal(refusal)
+                .build());
+    return true;
   }
 
   /** Sends everything again. */

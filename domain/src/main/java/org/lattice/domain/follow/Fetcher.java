@@ -6,10 +6,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
@@ -19,9 +17,11 @@ import org.lattice.domain.ledger.Office;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.History;
 
@@ -31,8 +31,10 @@ import org.lattice.protocol.proto.FederationProto.History;
  * Each conversation moves alone, so a lost or bad segment holds up no other.
  */
 public final class Fetcher {
-  private static final int MOST_SIGNER_WAITS = 4;
+
   private static final int SMALL_SEGMENT_BYTES = 4 << 10;
+  private static final int MOST_LACKS = 65_536;
+  private static final int LOOK_BACKS_PER_SECOND = 32;
   private static final long LONGEST_RETRY_NANOS = 30 * SECOND;
 
   private final Office office;
@@ -42,7 +44,11 @@ public final class Fetcher {
   private final Consumer<Head> reached;
   private final Pulls pulls;
   private final Map<String, Lack> lacks = new LinkedHashMap<>();
-  private final Set<Lack> awaitingSigners = new LinkedHashSet<>();
+  private final SignerWait signerWait;
+  private final Forks forks;
+
+  /** Comparing an old segment with our history may decode a block. */
+  private final Allowance lookBacks;
 
   /** {@code reached} hears the peer's head for each conversation that was inquired about. */
   public Fetcher(Office office, Link link, String host, Holding holding, Consumer<Head> reached) {
@@ -52,6 +58,10 @@ public final class Fetcher {
     this.holding = holding;
     this.reached = reached;
     this.pulls = new Pulls(office.loop(), link, holding, this::answered);
+    this.signerWait = new SignerWait(office.loop(), link, holding, this::drain);
+    this.forks = new Forks(office);
+    this.lookBacks =
+        new Allowance(LOOK_BACKS_PER_SECOND, LOOK_BACKS_PER_SECOND, office.loop().nanos());
   }
 
   /** Takes a pushed segment. Returns false if it cannot even tell which conversation it is for. */
@@ -87,7 +97,7 @@ public final class Fetcher {
 
   /** Asks the peer where a conversation stands, ahead of any backfill. */
   public void inquire(Book book) {
-    if (!book.forked()) {
+    if (!book.forked() && hasRoomFor(book)) {
       Lack lack = lack(book);
       lack.urgent = true;
       lack.inquiry = true;
@@ -112,6 +122,9 @@ public final class Fetcher {
   public void misfit(Book book) {
     Lack lack = lacks.get(book.id());
     if (lack != null) {
+      if (book.hosted() && lack.proposed > book.version()) {
+        link.blame(book.id() + ": the history after version " + book.version() + " does not apply");
+      }
       lack.restart(book);
       retryLater(lack);
     }
@@ -137,12 +150,11 @@ public final class Fetcher {
   }
 
   public void signersArrived() {
-    List<Lack> waiting = List.copyOf(awaitingSigners);
-    awaitingSigners.clear();
-    waiting.forEach(this::drain);
+    signerWait.retryAll();
   }
 
   public void back() {
+    signerWait.back();
     pulls.back();
   }
 
@@ -154,6 +166,11 @@ public final class Fetcher {
 
   public int missing() {
     return lacks.size();
+  }
+
+  /** Whether it takes no more news until it has fetched some. */
+  boolean isFull() {
+    return lacks.size() >= MOST_LACKS;
   }
 
   /** The versions being fetched for someone who waits. */
@@ -183,16 +200,16 @@ public final class Fetcher {
       return "history of another host";
     }
     Book book = office.book(segment.conversation());
-    if (book.forked()) {
+    if (book.forked() || (!live && !hasRoomFor(book))) {
       return null;
     }
     Lack lack = lack(book);
     lack.target = Math.max(lack.target, segment.end());
     Lack.Arrival rival = lack.arrived.get(segment.after());
     if ((rival == null || rival.segment().end() <= segment.end())
-        && (segment.after() <= lack.proposed || holding.hasRoom())) {
-      holding.release(rival);
-      lack.arrived.put(segment.after(), holding.hold(segment, live));
+        && holding.hasRoom(link.peer(), segment.after() <= lack.proposed)) {
+      release(rival);
+      lack.arrived.put(segment.after(), holding.hold(link.peer(), segment, live));
     }
     drain(lack);
     if (live && lack.stalled()) {
@@ -208,7 +225,7 @@ public final class Fetcher {
       Lack.Arrival arrival = lack.arrived.firstEntry().getValue();
       Segment segment = arrival.segment();
       if (office.rounds().busy()
-          && !(arrival.live() && segment.bytes().size() < SMALL_SEGMENT_BYTES)) {
+          && !(arrival.live() && segment.entryBytes() < SMALL_SEGMENT_BYTES)) {
         holding.awaitRound(lack, () -> drain(lack));
         return;
       }
@@ -219,7 +236,8 @@ public final class Fetcher {
       } catch (BadHistoryException e) {
         fail(lack, e.getMessage());
       }
-      holding.release(lack.arrived.pollFirstEntry().getValue());
+      lack.signersAskedNanos = null;
+      release(lack.arrived.pollFirstEntry().getValue());
     }
     if (lack.stalled() && lack.urgent) {
       watchGap(lack);
@@ -238,23 +256,27 @@ public final class Fetcher {
         fresh
             ? segment.hashAt(lack.proposed).equals(lack.proposedHash)
             : segment.end() > book.version()
+                || (segment.end() < book.version() && !lookBacks.take(1, office.loop().nanos()))
                 || segment
                     .endHash()
                     .equals(office.ledger().histories().hashAt(book, segment.end()));
     if (agrees && !fresh) {
       return true;
     }
-    List<ByteString> unknown = Screening.keys(office, segment, arrival.live());
+    List<Signatures.Claim> unknown = Screening.keys(office, segment, arrival.live());
     if (!unknown.isEmpty()) {
-      awaitSigners(lack, unknown);
+      signerWait.add(lack, unknown);
       return false;
     }
     if (!agrees) {
-      if (book.hosted() || !Screening.reportFork(office, book, Screening.head(segment))) {
+      long at = Math.min(lack.proposed, segment.end());
+      var conflict = new Forks.Conflict(Screening.head(segment), at, segment.hashAt(at));
+      if (!forks.examine(book, conflict, _ -> link.blame("signed two histories of " + book.id()))) {
         throw new BadHistoryException(
             "version " + segment.end() + " does not continue the history");
       }
-      link.blame("signed two histories of " + book.id());
+      lack.failures++;
+      retryLater(lack);
       return true;
     }
     // Checking here spares the siblings, when this node would have to check anyway.
@@ -267,39 +289,6 @@ public final class Fetcher {
     lack.proposedHash = segment.endHash();
     lack.failures = 0;
     return true;
-  }
-
-  private void awaitSigners(Lack lack, List<ByteString> unknown) throws BadHistoryException {
-    String untrusted = holding.untrusted(unknown);
-    if (untrusted != null) {
-      throw new BadHistoryException(untrusted);
-    }
-    if (awaitingSigners.isEmpty()) {
-      office
-          .loop()
-          .schedule(link.timeoutNanos() * (link.reachable() ? 2 : 50), this::signersOverdue);
-    }
-    awaitingSigners.add(lack);
-    for (ByteString id : unknown) {
-      if (holding.shouldAskFor(id, link.roundTripNanos())) {
-        link.out().addSignerRequests(id);
-        link.expectReply();
-      }
-    }
-  }
-
-  /**
-   * The peer may never know a signer: one node signed with a key that was then replaced, and that
-   * node no longer leads. So a segment waits only so long, and is then pulled again, signed afresh.
-   */
-  private void signersOverdue() {
-    for (Lack lack : awaitingSigners) {
-      if (link.reachable() && !lack.arrived.isEmpty() && ++lack.signerWaits >= MOST_SIGNER_WAITS) {
-        lack.signerWaits = 0;
-        holding.release(lack.arrived.pollFirstEntry().getValue());
-      }
-    }
-    signersArrived();
   }
 
   private void fail(Lack lack, String problem) {
@@ -405,7 +394,7 @@ public final class Fetcher {
   private void dropBeyond(Lack lack, long version) {
     lack.target = Math.max(lack.proposed, version);
     var beyond = lack.arrived.tailMap(lack.target, true);
-    new ArrayList<>(beyond.values()).forEach(holding::release);
+    new ArrayList<>(beyond.values()).forEach(this::release);
     beyond.clear();
   }
 
@@ -415,6 +404,14 @@ public final class Fetcher {
     }
     link.blame("sent history of a conversation that it does not host");
     return false;
+  }
+
+  private boolean hasRoomFor(Book book) {
+    return !isFull() || lacks.containsKey(book.id());
+  }
+
+  private void release(Lack.@Nullable Arrival arrival) {
+    holding.release(link.peer(), arrival);
   }
 
   private Lack lack(Book book) {
@@ -430,7 +427,7 @@ public final class Fetcher {
   private void close(@Nullable Lack lack) {
     if (lack != null && !lack.closed) {
       lack.closed = true;
-      lack.arrived.values().forEach(holding::release);
+      lack.arrived.values().forEach(this::release);
       lack.arrived.clear();
       lacks.remove(lack.conversation);
       pulls.remove(lack);

@@ -5,7 +5,6 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Office;
@@ -19,7 +18,14 @@ import org.lattice.trust.UntrustedException;
  * turns at the log, and the signer info that it is waiting for.
  */
 public final class Holding implements Rounds.Source {
-  private static final long MOST_BYTES = 24 << 20;
+  private static final long MOST_BYTES = 48 << 20;
+
+  /** What one peer may hold, with its segments that are next in line. */
+  private static final long PEER_BYTES = MOST_BYTES + (8 << 20);
+
+  /** What one peer may hold, whatever the others do. */
+  private static final long ASSURED_BYTES = 128 << 10;
+
   private static final int MOST_REMEMBERED = 4096;
   private static final long DISTRUST_NANOS = 10 * SECOND;
 
@@ -28,6 +34,7 @@ public final class Holding implements Rounds.Source {
   private final Map<ByteString, Long> askedNanos = new HashMap<>();
   private final Map<ByteString, Distrust> distrusted = new HashMap<>();
   private final Map<String, Integer> cuts = new HashMap<>();
+  private final Map<String, Long> bytesByPeer = new HashMap<>();
   private long bytes;
 
   private record Distrust(String reason, long nanos) {}
@@ -44,7 +51,8 @@ public final class Holding implements Rounds.Source {
     } catch (UntrustedException e) {
       try {
         Signer signer = Signer.parse(info);
-        String reason = "a key of " + signer.domain() + " is not trusted here: " + e.getMessage();
+        String reason =
+            "a key of " + signer.domain() + " that is not trusted here: " + e.getMessage();
         bounded(distrusted).put(signer.id(), new Distrust(reason, office.loop().nanos()));
       } catch (UntrustedException unreadable) {
         // It has no id, so nothing is waiting for it.
@@ -60,18 +68,22 @@ public final class Holding implements Rounds.Source {
     return !awaitingRound.isEmpty();
   }
 
-  Lack.Arrival hold(Segment segment, boolean live) {
-    bytes += segment.entryBytes();
-    return new Lack.Arrival(segment, live);
+  Lack.Arrival hold(String peer, Segment segment, boolean live) {
+    Lack.Arrival arrival = new Lack.Arrival(segment, live, segment.weight());
+    count(peer, arrival.weight());
+    return arrival;
   }
 
-  void release(Lack.@Nullable Arrival arrival) {
-    bytes -= arrival == null ? 0 : arrival.segment().entryBytes();
+  void release(String peer, Lack.@Nullable Arrival arrival) {
+    if (arrival != null) {
+      count(peer, -arrival.weight());
+    }
   }
 
-  /** Whether a segment that cannot be logged yet may be kept. Otherwise it is pulled again. */
-  boolean hasRoom() {
-    return bytes < MOST_BYTES;
+  /** Whether one more segment may be kept. Otherwise it is pulled again. */
+  boolean hasRoom(String peer, boolean nextInLine) {
+    return (!nextInLine && bytes < MOST_BYTES)
+        || bytesByPeer.getOrDefault(peer, 0L) < (nextInLine ? PEER_BYTES : ASSURED_BYTES);
   }
 
   /** Whether history arrives faster than the log takes it. */
@@ -97,15 +109,11 @@ public final class Holding implements Rounds.Source {
     return true;
   }
 
-  /** Why one of these signers was turned down just now. The operator may trust it later. */
-  @Nullable String untrusted(List<ByteString> signers) {
-    for (ByteString id : signers) {
-      Distrust distrust = distrusted.get(id);
-      if (distrust != null && office.loop().nanos() - distrust.nanos() < DISTRUST_NANOS) {
-        return distrust.reason();
-      }
-    }
-    return null;
+  /** Why the signer was turned down just now, if it was. The operator may trust it later. */
+  @Nullable String untrusted(ByteString signer) {
+    Distrust distrust = distrusted.get(signer);
+    boolean recent = distrust != null && office.loop().nanos() - distrust.nanos() < DISTRUST_NANOS;
+    return distrust != null && recent ? distrust.reason() : null;
   }
 
   /**
@@ -113,6 +121,11 @@ public final class Holding implements Rounds.Source {
    */
   int cuts(String conversation) {
     return bounded(cuts).merge(conversation, 1, Integer::sum);
+  }
+
+  private void count(String peer, long change) {
+    bytes += change;
+    bytesByPeer.merge(peer, change, Long::sum);
   }
 
   private static <K, V> Map<K, V> bounded(Map<K, V> map) {

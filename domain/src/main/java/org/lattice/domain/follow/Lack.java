@@ -43,11 +43,14 @@ final class Lack {
   /** The log records that it is stuck, so it will be retried after any restart. */
   boolean recorded;
 
+  /** Since when its next segment has waited for signer info from a peer that can be reached. */
+  @Nullable Long signersAskedNanos;
+
   boolean closed;
   @Nullable String problem;
 
   /** A segment, and whether it came as a push. */
-  record Arrival(Segment segment, boolean live) {}
+  record Arrival(Segment segment, boolean live, long weight) {}
 
   Lack(Book book) {
     this.conversation = book.id();

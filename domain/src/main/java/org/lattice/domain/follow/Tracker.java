@@ -29,7 +29,7 @@ public final class Tracker {
   private static final long CHECKPOINT_NANOS = SECOND;
   private static final int MOST_EARLY_PUSHES = 4096;
   private static final int LIST_WHILE_LACKS_BELOW = 8192;
-  private static final int MOST_LACKS = 65_536;
+
   private static final int BEHIND_FROM_LACKS = 512;
 
   private final Office office;
@@ -79,7 +79,7 @@ public final class Tracker {
       ask(); // Only a fresh answer can say which epoch is the current one.
       return;
     }
-    if (office.rounds().overloaded() || fetcher.missing() >= MOST_LACKS) {
+    if (office.rounds().overloaded() || fetcher.isFull()) {
       return;
     }
     boolean complete = true;
@@ -184,7 +184,7 @@ public final class Tracker {
     if (question.isOpen()) {
       return;
     }
-    if (fetcher.missing() >= LIST_WHILE_LACKS_BELOW && !allStuck()) {
+    if (fetcher.isFull() || (fetcher.missing() >= LIST_WHILE_LACKS_BELOW && !allStuck())) {
       gap.within(100 * MILLI);
     } else {
       question.ask(ListRequest.newBuilder().setSince(position()));

@@ -2,7 +2,6 @@ package org.lattice.domain.host;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -35,34 +34,45 @@ final class Intake implements Rounds.Source {
   private static final int MOST_AHEAD = 4096;
   private static final long DOMAIN_BYTES = 16 << 20;
   private static final long TOTAL_BYTES = 96 << 20;
+  private static final long ASSURED_BYTES = 64 << 10;
+  private static final int DOMAIN_WRITERS = 32_768;
+  private static final int DOMAIN_ROUND_DELTAS = 1024;
   private static final int DELTA_OVERHEAD_BYTES = 400;
   private static final long IDLE_NANOS = 10 * SECOND;
 
   private final Office office;
   private final BooleanSupplier takesEdits;
-  private final Map<Key, Lane> lanes = new LinkedHashMap<>();
-  private final LinkedHashSet<Lane> ready = new LinkedHashSet<>();
-  private final Map<String, Long> bytesByDomain = new HashMap<>();
+  private final Map<String, Sender> senders = new LinkedHashMap<>();
+  private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
   private final Alarm sweep;
   private long bytes;
 
   private record Key(String conversation, WriterId writer) {}
 
+  /** One domain's writers. Domains take turns, however many writers each has. */
+  private static final class Sender {
+    /** Least recently used first. */
+    final LinkedHashMap<Key, Lane> lanes = new LinkedHashMap<>(16, 0.75f, true);
+
+    final LinkedHashSet<Lane> ready = new LinkedHashSet<>();
+    long bytes;
+  }
+
   /** One writer's deltas on their way into the log. */
   static final class Lane {
     final String conversation;
     final WriterId writer;
-    private final String domain;
+    private final Sender sender;
     private final TreeMap<Long, Order> waiting = new TreeMap<>();
     private long proposed;
     private long received;
     private long progressNanos;
     boolean gapWatched;
 
-    private Lane(Key key) {
+    private Lane(Key key, Sender sender) {
       this.conversation = key.conversation();
       this.writer = key.writer();
-      this.domain = Names.domainOf(writer.author());
+      this.sender = sender;
     }
 
     /** The number up to which no delta is missing. */
@@ -82,12 +92,12 @@ final class Intake implements Rounds.Source {
     office.rounds().register(this);
   }
 
-  /** Returns the writer's lane, or null if the domain takes no edits for now. */
+  /** Returns the writer's lane, or null if the delta must wait for now. */
   @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof) {
-    if (!takesEdits.getAsBoolean()) {
+    Lane lane = takesEdits.getAsBoolean() ? lane(new Key(book.id(), delta.writer())) : null;
+    if (lane == null) {
       return null;
     }
-    Lane lane = lanes.computeIfAbsent(new Key(book.id(), delta.writer()), this::open);
     long saved = office.ledger().documents().of(book).lastNumber(delta.writer());
     while (!lane.waiting.isEmpty() && lane.waiting.firstKey() <= saved) {
       take(lane);
@@ -110,7 +120,8 @@ final class Intake implements Rounds.Source {
       lane.received++;
     }
     if (lane.received > lane.proposed) {
-      ready.add(lane);
+      lane.sender.ready.add(lane);
+      ready.add(lane.sender);
       office.rounds().request();
     }
     return lane;
@@ -123,49 +134,91 @@ final class Intake implements Rounds.Source {
 
   /** The writer's later deltas will never be applied. */
   void refused(Book book, WriterId writer) {
-    Lane lane = lanes.remove(new Key(book.id(), writer));
-    while (lane != null && !lane.waiting.isEmpty()) {
+    Sender sender = senders.get(Names.domainOf(writer.author()));
+    Lane lane = sender == null ? null : sender.lanes.remove(new Key(book.id(), writer));
+    if (lane == null) {
+      return;
+    }
+    while (!lane.waiting.isEmpty()) {
       Order order = take(lane);
       if (!order.hasProof()) {
         office.rounds().add(command(book.id(), order));
       }
     }
-    ready.remove(lane);
+    lane.sender.ready.remove(lane);
   }
 
   @Override
   public boolean addSlice() {
-    int turns = ready.size();
-    int share = Math.max(LIVE_DELTAS, BACKLOG_DELTAS / Math.max(1, turns));
+    int writers = 0;
+    for (Sender sender : ready) {
+      writers += sender.ready.size();
+    }
+    int share = Math.max(LIVE_DELTAS, BACKLOG_DELTAS / Math.max(1, writers));
     long budget = office.rounds().overloaded() ? 0 : ROUND_BYTES;
-    for (; turns > 0 && budget > 0; turns--) {
-      Lane lane = ready.removeFirst();
-      for (int i = 0; i < share && budget > 0 && lane.proposed < lane.received; i++) {
-        Order order = take(lane);
-        lane.proposed++;
-        budget -= order.getDelta().size();
-        office.rounds().add(command(lane.conversation, order));
-      }
-      lane.progressNanos = office.loop().nanos();
-      if (lane.proposed < lane.received) {
-        ready.add(lane);
+    for (int turns = ready.size(); turns > 0 && budget > 0; turns--) {
+      Sender sender = ready.removeFirst();
+      budget -= addSlice(sender, share, budget);
+      if (!sender.ready.isEmpty()) {
+        ready.add(sender);
       }
     }
     return !ready.isEmpty();
   }
 
-  /** A writer with nothing waiting always has room, so a domain's backlog stops no live typing. */
-  private boolean hasRoom(Lane lane, long number) {
-    return bytes < TOTAL_BYTES
-        && (number == lane.proposed + 1
-            || bytesByDomain.getOrDefault(lane.domain, 0L) < DOMAIN_BYTES);
+  /** Gives each of a domain's writers a turn. Returns the bytes added. */
+  private long addSlice(Sender sender, int share, long budget) {
+    long added = 0;
+    int left = DOMAIN_ROUND_DELTAS;
+    for (int turns = sender.ready.size(); turns > 0 && added < budget && left > 0; turns--) {
+      Lane lane = sender.ready.removeFirst();
+      for (int i = 0; i < share && added < budget && lane.proposed < lane.received; i++) {
+        Order order = take(lane);
+        lane.proposed++;
+        added += order.getDelta().size();
+        left--;
+        office.rounds().add(command(lane.conversation, order));
+      }
+      lane.progressNanos = office.loop().nanos();
+      if (lane.proposed < lane.received) {
+        sender.ready.add(lane);
+      }
+    }
+    return added;
   }
 
-  private Lane open(Key key) {
-    Lane lane = new Lane(key);
-    lane.progressNanos = office.loop().nanos();
-    sweep.within(IDLE_NANOS);
+  /** A writer's next delta has room of its own, so a backlog stops no live typing. */
+  private boolean hasRoom(Lane lane, long number) {
+    long own = lane.sender.bytes;
+    return (bytes < TOTAL_BYTES || own < ASSURED_BYTES)
+        && own < (number == lane.proposed + 1 ? 2 * DOMAIN_BYTES : DOMAIN_BYTES);
+  }
+
+  /** Null if the writer's domain has too many others waiting. */
+  private @Nullable Lane lane(Key key) {
+    Sender sender =
+        senders.computeIfAbsent(Names.domainOf(key.writer().author()), _ -> new Sender());
+    Lane lane = sender.lanes.get(key);
+    if (lane == null) {
+      if (sender.lanes.size() >= DOMAIN_WRITERS) {
+        Lane oldest = sender.lanes.firstEntry().getValue();
+        if (sender.ready.contains(oldest)) {
+          return null;
+        }
+        empty(sender.lanes.pollFirstEntry().getValue());
+      }
+      lane = new Lane(key, sender);
+      lane.progressNanos = office.loop().nanos();
+      sender.lanes.put(key, lane);
+      sweep.within(IDLE_NANOS);
+    }
     return lane;
+  }
+
+  private void empty(Lane lane) {
+    while (!lane.waiting.isEmpty()) {
+      take(lane);
+    }
   }
 
   private Order take(Lane lane) {
@@ -176,21 +229,22 @@ final class Intake implements Rounds.Source {
 
   private void count(Lane lane, long change) {
     bytes += change;
-    bytesByDomain.merge(lane.domain, change, Long::sum);
+    lane.sender.bytes += change;
   }
 
   private void sweep() {
     long now = office.loop().nanos();
-    for (var all = lanes.values().iterator(); all.hasNext(); ) {
-      Lane lane = all.next();
-      if (now - lane.progressNanos >= IDLE_NANOS && !ready.contains(lane)) {
-        while (!lane.waiting.isEmpty()) {
-          take(lane);
+    for (Sender sender : senders.values()) {
+      for (var all = sender.lanes.values().iterator(); all.hasNext(); ) {
+        Lane lane = all.next();
+        if (now - lane.progressNanos >= IDLE_NANOS && !sender.ready.contains(lane)) {
+          empty(lane);
+          all.remove();
         }
-        all.remove();
       }
     }
-    if (!lanes.isEmpty()) {
+    senders.values().removeIf(sender -> sender.lanes.isEmpty());
+    if (!senders.isEmpty()) {
       sweep.within(IDLE_NANOS);
     }
   }

@@ -39,18 +39,22 @@ public final class Pusher implements Ledger.Listener {
 
   private final Office office;
   private final Links links;
-  private final long startIndex;
+
   private final Batcher batcher;
   private final Map<String, Feed> feeds = new HashMap<>();
   private final List<Segment> segments = new ArrayList<>();
   private final List<Members> audiences = new ArrayList<>();
+
+  /** Up to here a peer without a feed may have missed anything: before this term, or untrusted. */
+  private long startIndex;
+
+  private boolean skipped;
 
   /** What one peer has been told. */
   private final class Feed {
     final Link link;
     final Alarm repeat = new Alarm(office.loop(), this::announce);
 
-    /** An earlier leader may have pushed anything before this term. */
     long toldIndex = startIndex;
 
     long confirmedIndex = -1;
@@ -167,6 +171,10 @@ public final class Pusher implements Ledger.Listener {
         }
       }
     }
+    if (skipped) {
+      skipped = false;
+      startIndex = office.ledger().appliedIndex();
+    }
     segments.clear();
     audiences.clear();
     for (Feed feed : due) {
@@ -183,7 +191,11 @@ public final class Pusher implements Ledger.Listener {
     for (String domain : members.domains()) {
       if (members.readable(domain, version) == version
           && !domain.equals(office.ledger().domain())) {
-        readers.add(feed(domain));
+        if (feeds.containsKey(domain) || office.ledger().trusts(domain)) {
+          readers.add(feed(domain));
+        } else {
+          skipped = true;
+        }
       }
     }
   }

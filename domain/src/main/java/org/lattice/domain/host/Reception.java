@@ -34,6 +34,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  */
 public final class Reception implements Ledger.Listener {
   private static final int SUBMISSION_DELTAS = 1024;
+  private static final int OUTSIDER_FAVOURS = 4;
   private static final int DOMAIN_DELTAS_PER_SECOND = 100_000;
 
   private final Office office;
@@ -76,6 +77,11 @@ public final class Reception implements Ledger.Listener {
     for (int i = 0; i < proofs.size(); i++) {
       Book book = office.book(submission.getDeltas(i).getConversation());
       Delta delta = deltas.get(i);
+      // Each refusal is stored for good, so a domain that never took part gets few.
+      if (!book.members().domains().contains(link.peer()) && !link.grants(OUTSIDER_FAVOURS)) {
+        link.blame("keeps submitting to conversations in which it has no part");
+        continue;
+      }
       Refusal refusal = office.ledger().refusals().covering(book, delta);
       if (refusal != null) {
         send(refusal);

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
@@ -44,6 +43,7 @@ import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.ListRequest;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Position;
+import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.Signer;
 
 /**
@@ -55,7 +55,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   private static final double CHORE_SHARE = 0.5;
   private static final int MOST_SIGNERS_PER_PACKET = 64;
   private static final int MOST_TARGETS = 256;
-  private static final int MOST_LINKS = 20_000;
+
   private static final long SWEEP_NANOS = 60 * SECOND;
 
   private final Scope scope;
@@ -104,7 +104,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
       book.outbox().writers().forEach(writer -> held(book, writer));
     }
     Stored.names(ledger.store(), Keys.STOPPED.of()).forEach(id -> stopChanged(office.book(id)));
-    scope.schedule(SWEEP_NANOS, this::dropStrangers);
+    scope.schedule(SWEEP_NANOS, this::sweep);
   }
 
   public void close() {
@@ -145,16 +145,19 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   /** Someone on one of this domain's nodes is waiting for a followed conversation. */
   public void wanted(String conversation) {
     Book book = office.book(conversation);
-    if (hosts.size() < MOST_LINKS || hosts.containsKey(book.host())) {
+    if (ledger.trusts(book.host()) || ledger.isPeer(book.host())) {
       host(book.host()).fetcher().inquire(book);
+    } else {
+      reached.accept(Head.newBuilder().setConversation(conversation).build());
     }
   }
 
   @Override
   public void receive(Link link, Packet packet) {
     Host host = host(link.peer());
-    if (packet.getSignerInfosCount() > 0) {
-      packet.getSignerInfosList().stream().limit(MOST_SIGNERS_PER_PACKET).forEach(holding::admit);
+    int infos = Math.min(packet.getSignerInfosCount(), MOST_SIGNERS_PER_PACKET);
+    if (infos > 0 && link.grants(infos)) {
+      packet.getSignerInfosList().subList(0, infos).forEach(holding::admit);
       host.fetcher().signersArrived();
     }
     // As host.
@@ -180,7 +183,11 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     }
     packet.getHistoriesList().forEach(host.fetcher()::history);
     packet.getReceiptsList().forEach(host.courier()::receipt);
-    packet.getRefusalsList().forEach(host.courier()::refused);
+    for (Refusal refusal : packet.getRefusalsList()) {
+      if (!host.courier().refused(refusal)) {
+        break;
+      }
+    }
     packet.getComparisonsList().forEach(head -> comparisons.receive(link, head));
     recovery.receive(link, packet);
     if (packet.getCursorsCount() > 0) {
@@ -288,7 +295,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   private void sendSigners(Link link, List<ByteString> ids) {
     for (ByteString id : ids.subList(0, Math.min(ids.size(), MOST_SIGNERS_PER_PACKET))) {
       Signer signer = ledger.signers().find(id);
-      if (signer != null) {
+      if (signer != null && link.grants(1)) {
         link.out().addSignerInfos(signer.info());
       }
     }
@@ -305,11 +312,11 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     return host;
   }
 
-  /** Forgets silent domains that we share nothing with, such as one that a user mistyped. */
-  private void dropStrangers() {
-    Set<String> peers = ledger.peers();
+  /** Calls peers that are newly trusted, and forgets silent domains that we share nothing with. */
+  private void sweep() {
+    ledger.peers().forEach(this::host);
     for (Link link : List.copyOf(links.all())) {
-      if (link.lost() && !peers.contains(link.peer())) {
+      if (link.lost() && !ledger.isPeer(link.peer())) {
         Host host = hosts.remove(link.peer());
         if (host != null) {
           host.tracker().close();
@@ -318,7 +325,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
         links.drop(link);
       }
     }
-    scope.schedule(SWEEP_NANOS, this::dropStrangers);
+    scope.schedule(SWEEP_NANOS, this::sweep);
   }
 
   /** A domain's first leader, and the first after a restore, names the epoch. */

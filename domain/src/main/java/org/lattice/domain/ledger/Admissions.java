@@ -54,7 +54,11 @@ public final class Admissions {
 
   /** Takes a signer that the keyring has admitted. */
   public void log(Signer signer) {
-    if (logged.putIfAbsent(signer.id(), signer) == null) {
+    if (!logged.containsKey(signer.id())) {
+      if (logged.size() >= Signers.MOST_IN_MEMORY) {
+        logged.clear();
+      }
+      logged.put(signer.id(), signer);
       signers.keep(signer);
       rounds.add(Stored.write(Stored.put(Keys.SIGNER.of(signer.id()), signer.info())));
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
+import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
@@ -219,9 +220,11 @@ final class Application {
       return;
     }
     Segment segment = whole.suffix(book.version);
-    if (book.hosted()) {
-      recover(segment);
-    } else if (!append.getVerified()) {
+    if (book.hosted() && !recover(segment)) {
+      announce(listener -> listener.misfit(book));
+      return;
+    }
+    if (!append.getVerified()) {
       book.verifiedAfter = segment.end();
     }
     extend(segment);
@@ -235,8 +238,9 @@ final class Application {
     }
   }
 
-  /** We signed this segment before a restore, so it must replay. */
-  private void recover(Segment segment) {
+  /** Our key signed this segment. If it does not replay, that key was in other hands. */
+  private boolean recover(Segment segment) {
+    Members members = book.members;
     Conversation document = ledger.documents().of(book);
     try {
       for (Version version : segment.versions()) {
@@ -246,8 +250,11 @@ final class Application {
           updateMembers(document);
         }
       }
+      return true;
     } catch (BadHistoryException e) {
-      throw new IllegalStateException("our own signed history of " + book.id() + " is wrong", e);
+      book.members = members;
+      book.document = null;
+      return false;
     }
   }
 
@@ -270,8 +277,11 @@ final class Application {
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set && isLocal(set.address())) {
           locals = locals != null ? locals : new TreeSet<>(book.locals);
-          locals.add(set.address());
-          inboxes.put(Keys.INBOX.of(set.address(), book.id()), Keys.NOTHING);
+          // Only history that will fail its check can pass the limit.
+          if (locals.size() < Limits.PARTICIPANTS) {
+            locals.add(set.address());
+            inboxes.put(Keys.INBOX.of(set.address(), book.id()), Keys.NOTHING);
+          }
         } else if (op instanceof Op.RemoveParticipant remove && isLocal(remove.address())) {
           locals = locals != null ? locals : new TreeSet<>(book.locals);
           locals.remove(remove.address());

@@ -17,6 +17,7 @@ import org.lattice.protocol.Segment;
  */
 public final class Histories {
   private static final int RECENT_BLOCKS = 48;
+  private static final int RECENT_BYTES = 4 << 20;
 
   private final Store store;
   private final Signers signers;
@@ -173,8 +174,9 @@ public final class Histories {
 
   private void remember(Segment block) {
     recent.addFirst(block);
-    if (recent.size() > RECENT_BLOCKS) {
-      recent.removeLast();
+    long bytes = recent.stream().mapToLong(Segment::entryBytes).sum();
+    while (recent.size() > RECENT_BLOCKS || bytes > RECENT_BYTES) {
+      bytes -= recent.removeLast().entryBytes();
     }
   }
 }

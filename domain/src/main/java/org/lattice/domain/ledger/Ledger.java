@@ -19,6 +19,7 @@ import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.Keyring;
+import org.lattice.trust.Trust;
 
 /**
  * The domain's replicated state. It changes only by applying committed log entries, so whatever a
@@ -34,6 +35,9 @@ public final class Ledger {
   private final Refusals refusals;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Consumer<Listener>> events = new ArrayList<>();
+  private final Trust trust;
+
+  /** Those of the peers in the store that have been needed. Users may invite any name at all. */
   private final Set<String> peers = new HashSet<>();
 
   /** The size of each outbox that is not empty. Its book stays in memory. */
@@ -67,6 +71,7 @@ public final class Ledger {
   public Ledger(Settings settings, Loop loop, Store store, Keyring keyring, LongConsumer settled) {
     this.domain = settings.domain();
     this.store = store;
+    this.trust = keyring;
     this.signers = new Signers(store, keyring);
     this.histories = new Histories(store, signers);
     this.library = new Library(settings, loop, store, histories, settled);
@@ -78,7 +83,7 @@ public final class Ledger {
   public void open(long index) {
     appliedIndex = index;
     library.applied(index, List.of());
-    peers.addAll(Stored.names(store, Keys.PEER.of()));
+
     for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {
       countOutbox(library.get(id));
     }
@@ -140,9 +145,28 @@ public final class Ledger {
     return entries;
   }
 
-  /** The domains that share or shared a conversation with this one, in order. */
+  /** The trusted domains that share or shared a conversation with this one, in order. */
   public Set<String> peers() {
-    return new TreeSet<>(peers);
+    Set<String> trusted = new TreeSet<>(trust.domains());
+    trusted.removeIf(other -> !isPeer(other));
+    return trusted;
+  }
+
+  /** Whether the domain shares or shared a conversation with this one. */
+  public boolean isPeer(String other) {
+    if (peers.contains(other)) {
+      return true;
+    }
+    boolean stored = store.get(Keys.PEER.of(other)) != null;
+    if (stored && trusts(other)) {
+      peers.add(other);
+    }
+    return stored;
+  }
+
+  /** Whether the operator has a root for the domain. No other is worth a link. */
+  public boolean trusts(String other) {
+    return trust.domains().contains(other);
   }
 
   public Set<Book> booksWithOutbox() {
@@ -182,7 +206,7 @@ public final class Ledger {
   }
 
   void meet(String peer) {
-    if (!peer.equals(domain) && peers.add(peer)) {
+    if (!peer.equals(domain) && !isPeer(peer)) {
       store.write(new Store.Batch().put(Keys.PEER.of(peer), Keys.NOTHING));
     }
   }

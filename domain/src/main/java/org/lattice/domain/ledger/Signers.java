@@ -17,6 +17,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
 
 /** The signer info that stored history names. It is kept forever, so history outlives its keys. */
 public final class Signers {
+  /** A domain can make itself any number of keys. */
+  static final int MOST_IN_MEMORY = 2048;
+
   private final Store store;
   private final Keyring keyring;
   private final Map<ByteString, Signer> known = new HashMap<>();
@@ -44,16 +47,24 @@ public final class Signers {
       } catch (UntrustedException e) {
         throw new IllegalStateException(e);
       }
-      known.put(id, signer);
+      remember(signer);
     }
     return signer;
   }
 
   /** Stores a signer on this node alone. The leader logs it before any history that needs it. */
   public void keep(Signer signer) {
-    if (known.putIfAbsent(signer.id(), signer) == null) {
+    if (!known.containsKey(signer.id())) {
+      remember(signer);
       store.write(new Store.Batch().put(Keys.SIGNER.of(signer.id()), signer.info().toByteArray()));
     }
+  }
+
+  private void remember(Signer signer) {
+    if (known.size() >= MOST_IN_MEMORY) {
+      known.clear();
+    }
+    known.put(signer.id(), signer);
   }
 
   /** One signature for all the leaves. */

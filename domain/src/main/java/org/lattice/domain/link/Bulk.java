@@ -16,6 +16,9 @@ public final class Bulk {
   private static final int MOST_FRAME_BYTES = 48 << 10;
   private static final int FRAMES_PER_SECOND = 100;
 
+  /** A peer says itself what is urgent, so that must not shut out everything else. */
+  private static final int ORDINARY_EVERY = 8;
+
   private final Loop loop;
   private final Chores chores;
   private final Pacer shared;
@@ -23,6 +26,7 @@ public final class Bulk {
   private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> ordinary = new LinkedHashSet<>();
   private boolean running;
+  private long steps;
 
   /** Work that sends bulk frames. */
   public interface Job {
@@ -76,9 +80,10 @@ public final class Bulk {
       wake.within(wait);
       return false;
     }
-    Queue queue = ready(urgent, now);
+    boolean urgentFirst = ++steps % ORDINARY_EVERY != 0;
+    Queue queue = ready(urgentFirst ? urgent : ordinary, now);
     if (queue == null) {
-      queue = ready(ordinary, now);
+      queue = ready(urgentFirst ? ordinary : urgent, now);
     }
     if (queue == null) {
       return false;

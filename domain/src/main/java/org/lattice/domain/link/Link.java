@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Allowance;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.FederationProto.Measures;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -26,6 +27,8 @@ public final class Link {
   private static final long LONGEST_PROBE_GAP_NANOS = 30 * SECOND;
   private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
   private static final long REPORT_NANOS = 10 * MILLI;
+  private static final int FAVOURS_PER_SECOND = 200;
+  private static final int FAVOURS_AT_ONCE = 512;
 
   private final String peer;
   private final Links links;
@@ -37,11 +40,13 @@ public final class Link {
   private final Bulk.Queue ordinaryJobs;
   private final Alarm silence;
   private final Alarm report;
+  private final Allowance favours;
 
   private Packet.@Nullable Builder next;
   private int copies = 2;
   private long session;
   private boolean reachable;
+  private boolean reportOwed;
   private boolean expecting = true;
   private long silentSinceNanos;
   private long lastProbeNanos;
@@ -59,6 +64,7 @@ public final class Link {
     this.ordinaryJobs = new Bulk.Queue(pacer, false);
     this.silence = new Alarm(loop, this::stillSilent);
     this.report = new Alarm(loop, this::report);
+    this.favours = new Allowance(FAVOURS_PER_SECOND, FAVOURS_AT_ONCE, now);
     this.silentSinceNanos = now;
     this.lastProbeNanos = now;
     this.lastWantedNanos = now;
@@ -109,6 +115,14 @@ public final class Link {
     lastError = error;
   }
 
+  /**
+   * Whether to do something for the peer that is costly, and rare between honest domains. Each
+   * favour stands for about a millisecond. What is turned down is as good as lost on the way.
+   */
+  public boolean grants(int count) {
+    return favours.take(count, loop.nanos());
+  }
+
   /** The live packet that leaves at the end of this turn. */
   public Packet.Builder out() {
     if (next == null) {
@@ -141,6 +155,7 @@ public final class Link {
   /** For a bulk job's step. */
   public void sendBulk(Packet.Builder packet) {
     int bytes = transmit(packet, 0);
+    reportOwed = true;
     pacer.sent(bytes, loop.nanos());
     links.bulk().shared().sent(bytes, loop.nanos());
   }
@@ -174,7 +189,11 @@ public final class Link {
     if (measures.hasQueueUs()) {
       long queue = Integer.toUnsignedLong(measures.getQueueUs()) * MICRO;
       pacer.reported(queue, roundTripNanos(), now);
-      links.bulk().shared().reported(queue, roundTripNanos(), now);
+      // Otherwise one peer's stream of false reports could slow the bulk of all the others.
+      if (reportOwed) {
+        reportOwed = false;
+        links.bulk().shared().reported(queue, roundTripNanos(), now);
+      }
     }
     if (delays.hasReport()) {
       report.within(REPORT_NANOS);

@@ -15,6 +15,7 @@ import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
 import org.lattice.platform.RelayPort;
+import org.lattice.protocol.Packets;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Seals;
@@ -29,6 +30,7 @@ public final class Links implements RelayPort.Receiver {
   private static final int MOST_STRANGERS = 1024;
   private static final long GREETING_GAP_NANOS = 50 * MILLI;
 
+  private final String domain;
   private final Loop loop;
   private final RelayPort relay;
   private final Seals seals;
@@ -53,6 +55,7 @@ public final class Links implements RelayPort.Receiver {
   }
 
   public Links(Loop loop, RelayPort relay, Keyring keyring, Chores chores, Handler handler) {
+    this.domain = keyring.own().domain();
     this.loop = loop;
     this.relay = relay;
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
@@ -88,7 +91,7 @@ public final class Links implements RelayPort.Receiver {
   @Override
   public void receive(String from, byte[] frame) {
     Link known = links.get(from);
-    if (known == null && !Names.isDomain(from)) {
+    if (known == null && (!Names.isDomain(from) || from.equals(domain))) {
       return;
     }
     switch (seals.open(from, frame)) {
@@ -169,6 +172,10 @@ public final class Links implements RelayPort.Receiver {
     }
     if (packet.getProtocol() != Link.PROTOCOL) {
       link.blame("speaks protocol " + packet.getProtocol() + ", not " + Link.PROTOCOL);
+      return;
+    }
+    if (Packets.isOversized(packet)) {
+      link.blame("sent an oversized packet");
       return;
     }
     link.received(payload.session(), payload.sequence(), packet);

@@ -82,7 +82,7 @@ public final class Exchange {
       return;
     }
     for (String member : office.ledger().documents().of(book).domains()) {
-      if (!member.equals(domain)) {
+      if (!member.equals(domain) && office.ledger().trusts(member)) {
         List<Cursor> others = new ArrayList<>(cursors.getCursorsList());
         others.removeIf(cursor -> Names.domainOf(cursor.getAuthor()).equals(member));
         send(member, book.id(), others);

@@ -24,18 +24,21 @@ final class Admission {
   private static final long ASK_AGAIN_NANOS = SECOND;
   private static final long UNREAD_BYTES = 1 << 20;
   private static final long READER_PAUSE_NANOS = 20 * MILLI;
+  private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
 
   private final Views views;
   private final View view;
   private final Book book;
   private final Set<Viewer> waiting = new LinkedHashSet<>(2);
   private final Alarm askAgain;
+  private final Alarm admitLater;
 
   Admission(Views views, View view) {
     this.views = views;
     this.view = view;
     this.book = view.book();
     this.askAgain = new Alarm(views.loop(), this::askHost);
+    this.admitLater = new Alarm(views.loop(), this::admitAll);
   }
 
   /** How many viewers have been shown nothing yet. */
@@ -94,8 +97,12 @@ final class Admission {
     }
     boolean creating = viewer.open.getCreate() && book.hosted() && document.version() == 0;
     if (creating || document.role(viewer.session.address()) != null) {
-      waiting.remove(viewer);
-      start(viewer, document);
+      if (viewer.resumes() || viewer.session.takesSnapshots()) {
+        waiting.remove(viewer);
+        start(viewer, document);
+      } else {
+        admitLater.within(SNAPSHOT_PAUSE_NANOS);
+      }
     } else if (!book.hosted() && !viewer.hostAsked) {
       viewer.hostAsked = true;
       viewer.state = State.INQUIRING;
@@ -139,7 +146,8 @@ final class Admission {
     if (viewer.state != State.RESUMING) {
       return false;
     }
-    if (viewer.session.unreadBytes() > UNREAD_BYTES || book.version() < view.shown()) {
+    // After a cut, the history below what was shown may be new and unchecked.
+    if (viewer.session.unreadBytes() > UNREAD_BYTES || view.document() == null) {
       views.loop().schedule(READER_PAUSE_NANOS, () -> views.chores().add(() -> resume(viewer)));
       return false;
     }

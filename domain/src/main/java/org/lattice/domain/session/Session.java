@@ -15,6 +15,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
 import org.lattice.domain.inbox.Inboxes;
+import org.lattice.domain.schedule.Allowance;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -29,6 +30,7 @@ import org.lattice.protocol.proto.ClientProto.Submit;
 final class Session implements Connection, Inboxes.Watcher {
   private static final int PROTOCOL = 1;
   private static final int MOST_OPEN = 2000;
+  private static final int STARTS_PER_SECOND = 10_000;
   private static final int MOST_EARLY_BYTES = 1 << 20;
   private static final long MOST_UNREAD_BYTES = 8 << 20;
 
@@ -53,6 +55,7 @@ final class Session implements Connection, Inboxes.Watcher {
   private int earlyBytes;
   private ByteString unsent = ByteString.EMPTY;
   private long snapshotBytes;
+  private @Nullable Allowance starts;
 
   Session(Sessions sessions, ClientLink link) {
     this.sessions = sessions;
@@ -123,6 +126,11 @@ final class Session implements Connection, Inboxes.Watcher {
     }
   }
 
+  /** Otherwise a client that opens large documents and reads none could fill the heap. */
+  boolean takesSnapshots() {
+    return unreadBytes() <= MOST_UNREAD_BYTES;
+  }
+
   /** A document may be larger than what a client is otherwise allowed to leave unread. */
   void sendSnapshot(ByteString encoded) {
     snapshotBytes += encoded.size();
@@ -140,9 +148,7 @@ final class Session implements Connection, Inboxes.Watcher {
       goodbye(Goodbye.Cause.TOO_SLOW, "the client is not reading");
       return;
     }
-    if (queued == 0) {
-      snapshotBytes = Math.min(snapshotBytes, unsent.size());
-    }
+    snapshotBytes = Math.min(snapshotBytes, queued + unsent.size());
     link.send(unsent);
     unsent = ByteString.EMPTY;
   }
@@ -232,12 +238,25 @@ final class Session implements Connection, Inboxes.Watcher {
       sendClosed(conversation, Closed.Cause.NOT_FOUND);
     } else if (viewers.size() >= MOST_OPEN) {
       sendClosed(conversation, Closed.Cause.TOO_MANY);
-    } else {
+    } else if (mayStart()) {
       View view = sessions.views().of(conversation);
       Viewer viewer = new Viewer(this, view, open);
       viewers.put(conversation, viewer);
       view.add(viewer);
     }
+  }
+
+  /** Each conversation that a client touches stays in memory for a moment, even if it is closed. */
+  private boolean mayStart() {
+    long now = sessions.views().loop().nanos();
+    if (starts == null) {
+      starts = new Allowance(STARTS_PER_SECOND, 2 * STARTS_PER_SECOND, now);
+    }
+    boolean allowed = starts.take(1, now);
+    if (!allowed) {
+      goodbye(Goodbye.Cause.UNAVAILABLE, "the client opens conversations too fast");
+    }
+    return allowed;
   }
 
   private void close(String conversation) {
@@ -259,7 +278,7 @@ final class Session implements Connection, Inboxes.Watcher {
       goodbye(Goodbye.Cause.BAD_REQUEST, "a conversation's id is host-domain/name");
     } else if (!delta.writer().author().equals(address)) {
       goodbye(Goodbye.Cause.BAD_REQUEST, "the delta's author is not " + address);
-    } else {
+    } else if (sessions.views().has(submit.getConversation()) || mayStart()) {
       sessions.views().of(submit.getConversation()).submissions().submit(this, delta);
     }
   }

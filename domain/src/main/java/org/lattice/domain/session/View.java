@@ -80,7 +80,7 @@ final class View implements Room.Audience {
   @Override
   public @Nullable Conversation document() {
     Conversation document = shown < 0 ? null : ledger.documents().of(book);
-    return document != null && document.version() == shown ? document : null;
+    return document != null && document.hash().equals(shownHash) ? document : null;
   }
 
   /** Made when the first cursor appears. */
@@ -201,14 +201,15 @@ final class View implements Room.Audience {
       shown = document.version();
       shownHash = document.hash();
     }
+    ByteString held = ledger.histories().hashAt(book, shown);
+    if (!held.equals(shownHash)) {
+      // What was shown here was cut with a bad block, and the host then sent another history.
+      List.copyOf(viewers).forEach(viewer -> viewer.close(Closed.Cause.DIVERGED));
+      shownHash = held;
+    }
     List<Version> versions = new ArrayList<>();
     while (shown < document.version()) {
       Segment segment = ledger.histories().after(book, shown);
-      if (!segment.hashAt(shown).equals(shownHash)) {
-        // History that was shown here failed on another node, and the host then sent a different
-        // one.
-        List.copyOf(viewers).forEach(viewer -> viewer.close(Closed.Cause.DIVERGED));
-      }
       List<Version> next = segment.versionsAfter(shown);
       versions.addAll(next.subList(0, (int) Math.min(next.size(), document.version() - shown)));
       Version last = versions.getLast();
@@ -278,7 +279,7 @@ final class View implements Room.Audience {
   private void retire() {
     book.unpin();
     views.remove(this);
-    if (!book.hosted() && shown > book.checked()) {
+    if (!book.hosted() && shown > book.checked() && document() != null) {
       // No later check by another node may now cut what was shown here.
       views
           .leadership()

@@ -124,6 +124,10 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     }
   }
 
+  boolean has(String conversation) {
+    return views.containsKey(conversation);
+  }
+
   View of(String conversation) {
     return views.computeIfAbsent(
         conversation, _ -> new View(this, ledger.library().get(conversation)));

@@ -83,6 +83,11 @@ public final class FileKeyring implements Keyring {
   }
 
   @Override
+  public Set<String> domains() {
+    return state.get().trust().domains();
+  }
+
+  @Override
   public Signer admit(ByteString info) throws UntrustedException {
     return state.get().trust().admit(info);
   }

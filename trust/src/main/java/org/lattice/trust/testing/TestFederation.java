@@ -157,6 +157,11 @@ public final class TestFederation {
     }
 
     @Override
+    public Set<String> domains() {
+      return trust.domains();
+    }
+
+    @Override
     public Signer admit(ByteString info) throws UntrustedException {
       return trust.admit(info);
     }
