@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final long REOPEN_NANOS = SECONDS.toNanos(1);
+  private static final String FAILED = "storage failed: ";
+private static final long REOPEN_NANOS = SECONDS.toNanos(1);
 
   /**
    * For operators. All are zero while the store is closed.
@@ -204,10 +205,10 @@ public final class Replica implements ReplicatedLog {
     String reason = String.valueOf(cause.getMessage());
     if (!cause.isDamage()) {
       leave();
-      if (!state.endsWith(reason)) {
+      if (!state.startsWith(FAILED)) {
         LOG.error("Storage failed; trying again every second: {}", reason);
       }
-      state = "storage failed: " + reason;
+      state = FAILED + reason;
       world.loop().schedule(REOPEN_NANOS, this::open);
     } else if (scope.peers().isEmpty()) {
       state = "damaged: " + reason;
