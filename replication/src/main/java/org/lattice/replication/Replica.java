@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final String FAILED = "storage failed: ";
-private static final long REOPEN_NANOS = SECONDS.toNanos(1);
+  private static final long REOPEN_NANOS = SECONDS.toNanos(1);
 
   /**
    * For operators. All are zero while the store is closed.

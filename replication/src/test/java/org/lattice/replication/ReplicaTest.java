@@ -98,6 +98,33 @@ class ReplicaTest {
   }
 
   @Test
+  void aRepeatedPreVoteIsNotAVote() {
+    long term = status(follower).term();
+    domain.kill(leader);
+    domain.await("a candidate", () -> status(follower).term() > term);
+    domain.network.isolate(follower);
+    domain.taps.get(follower).repeatLastMessage();
+    domain.runFor(50);
+    assertThat(status(follower).leader()).isEqualTo(ReplicatedLog.NO_LEADER);
+  }
+
+  @Test
+  void aDeposedLeaderPassesNoBarrier() {
+    domain.network.isolate(leader);
+    domain.fakeDeath(leader);
+    domain.await("a successor", () -> status(follower).leading());
+    domain.commit(1, 100);
+    domain.network.heal();
+    domain.network.cut(follower, leader);
+    CheckedMachine deposed = domain.node(leader).machine();
+    deposed.barrier();
+    domain.runFor(3000);
+    assertThat(deposed.barriersRun).isZero();
+    domain.network.heal();
+    domain.await("the barrier", () -> deposed.barriersRun == 1);
+  }
+
+  @Test
   void aFollowersTroublesDeposeNobody() {
     long term = status(leader).term();
     domain.node(follower).process().pause();

@@ -29,7 +29,7 @@ final class SimulatedDomain {
   final List<SimulatedStorage> disks = new ArrayList<>();
   final List<Node> nodes = new ArrayList<>();
 
-  private final List<Tap> taps = new ArrayList<>();
+  final List<Tap> taps = new ArrayList<>();
 
   SimulatedDomain(long seed, int nodeCount) {
     scheduler = new Scheduler(seed);

@@ -13,6 +13,8 @@ final class Tap {
   private int highestTerm;
   private IntConsumer disconnect = _ -> {};
 
+  private Runnable repeat = () -> {};
+
   Siblings watch(Siblings siblings, Loop loop) {
     return new Siblings() {
       @Override
@@ -24,13 +26,30 @@ final class Tap {
       @Override
       public void listen(Receiver receiver) {
         disconnect = node -> loop.execute(() -> receiver.disconnected(node));
-        siblings.listen(receiver);
+        siblings.listen(
+            new Receiver() {
+              @Override
+              public void receive(int node, byte[] message) {
+                repeat = () -> loop.execute(() -> receiver.receive(node, message));
+                receiver.receive(node, message);
+              }
+
+              @Override
+              public void disconnected(int node) {
+                receiver.disconnected(node);
+              }
+            });
       }
     };
   }
 
   void disconnect(int node) {
     disconnect.accept(node);
+  }
+
+  /** Delivers the last message again. */
+  void repeatLastMessage() {
+    repeat.run();
   }
 
   private void check(byte[] bytes) {
