@@ -2,8 +2,10 @@ package org.lattice.domain.host;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -14,6 +16,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.link.Bulk;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.schedule.Alarm;
@@ -26,10 +29,12 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * <p>Whatever it drops is "not now": senders try again until the history or a refusal answers them.
  */
 final class Intake implements Rounds.Source {
-  /** What a round takes from each writer however many are waiting, and from all backlogs. */
-  private static final int LIVE_DELTAS = 4;
+  /** A writer with more waiting than this has a backlog. */
+  private static final int LIVE_DELTAS = 16;
 
-  private static final int BACKLOG_DELTAS = 128;
+  /** Consecutive deltas of one writer share a signature, and compress well. */
+  private static final int SLICE_DELTAS = 64;
+
   private static final int ROUND_BYTES = 512 << 10;
   private static final int MOST_AHEAD = 4096;
   private static final long DOMAIN_BYTES = 16 << 20;
@@ -41,6 +46,7 @@ final class Intake implements Rounds.Source {
   private static final long IDLE_NANOS = 10 * SECOND;
 
   private final Office office;
+  private final Bulk bulk;
   private final BooleanSupplier takesEdits;
   private final Map<String, Sender> senders = new LinkedHashMap<>();
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
@@ -85,7 +91,8 @@ final class Intake implements Rounds.Source {
     }
   }
 
-  Intake(Office office, BooleanSupplier takesEdits) {
+  Intake(Office office, Bulk bulk, BooleanSupplier takesEdits) {
+    this.bulk = bulk;
     this.office = office;
     this.takesEdits = takesEdits;
     this.sweep = new Alarm(office.loop(), this::sweep);
@@ -150,39 +157,67 @@ final class Intake implements Rounds.Source {
 
   @Override
   public boolean addSlice() {
-    int writers = 0;
-    for (Sender sender : ready) {
-      writers += sender.ready.size();
-    }
-    int share = Math.max(LIVE_DELTAS, BACKLOG_DELTAS / Math.max(1, writers));
     long budget = office.rounds().overloaded() ? 0 : ROUND_BYTES;
+    List<Lane> backlogs = new ArrayList<>(0);
     for (int turns = ready.size(); turns > 0 && budget > 0; turns--) {
       Sender sender = ready.removeFirst();
-      budget -= addSlice(sender, share, budget);
-      if (!sender.ready.isEmpty()) {
-        ready.add(sender);
-      }
+      budget -= addLive(sender, budget, backlogs);
+      ready.add(sender);
     }
+    addBacklogs(backlogs, budget);
+    ready.removeIf(sender -> sender.ready.isEmpty());
     return !ready.isEmpty();
   }
 
-  /** Gives each of a domain's writers a turn. Returns the bytes added. */
-  private long addSlice(Sender sender, int share, long budget) {
+  /** Gives each of a domain's writers a turn, but sets backlogs aside. Returns the bytes added. */
+  private long addLive(Sender sender, long budget, List<Lane> backlogs) {
     long added = 0;
-    int left = DOMAIN_ROUND_DELTAS;
+    long left = DOMAIN_ROUND_DELTAS;
     for (int turns = sender.ready.size(); turns > 0 && added < budget && left > 0; turns--) {
       Lane lane = sender.ready.removeFirst();
-      for (int i = 0; i < share && added < budget && lane.proposed < lane.received; i++) {
-        Order order = take(lane);
-        lane.proposed++;
-        added += order.getDelta().size();
-        left--;
-        office.rounds().add(command(lane.conversation, order));
+      sender.ready.add(lane);
+      long waiting = lane.received - lane.proposed;
+      if (waiting > LIVE_DELTAS) {
+        backlogs.add(lane);
+        left -= LIVE_DELTAS;
+      } else {
+        added += propose(lane, budget - added);
+        left -= waiting;
       }
-      lane.progressNanos = office.loop().nanos();
-      if (lane.proposed < lane.received) {
-        sender.ready.add(lane);
+    }
+    return added;
+  }
+
+  /** Each delta is pushed to every member, twice, so backlogs go at the pace of bulk traffic. */
+  private void addBacklogs(List<Lane> backlogs, long budget) {
+    backlogs.sort((a, b) -> Long.signum(a.progressNanos - b.progressNanos));
+    // However many are behind, they must gain on what is being typed.
+    long left = SLICE_DELTAS + 2L * backlogs.size();
+    for (Lane lane : backlogs) {
+      if (left <= 0 || budget <= 0 || !bulk.hasRoom()) {
+        return;
       }
+      long before = lane.proposed;
+      long added = propose(lane, budget);
+      left -= lane.proposed - before;
+      budget -= added;
+      bulk.spend(
+          2 * added * Math.max(0, office.book(lane.conversation).members().domains().size() - 1));
+    }
+  }
+
+  /** Returns the bytes added. */
+  private long propose(Lane lane, long budget) {
+    long added = 0;
+    for (int i = 0; i < SLICE_DELTAS && added < budget && lane.proposed < lane.received; i++) {
+      Order order = take(lane);
+      lane.proposed++;
+      added += order.getDelta().size();
+      office.rounds().add(command(lane.conversation, order));
+    }
+    lane.progressNanos = office.loop().nanos();
+    if (lane.proposed >= lane.received) {
+      lane.sender.ready.remove(lane);
     }
     return added;
   }

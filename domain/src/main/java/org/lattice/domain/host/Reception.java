@@ -47,7 +47,7 @@ public final class Reception implements Ledger.Listener {
   public Reception(Office office, Links links, BooleanSupplier takesEdits) {
     this.office = office;
     this.links = links;
-    this.intake = new Intake(office, takesEdits);
+    this.intake = new Intake(office, links.bulk(), takesEdits);
     this.refusalSender = new Batcher(office.loop(), 0, this::sendRefusals);
   }
 

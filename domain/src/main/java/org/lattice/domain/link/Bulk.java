@@ -1,5 +1,7 @@
 package org.lattice.domain.link;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,9 @@ import org.lattice.platform.Loop;
 public final class Bulk {
   private static final int LEAST_FRAME_BYTES = 4 << 10;
   private static final int MOST_FRAME_BYTES = 48 << 10;
-  private static final int FRAMES_PER_SECOND = 100;
+  private static final int FRAMES_PER_SECOND = 400;
+  private static final long HEAD_START_NANOS = 5 * MILLI;
+  private static final long WATCH_NANOS = 50 * MILLI;
 
   /** A peer says itself what is urgent, so that must not shut out everything else. */
   private static final int ORDINARY_EVERY = 8;
@@ -26,6 +30,7 @@ public final class Bulk {
   private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> ordinary = new LinkedHashSet<>();
   private boolean running;
+  private long watchedUntilNanos;
   private long steps;
 
   /** Work that sends bulk frames. */
@@ -50,7 +55,26 @@ public final class Bulk {
     this.loop = loop;
     this.chores = chores;
     this.shared = new Pacer(4 << 20, 0.2, loop.nanos());
+    this.watchedUntilNanos = loop.nanos();
     this.wake = new Alarm(loop, this::run);
+  }
+
+  /** Whether work that will send much as live traffic may go ahead. It comes before the jobs. */
+  public boolean hasRoom() {
+    return shared.waitNanos(loop.nanos()) <= HEAD_START_NANOS;
+  }
+
+  /** Counts such traffic against the shared pace. */
+  public void spend(long bytes) {
+    if (bytes > 0) {
+      shared.sent(bytes, loop.nanos());
+      watchedUntilNanos = loop.nanos() + WATCH_NANOS;
+    }
+  }
+
+  /** Whether live frames should ask for their delay to be reported, as bulk frames do. */
+  boolean isWatching() {
+    return watchedUntilNanos - loop.nanos() > 0;
   }
 
   Pacer shared() {

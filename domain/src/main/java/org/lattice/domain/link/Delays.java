@@ -63,7 +63,7 @@ final class Delays {
       periodStartNanos = now;
     }
     leastNow = Math.min(leastNow, oneWay - origin);
-    if (measures.getCopies() == 0) {
+    if (measures.getCopies() == 0 || measures.getWantsReport()) {
       leastUnreported = Math.min(leastUnreported, oneWay - origin);
     }
     if (measures.getEchoUs() != 0) {

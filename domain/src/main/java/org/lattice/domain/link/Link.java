@@ -24,6 +24,8 @@ public final class Link {
 
   private static final long ASK_AFTER_NANOS = 1500 * MILLI;
   private static final long ABSENT_AFTER_NANOS = 3 * SECOND;
+  private static final int ASK_AFTER_BYTES = 32 << 10;
+  private static final int ABSENT_AFTER_BYTES = 128 << 10;
   private static final long LONGEST_PROBE_GAP_NANOS = 30 * SECOND;
   private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
   private static final long REPORT_NANOS = 10 * MILLI;
@@ -49,6 +51,9 @@ public final class Link {
   private boolean reportOwed;
   private boolean expecting = true;
   private long silentSinceNanos;
+  private long unansweredBytes;
+  private boolean asked;
+  private long askedNanos;
   private long lastProbeNanos;
   private long lastWantedNanos;
   private long lastBackNanos;
@@ -137,7 +142,9 @@ public final class Link {
     Packet.Builder packet = next;
     next = null;
     if (packet != null) {
+      watchUnanswered(packet);
       int bytes = transmit(packet, copies);
+      unansweredBytes += bytes;
       pacer.sentLive(bytes, loop.nanos());
       links.bulk().shared().sentLive(bytes, loop.nanos());
     }
@@ -213,6 +220,8 @@ public final class Link {
   /** A greeting also means that the peer has a new leader, who knows nothing of what we sent. */
   void heard(boolean greeting) {
     expecting = false;
+    unansweredBytes = 0;
+    asked = false;
     silence.clear();
     long now = loop.nanos();
     if (!reachable || (greeting && now - lastBackNanos > SHORTEST_PROBE_GAP_NANOS)) {
@@ -235,6 +244,25 @@ public final class Link {
   void close() {
     silence.clear();
     report.clear();
+  }
+
+  /**
+   * Much traffic into an outage would crowd out other peers' long before the usual silence ends.
+   */
+  private void watchUnanswered(Packet.Builder packet) {
+    if (!reachable || unansweredBytes < ASK_AFTER_BYTES) {
+      return;
+    }
+    if (!asked) {
+      asked = true;
+      askedNanos = loop.nanos();
+      packet.setWantsReply(true);
+      expectReply();
+    } else if (unansweredBytes >= ABSENT_AFTER_BYTES
+        && loop.nanos() - askedNanos > timeoutNanos()) {
+      reachable = false;
+      silence.after(0);
+    }
   }
 
   private void stillSilent() {
@@ -262,6 +290,10 @@ public final class Link {
     Measures.Builder measures =
         Measures.newBuilder().setCopies(times).setWantedCopies(losses.wantedCopies());
     delays.stamp(measures, loop.nanos());
+    if (times > 0 && links.bulk().isWatching()) {
+      measures.setWantsReport(true);
+      reportOwed = true;
+    }
     byte[] frame = links.seal(peer, packet.setProtocol(PROTOCOL).setMeasures(measures).build());
     if (frame == null) {
       return 0;

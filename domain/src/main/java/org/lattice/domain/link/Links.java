@@ -127,7 +127,7 @@ public final class Links implements RelayPort.Receiver {
     }
   }
 
-  Bulk bulk() {
+  public Bulk bulk() {
     return bulk;
   }
 

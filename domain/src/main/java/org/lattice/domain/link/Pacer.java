@@ -25,6 +25,7 @@ final class Pacer {
   private final long[] queues = new long[8];
 
   private int reports;
+  private long frameBytes;
   private double rate;
   private long readyNanos;
   private long lastSentNanos;
@@ -63,7 +64,8 @@ final class Pacer {
     }
   }
 
-  void sent(int bytes, long now) {
+  void sent(long bytes, long now) {
+    frameBytes = Math.min(bytes, BURST_BYTES);
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
     lastSentNanos = now;
@@ -76,7 +78,8 @@ final class Pacer {
       queue = Math.min(queue, sample);
     }
     long roundTrip = Math.max(roundTripNanos, 10 * MILLI);
-    long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
+    // A frame takes time to cross a link even when nothing is ahead of it.
+    long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16) + cost(frameBytes);
     // Only a pace that holds something back can be the cause of a queue, or be shown to be safe.
     boolean limiting = now - lastLimitedNanos < 2 * roundTrip;
     if (limiting && queue > tolerated) {
@@ -103,7 +106,7 @@ final class Pacer {
     lastCutNanos = lastLimitedNanos;
   }
 
-  private long cost(int bytes) {
+  private long cost(long bytes) {
     return (long) (bytes * (SECOND / rate));
   }
 }
