@@ -130,6 +130,11 @@ public final class Conversation extends Document {
     return writers.get(writer).number;
   }
 
+  /** The version of the writer's last applied delta, or 0 if that is not known. */
+  public long lastVersion(WriterId writer) {
+    return writers.get(writer).version;
+  }
+
   @Override
   public @Nullable Role role(String address) {
     return participants.role(address);

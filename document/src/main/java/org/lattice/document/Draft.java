@@ -166,7 +166,7 @@ final class Draft {
     roles.commit();
     conversation.attributes = attributes;
     conversation.totals = totals;
-    conversation.writers.advance(writer, delta, stamp.view());
+    conversation.writers.advance(writer, delta, stamp);
   }
 
   private void apply(Op.Edit edit, ItemTree items) {

@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * and messages as untagged protobuf values, then a CRC-32C of all that.
  */
 final class SavedForm {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   private SavedForm() {}
 
@@ -52,7 +52,10 @@ final class SavedForm {
     AttributeTable table = new AttributeTable();
     try {
       int format = in.readUInt32();
-      checkArgument(format == FORMAT, "a saved conversation has the unknown format %s", format);
+      checkArgument(
+          format == 1 || format == FORMAT,
+          "a saved conversation has the unknown format %s",
+          format);
       int end = Math.max(saved.size() - Integer.BYTES, 0);
       checkArgument(
           checksum(saved.substring(0, end)) == saved.substring(end).newCodedInput().readFixed32(),
@@ -63,7 +66,7 @@ final class SavedForm {
               new Conversation.Head(in.readUInt32(), in.readBytes(), in.readUInt64()));
       conversation.attributes = table.read(in);
       readParticipants(in, conversation.participants);
-      readWriters(in, conversation.writers);
+      readWriters(in, conversation.writers, format);
       for (int i = 0, count = in.readUInt32(); i < count; i++) {
         Message message = readMessage(in, table);
         conversation.place(i, message);
@@ -106,16 +109,19 @@ final class SavedForm {
       out.writeUInt64NoTag(entry.getValue().number);
       out.writeUInt32NoTag(entry.getValue().base);
       out.writeBytesNoTag(entry.getValue().link);
+      out.writeUInt32NoTag(entry.getValue().version);
     }
   }
 
-  private static void readWriters(CodedInputStream in, Writers writers) throws IOException {
+  private static void readWriters(CodedInputStream in, Writers writers, int format)
+      throws IOException {
     for (int left = in.readUInt32(); left > 0; left--) {
       WriterId id = new WriterId(in.readString(), in.readUInt64());
       Writers.Writer writer = writers.get(id);
       writer.number = in.readUInt64();
       writer.base = in.readUInt32();
       writer.link = in.readBytes();
+      writer.version = format == 1 ? 0 : in.readUInt32();
       writers.add(id, writer);
     }
   }

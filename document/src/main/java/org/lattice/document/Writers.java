@@ -24,6 +24,7 @@ final class Writers {
     final int index;
     long number;
     int base;
+    int version;
     ByteString link = ByteString.EMPTY;
 
     private Writer(int index) {
@@ -86,7 +87,8 @@ final class Writers {
   }
 
   /** Notes an applied delta, and keeps its view if the writer stays on one base. */
-  void advance(Writer writer, Delta delta, View view) {
+  void advance(Writer writer, Delta delta, Stamp stamp) {
+    View view = stamp.view();
     if (writer.number == 0) {
       add(delta.writer(), writer);
     }
@@ -98,6 +100,7 @@ final class Writers {
     }
     writer.number = delta.number();
     writer.base = view.base();
+    writer.version = stamp.version();
     writer.link = delta.link();
   }
 }

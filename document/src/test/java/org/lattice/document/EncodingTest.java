@@ -155,7 +155,7 @@ final class EncodingTest {
       damaged[i] ^= 2;
       assertThatIllegalArgumentException()
           .isThrownBy(() -> Conversation.load(ByteString.copyFrom(damaged)))
-          .withMessageContaining(i == 0 ? "unknown format 3" : "damaged");
+          .withMessageContaining(i == 0 ? "unknown format 0" : "damaged");
       ByteString cut = saved.substring(0, i);
       assertThatIllegalArgumentException().isThrownBy(() -> Conversation.load(cut));
     }

@@ -72,6 +72,8 @@ class InboxTest extends Story {
     assertThat(ids("postgres ÜBUNG bea@")).containsExactly(PAD);
     assertThat(first("postgres").snippet()).isEqualTo("…on and so on and so on PostgreSQL failed");
     assertThat(ids("postgres secret")).isEmpty();
+    // That miss left a filter, which must let through all that is there, until the text changes.
+    assertThat(ids("postgres ÜBUNG bea@ so")).containsExactly(PAD);
 
     alice.edit(edit -> edit.delete(FIRST_MESSAGE, 201, 10).insert(FIRST_MESSAGE, 201, "secret"));
     assertThat(ids("postgres")).isEmpty();

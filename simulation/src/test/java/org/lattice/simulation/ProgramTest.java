@@ -77,9 +77,9 @@ class ProgramTest {
 
   @Test
   void earlierVersionsCanBeReadInAnyOrder() throws Exception {
-    typeMany(1500);
+    typeMany(17_000);
 
-    for (int version : new int[] {700, 1200, 1, 1501, 1200, 513}) {
+    for (int version : new int[] {700, 16_900, 1, 17_001, 8192, 8193, 8191, 16_384}) {
       Reads.Snapshot at =
           federation
               .domain("b.test")
@@ -92,6 +92,9 @@ class ProgramTest {
   private void typeMany(int keys) {
     for (int i = 0; i < keys; i++) {
       type(alice, Character.toString('a' + i % 26));
+      if (i % 1000 == 999) {
+        federation.runFor(ofSeconds(1));
+      }
     }
     federation.runFor(ofSeconds(8));
   }

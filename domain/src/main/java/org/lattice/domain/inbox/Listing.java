@@ -71,6 +71,11 @@ final class Listing {
         result.complete(new Inbox.Page(found, current == null ? null : done.cursor()));
         return;
       }
+      if (Trigrams.exclude(ledger.store(), current, words)) {
+        done = current;
+        current = null;
+        return;
+      }
     }
     if (!visit(ledger.library().get(current.conversation()))) {
       done = current;
@@ -103,6 +108,8 @@ final class Listing {
     if (search.matches()) {
       long read = Inbox.readVersion(ledger.store(), address, book.id());
       found.add(Summary.of(document, address, read, search.snippet()));
+    } else {
+      search.leaveFilter(ledger.store(), document);
     }
     ledger.library().keepDocument(book);
     return false;

@@ -3,6 +3,7 @@ package org.lattice.domain.inbox;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
@@ -10,13 +11,19 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.BookRow;
 
-/** Where a conversation stands in an inbox. The most recently changed comes first. */
-record Place(long updatedMillis, String conversation) implements Comparable<Place> {
-  static final Place TOP = new Place(Long.MAX_VALUE, "");
+/**
+ * Where a conversation stands in an inbox. The most recently changed comes first.
+ *
+ * @param stamp the start of its history hash
+ */
+record Place(long updatedMillis, String conversation, long stamp) implements Comparable<Place> {
+  static final Place TOP = new Place(Long.MAX_VALUE, "", 0);
 
   /** Null if the account seems not to take part. Only the checked document can say that it does. */
   static @Nullable Place of(Book book, String address) {
-    return book.locals().contains(address) ? new Place(book.timeMillis(), book.id()) : null;
+    return book.locals().contains(address)
+        ? new Place(book.timeMillis(), book.id(), stamp(book.hash()))
+        : null;
   }
 
   /** The same, without drawing an idle conversation into memory. */
@@ -27,7 +34,13 @@ record Place(long updatedMillis, String conversation) implements Comparable<Plac
     }
     byte[] stored = ledger.store().get(Keys.BOOK.of(conversation));
     BookRow row = Stored.parse(BookRow.parser(), stored == null ? Keys.NOTHING : stored);
-    return row.getLocalsList().contains(address) ? new Place(row.getTimeMs(), conversation) : null;
+    return row.getLocalsList().contains(address)
+        ? new Place(row.getTimeMs(), conversation, stamp(row.getHash()))
+        : null;
+  }
+
+  static long stamp(ByteString hash) {
+    return hash.asReadOnlyByteBuffer().getLong();
   }
 
   static Place parse(String cursor) {
@@ -37,7 +50,7 @@ record Place(long updatedMillis, String conversation) implements Comparable<Plac
     int colon = cursor.indexOf(':');
     Long millis = colon < 0 ? null : Longs.tryParse(cursor.substring(0, colon));
     checkArgument(millis != null, "after must be the next of an earlier page");
-    return new Place(millis, cursor.substring(colon + 1));
+    return new Place(millis, cursor.substring(colon + 1), 0);
   }
 
   String cursor() {

@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.platform.Store;
 
 /**
  * Looks through one conversation, a little at a time. It matches if each word is somewhere in its
@@ -20,20 +22,23 @@ final class Search {
 
   private final List<String> words;
   private final List<String> missing;
+  private final ByteString startHash;
+  private final Trigrams trigrams = new Trigrams();
 
   /** The newest messages come first, so that the snippet is of a recent match. */
   private int unsearched;
 
   private @Nullable String snippet;
-  private long snippetWords;
+  private int snippetWords;
 
   Search(List<String> words, Conversation document) {
     this.words = words;
     this.missing = new ArrayList<>(words);
+    this.startHash = document.hash();
     this.unsearched = document.messageCount();
     if (!words.isEmpty()) {
-      missing.removeIf(fold(document.attributes().getOrDefault("title", ""))::contains);
-      document.participants().keySet().forEach(address -> missing.removeIf(address::contains));
+      var _ = find(fold(document.attributes().getOrDefault("title", "")));
+      var _ = find(String.join(" ", document.participants().keySet()));
     }
   }
 
@@ -63,18 +68,31 @@ final class Search {
     return snippet;
   }
 
+  /** A search that did not match has read everything, which spares later ones that. */
+  void leaveFilter(Store store, Conversation document) {
+    if (document.hash().equals(startHash)) {
+      trigrams.store(store, document.id(), Place.stamp(startHash));
+    }
+  }
+
   private boolean isOver() {
     return unsearched == 0 || missing.isEmpty();
   }
 
   private void look(String text) {
     String folded = fold(text);
-    List<String> found = words.stream().filter(folded::contains).toList();
-    missing.removeAll(found);
+    List<String> found = find(folded);
     if (found.size() > snippetWords) {
       snippetWords = found.size();
       snippet = Snippets.at(text, folded.indexOf(found.getFirst()));
     }
+  }
+
+  private List<String> find(String folded) {
+    List<String> found = words.stream().filter(folded::contains).toList();
+    missing.removeAll(found);
+    trigrams.add(folded);
+    return found;
   }
 
   /** Unlike {@link String#toLowerCase}, this keeps every character at its index. */

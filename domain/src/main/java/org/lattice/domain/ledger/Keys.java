@@ -26,6 +26,8 @@ public enum Keys {
   EPOCH('e'),
   /** Host: the Position up to which we hold its changes. */
   CURSOR('f'),
+  /** Conversation: a filter of its text, left by a search on this node. */
+  TRIGRAMS('g'),
   /** Conversation: BookRow. */
   BOOK('h'),
   /** Address, conversation that they were once added to: nothing. */
@@ -34,6 +36,8 @@ public enum Keys {
   KEPT('k'),
   /** Address, conversation: the version that they have read. */
   READ('m'),
+  /** Conversation, version counted down: its content then, left by a playback on this node. */
+  CHECKPOINT('n'),
   /** Conversation, author, writer, number: a delta. */
   OUTBOX('o'),
   /** Domain that shares a conversation with us: nothing. */

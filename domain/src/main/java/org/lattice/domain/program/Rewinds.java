@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Entry;
 import org.lattice.document.LocalConversation;
+import org.lattice.document.MalformedException;
 import org.lattice.domain.Live;
 import org.lattice.domain.UnavailableException;
 import org.lattice.domain.ledger.Book;
@@ -18,8 +19,8 @@ import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 
 /**
- * Rebuilds documents at earlier versions, by playing checked history as a client would. The last
- * one is kept for a while, so stepping forward through versions plays each only once.
+ * Rebuilds documents at earlier versions, by playing checked history from a checkpoint as a client
+ * would. The last one is kept for a while, so stepping forward through versions plays each once.
  */
 public final class Rewinds {
   /** Each holds a whole document. */
@@ -42,16 +43,8 @@ public final class Rewinds {
     if (running == MOST_AT_ONCE) {
       throw new UnavailableException("this node is rebuilding too many earlier versions");
     }
-    Playback playback = last;
-    if (playback != null && playback.conversation.equals(conversation) && playback.at <= version) {
-      last = null;
-    } else {
-      playback = new Playback(conversation);
-    }
-    return play(playback, version);
-  }
-
-  private CompletableFuture<Reads.Snapshot> play(Playback playback, long version) {
+    Playback playback = start(live.ledger().library().get(conversation), version);
+    last = null;
     running++;
     return live.<Reads.Snapshot>inSteps(result -> playback.step(live.ledger(), version, result))
         .whenComplete(
@@ -62,39 +55,72 @@ public final class Rewinds {
             });
   }
 
+  private Playback start(Book book, long version) {
+    if (last != null && last.conversation.equals(book.id()) && last.isJustBefore(version)) {
+      return last;
+    }
+    ByteString firstHash = Conversation.firstHash(book.id());
+    return new Playback(
+        Checkpoints.before(live.ledger(), book, version)
+            .orElse(new Reads.Snapshot(book.id(), 0, firstHash, ByteString.EMPTY)));
+  }
+
   private static final class Playback {
     final String conversation;
-    long at;
-
-    /** It makes no changes of its own, so its author is never seen. */
-    private final LocalConversation document = LocalConversation.empty("nobody@invalid");
-
+    private final LocalConversation document;
+    private long at;
     private ByteString hash;
+    private long nextCheckpoint;
 
-    Playback(String conversation) {
-      this.conversation = conversation;
-      this.hash = Conversation.firstHash(conversation);
+    Playback(Reads.Snapshot from) {
+      conversation = from.conversation();
+      at = from.version();
+      hash = from.hash();
+      nextCheckpoint = at + Checkpoints.gapAfter(from.content().size());
+      try {
+        // It makes no changes of its own, so its author is never seen.
+        document = LocalConversation.load("nobody@invalid", from.content());
+      } catch (MalformedException e) {
+        throw new IllegalStateException("our own checkpoint of " + conversation + " is wrong", e);
+      }
+    }
+
+    boolean isJustBefore(long version) {
+      return at <= version && version < nextCheckpoint;
     }
 
     void step(Ledger ledger, long target, CompletableFuture<Reads.Snapshot> result) {
-      if (at == target) {
-        result.complete(new Reads.Snapshot(conversation, at, hash, document.content()));
-        return;
-      }
-      Book book = ledger.library().get(conversation);
-      Segment segment = book.version() < target ? null : ledger.histories().after(book, at);
-      if (segment == null || !segment.hashAt(at).equals(hash)) {
+      if (at == nextCheckpoint) {
+        Reads.Snapshot checkpoint = snapshot();
+        Checkpoints.put(ledger.store(), checkpoint);
+        nextCheckpoint += Checkpoints.gapAfter(checkpoint.content().size());
+      } else if (at == target) {
+        result.complete(snapshot());
+      } else if (!play(ledger, Math.min(target, nextCheckpoint))) {
         result.completeExceptionally(Reads.historyCut());
-        return;
+      }
+    }
+
+    /** Plays one segment's worth. Returns whether the history still continues this playback. */
+    private boolean play(Ledger ledger, long through) {
+      Book book = ledger.library().get(conversation);
+      Segment segment = book.version() < through ? null : ledger.histories().after(book, at);
+      if (segment == null || !segment.hashAt(at).equals(hash)) {
+        return false;
       }
       for (Version version : segment.versionsAfter(at)) {
-        if (version.number() <= target) {
+        if (version.number() <= through) {
           Entry entry = version.entry();
           document.applyRemote(version.writer().author(), entry.timeMillis(), entry.ops());
           at = version.number();
           hash = version.hash();
         }
       }
+      return true;
+    }
+
+    private Reads.Snapshot snapshot() {
+      return new Reads.Snapshot(conversation, at, hash, document.content());
     }
   }
 }

@@ -270,6 +270,9 @@ final class Lane {
     }
     Delta first = pending.firstEntry().getValue();
     searched = Math.max(searched, first.baseVersion());
+    if (first.number() == document.lastNumber(writer)) {
+      searched = Math.max(searched, document.lastVersion(writer) - 1);
+    }
     if (searched >= document.version()) {
       conflict(first);
       return false;
