@@ -13,7 +13,7 @@ header therefore names the exact salt and offset that it continues.
 
 After a crash, a later sector can survive an earlier one. Writing on at the break could bring that stale record
 back to life, so every start begins a new segment. We first left the old one at its full size, and compacted
-only after a flush. A node that restarted often then grew by 4 MB a start. Now the old tail is truncated, and
+only after a flush. A node that restarted often would then have grown by 4 MB a start. Now the old tail is truncated, and
 compaction is tried whenever the store settles.
 
 Damage in the middle cuts the log there. That is safe only because the node is then unproven, like any old
