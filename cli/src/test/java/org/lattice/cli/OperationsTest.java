@@ -171,7 +171,7 @@ class OperationsTest {
             "/admin/history", "[{\"conversation\":\"a/b\",\"after_version\":-1,\"limit\":1}]",
             "/admin/accounts", "[{\"name\":\"x\",\"token\":\"short\"}]",
             "/admin/proceed-without", "",
-            "/admin/resume?conversation=%00", "",
+            "/admin/resume", "",
             "/v1/sign-in", "{\"name\":\"alice\"}")
         .forEach(
             (path, body) ->
@@ -188,6 +188,8 @@ class OperationsTest {
     alice.create("alpha.test/shared", "bob@beta.test").type(PRIVATE).awaitSaved();
     bob.open("alpha.test/shared").awaitText(PRIVATE);
     assertThat(on(1, "status").succeeds()).contains("3 of 3 nodes serving", "\nbeta.test ");
+
+    assertThat(on(1, "resume", "alpha.test/shared").fails()).contains("not one of the stopped");
 
     Path file = dir.resolve("shared.history");
     on(0, "export", "alpha.test/shared", file).succeeds();

@@ -36,7 +36,7 @@ public final class BackupFile {
     }
     Path folder = config.paths().data();
     Path staged = folder.resolve("restoring");
-    try (DataFolder _ = DataFolder.open(folder, Runnable::run)) {
+    try (DataFolder _ = NodeData.lock(folder, Runnable::run)) {
       delete(staged);
       try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
         Backup.restore(in, data.storage(), Restore::prepare);

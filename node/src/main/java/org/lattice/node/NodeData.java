@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class NodeData {
   /** Locks the folder, and claims it if it is new. */
   public static DataFolder open(NodeConfig config, Executor loop) throws IOException {
     Path folder = config.paths().data();
-    DataFolder data = DataFolder.open(folder, loop);
+    DataFolder data = lock(folder, loop);
     String expected = "%s: node %d of %s".formatted(FORMAT, config.index(), config.domain());
     Path owner = folder.resolve(OWNER);
     String found = Files.exists(owner) ? Files.readString(owner).strip() : "";
@@ -40,11 +41,20 @@ public final class NodeData {
     return data;
   }
 
+  /** A new folder is readable only by its owner, since it will hold users' text. */
+  static DataFolder lock(Path folder, Executor loop) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Files.createDirectories(folder);
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    }
+    return DataFolder.open(folder, loop);
+  }
+
   /**
    * Empties a stopped node without deleting anything. Returns where its data went, if it had any.
    */
   public static Optional<Path> setAside(NodeConfig config) throws IOException {
-    try (DataFolder _ = DataFolder.open(config.paths().data(), Runnable::run)) {
+    try (DataFolder _ = lock(config.paths().data(), Runnable::run)) {
       return moveAside(config.paths().data());
     }
   }

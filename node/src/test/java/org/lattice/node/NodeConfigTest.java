@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,8 @@ class NodeConfigTest {
   void aDataFolderServesOnlyTheNodeThatMadeIt() throws Exception {
     NodeConfig first = exampleWith("/var/lib/lattice", "data");
     NodeData.open(first, Runnable::run).close();
+    assertThat(Files.getPosixFilePermissions(first.paths().data()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     Path file = dir.resolve("node.toml");
     Files.writeString(file, Files.readString(file).replace("node = 0", "node = 1"));
     assertThatThrownBy(() -> NodeData.open(NodeConfig.read(file), Runnable::run))
