@@ -19,12 +19,9 @@ import org.lattice.domain.session.Sessions;
 import org.lattice.domain.session.Views;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Everything that a node builds on its store. It is thrown away whole if the store is replaced. */
 public final class Live {
-  private static final Logger LOG = LoggerFactory.getLogger(Live.class);
   private static final long BARRIER_NANOS = 10 * SECOND;
 
   private final Scope scope;
@@ -132,11 +129,6 @@ public final class Live {
   }
 
   void changed(ReplicatedLog.Status status) {
-    LOG.info(
-        "Term {}, leader {}, {}",
-        status.term(),
-        status.leader() == ReplicatedLog.NO_LEADER ? "unknown" : status.leader(),
-        status.state());
     leadership.changed(status);
     sessions.setServing(status.serving());
   }

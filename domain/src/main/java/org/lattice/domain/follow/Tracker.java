@@ -218,7 +218,7 @@ public final class Tracker {
       checkpointNanos = now;
       office
           .rounds()
-          .add(
+          .addUnhurried(
               Stored.write(Stored.put(key(), reached.toByteString())),
               () -> {
                 stored = reached;

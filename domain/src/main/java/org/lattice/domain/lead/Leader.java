@@ -132,7 +132,11 @@ public final class Leader implements Ledger.Listener, Links.Handler {
           office.book(command.getConversation()), Stored.delta(command.getOrder().getDelta()));
       return;
     }
-    office.rounds().add(command);
+    if (command.hasHold() || command.hasChecked()) {
+      office.rounds().addUnhurried(command, null);
+    } else {
+      office.rounds().add(command);
+    }
     if (command.hasHold()) {
       Book book = office.book(command.getConversation());
       Delta delta = Stored.delta(command.getHold().getDelta());

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
@@ -18,7 +19,7 @@ public final class Rounds {
   /** When disks, siblings or processors are slow, rounds grow instead of queueing up. */
   private static final int MOST_UNAPPLIED = 2;
 
-  private static final int LONGEST_GAP_FACTOR = 5;
+  private static final int LONGEST_GAP_FACTOR = 4;
   private static final int ROUND_BYTES = 2 << 20;
   private static final int BUSY_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
@@ -27,6 +28,7 @@ public final class Rounds {
   private final ReplicatedLog log;
   private final long gapNanos;
   private final Batcher batcher;
+  private final Alarm unhurried;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposed> unapplied = new ArrayDeque<>();
   private final List<Source> sources = new ArrayList<>();
@@ -48,6 +50,7 @@ public final class Rounds {
     this.loop = loop;
     this.log = log;
     this.gapNanos = gapNanos;
+    this.unhurried = new Alarm(loop, this::request);
     this.batcher = new Batcher(loop, gapNanos, this::propose);
   }
 
@@ -60,9 +63,16 @@ public final class Rounds {
   }
 
   public void add(Command command, @Nullable Runnable applied) {
-    waiting.add(new Waiting(command, applied));
-    waitingBytes += command.getSerializedSize();
+    enqueue(command, applied);
     request();
+  }
+
+  /** For a command that no screen is waiting for. It lets a later one pay for the round. */
+  public void addUnhurried(Command command, @Nullable Runnable applied) {
+    enqueue(command, applied);
+    if (!wanted) {
+      unhurried.within(LONGEST_GAP_FACTOR * gapNanos);
+    }
   }
 
   /** Asks for a round, on behalf of a source. */
@@ -89,17 +99,23 @@ public final class Rounds {
     // Much of a round's cost is fixed, so a machine that is slow to commit gets fewer.
     long longest = LONGEST_GAP_FACTOR * gapNanos;
     commitNanos += (Math.min(loop.nanos() - round.nanos(), longest) - commitNanos) / 16;
-    batcher.setGapNanos(Math.clamp(2 * commitNanos, gapNanos, longest));
+    batcher.setGapNanos(Math.clamp(3 * commitNanos, gapNanos, longest));
     round.callbacks().forEach(Runnable::run);
     if (wanted) {
       request();
     }
   }
 
+  private void enqueue(Command command, @Nullable Runnable applied) {
+    waiting.add(new Waiting(command, applied));
+    waitingBytes += command.getSerializedSize();
+  }
+
   private void propose() {
     if (!wanted || unapplied.size() >= MOST_UNAPPLIED) {
       return;
     }
+    unhurried.clear();
     boolean more = false;
     for (Source source : sources) {
       more |= source.addSlice();

@@ -14,6 +14,7 @@ import org.lattice.load.plan.Naming;
 import org.lattice.load.worker.WorkerMain;
 import org.lattice.network.config.ConfigException;
 import org.lattice.node.launch.Deployment;
+import org.lattice.node.launch.JvmOptions;
 import org.lattice.node.launch.LocalNode;
 import org.lattice.node.launch.ManagedProcess;
 import org.lattice.relay.RelayConfig;
@@ -68,7 +69,10 @@ final class Processes {
 
   private void addNode(int domain, int index) throws IOException {
     Path config = copied(deployment.nodeConfig(Naming.domain(domain), index));
-    List<String> flags = flags(Node.name(domain, index), machine.options().nodeFlags);
+    var flags =
+        new ArrayList<>(
+            JvmOptions.sharing(Collections.frequency(run.inventory().nodes(), machine.host())));
+    flags.addAll(flags(Node.name(domain, index), machine.options().nodeFlags));
     nodes.add(new Node(domain, LocalNode.of(config, flags)));
   }
 

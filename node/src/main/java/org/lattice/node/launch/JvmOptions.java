@@ -4,16 +4,38 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Gives a child process the options that the {@code lattice} script would, from the same files. */
-final class JvmOptions {
+public final class JvmOptions {
   private static final List<String> INHERITED = List.of("lattice.web", "java.library.path");
 
+  private static final int ROOMY_HEAP_MIB = 1024;
+  private static final int LEAST_HEAP_MIB = 256;
+
   private JvmOptions() {}
+
+  /** What nodes need when this many share the machine, instead of having a core and 4 GiB each. */
+  public static List<String> sharing(int nodes) {
+    List<String> options = new ArrayList<>();
+    if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
+      // The optimising compiler takes each node some 15 CPU-seconds, which they cannot spare.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long heapMib = (memory / 3 / nodes) >> 20;
+    if (heapMib < ROOMY_HEAP_MIB) {
+      // The collector otherwise lets every heap grow to its limit.
+      options.add("-XX:SoftMaxHeapSize=" + Math.max(LEAST_HEAP_MIB, heapMib) + "m");
+    }
+    return options;
+  }
 
   /** The kind is "node" or "relay". */
   static List<String> forServer(String kind, List<String> extra) {

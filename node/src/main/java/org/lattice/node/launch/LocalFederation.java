@@ -49,10 +49,13 @@ public final class LocalFederation implements AutoCloseable {
     for (int shard = 0; shard < layout.relay().size(); shard++) {
       relay.add(ManagedProcess.relay(deployment.shardConfig(shard), List.of()));
     }
+    List<String> sharing =
+        JvmOptions.sharing(
+            layout.domains().stream().mapToInt(domain -> domain.nodes().size()).sum());
     for (Layout.Domain domain : layout.domains()) {
       List<LocalNode> nodes = new ArrayList<>();
       for (int node = 0; node < domain.nodes().size(); node++) {
-        nodes.add(LocalNode.of(deployment.nodeConfig(domain.name(), node), List.of()));
+        nodes.add(LocalNode.of(deployment.nodeConfig(domain.name(), node), sharing));
       }
       domains.add(new LocalDomain(domain.name(), List.copyOf(nodes)));
     }
