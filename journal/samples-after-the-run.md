@@ -44,3 +44,8 @@ audit's note-taking was 2.5% of a worker's samples in a flight recording.
 Every worker first fetched histories from their hosts. With 80 workers and a hot conversation of two
 million versions, that is 160 million entries from three one-core nodes. After a run that converged,
 a worker now reads from its own viewer's domain, and one worker compares that copy with the host's.
+
+The check also assumed that nothing moves once it starts. An overloaded run missed `settle_s`, its
+host went on ordering the backlog, and every copy read after the host's history was reported as
+breaking `one_order`. Workers now tell each other whether all converged. If not, they read leaders,
+and compare a copy only as far as the history goes.

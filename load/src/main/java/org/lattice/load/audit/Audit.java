@@ -34,7 +34,12 @@ import org.lattice.load.recording.HistoryRecorder;
 public final class Audit {
   private static final int BUCKETS_AT_ONCE = 8;
 
-  /** The run that is checked, as one worker saw it. The logs are sealed. */
+  /**
+   * The run that is checked, as one worker saw it.
+   *
+   * @param converged whether every worker's share did, so that nothing changes any more
+   * @param logs sealed
+   */
   public record Subject(
       Plan plan,
       Timeline timeline,
@@ -156,7 +161,7 @@ public final class Audit {
       double draw = Draws.of(subject.plan().scenario().seed(), history.conversation()).next();
       for (int domain : history.members()) {
         (draw < subject.copiesRead() ? toRead : byHash)
-            .put(domain, new CopyCheck(history, domain, findings, recorder));
+            .put(domain, new CopyCheck(history, domain, subject.converged(), findings, recorder));
       }
     }
     download(toRead, servers::inspect);

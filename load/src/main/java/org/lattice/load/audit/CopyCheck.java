@@ -17,15 +17,25 @@ import org.lattice.load.recording.HistoryRecorder;
 final class CopyCheck implements Download.Reader {
   private final History history;
   private final String domain;
+  private final boolean settled;
   private final Findings findings;
   private final @Nullable HistoryRecorder recorder;
   private byte[] hash;
   private long version;
-  private long claimedVersion;
 
-  CopyCheck(History history, int domain, Findings findings, @Nullable HistoryRecorder recorder) {
+  /** The last that both this copy and the history hold. */
+  private long lastVersion;
+
+  /** Unless {@code settled}, the host may have ordered more since its history was read. */
+  CopyCheck(
+      History history,
+      int domain,
+      boolean settled,
+      Findings findings,
+      @Nullable HistoryRecorder recorder) {
     this.history = history;
     this.domain = Naming.domain(domain);
+    this.settled = settled;
     this.findings = findings;
     this.recorder = recorder;
     hash = Conversation.firstHash(history.conversation()).toByteArray();
@@ -36,7 +46,7 @@ final class CopyCheck implements Download.Reader {
     return history.conversation();
   }
 
-  /** All that is checked of a copy that is not read. Returns whether it is the host's. */
+  /** All that is checked of a copy that is not read. Returns whether it is at the history's end. */
   boolean head(Copy copy) {
     if (findings.fails(NO_FALSE_ACK, copy.version() >= history.version())) {
       findings.broken(
@@ -48,12 +58,15 @@ final class CopyCheck implements Download.Reader {
           history.version());
       return false;
     }
+    if (!settled && copy.version() > history.version()) {
+      return false;
+    }
     return agrees("history hash", history.hasHash(copy.version(), shorten(copy.hash())));
   }
 
   @Override
   public void begin(Copy copy) {
-    claimedVersion = copy.version();
+    lastVersion = Math.min(copy.version(), history.version());
     if (recorder != null) {
       recorder.head(domain, conversation(), copy.version(), copy.hash(), copy.contentHash());
     }
@@ -67,22 +80,21 @@ final class CopyCheck implements Download.Reader {
     if (recorder != null && !entries.isEmpty()) {
       recorder.entries(domain, conversation(), afterVersion, entries);
     }
-    for (ByteString entry : entries) {
+    for (int i = 0; i < entries.size() && version < lastVersion; i++, version++) {
       hash =
           Hashing.sha256()
               .newHasher()
               .putBytes(hash)
-              .putBytes(entry.asReadOnlyByteBuffer())
+              .putBytes(entries.get(i).asReadOnlyByteBuffer())
               .hash()
               .asBytes();
     }
-    version += entries.size();
   }
 
   @Override
   public void end() {
     boolean same = history.hasHash(version, shorten(ByteString.copyFrom(hash)));
-    agrees("stored history", same && version == claimedVersion);
+    agrees("stored history", same && version == lastVersion);
   }
 
   private boolean agrees(String what, boolean same) {

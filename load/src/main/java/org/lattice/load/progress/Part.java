@@ -24,6 +24,14 @@ public interface Part {
 
   void perform(Step step) throws IOException, InterruptedException;
 
+  /** Whether this part has missed the deadline for converging. */
+  default boolean isUnsettled() {
+    return false;
+  }
+
+  /** Called before the check: whether no part missed that deadline. */
+  default void settled(boolean everywhere) {}
+
   /** Called as a phase begins, before its faults, and once more as the last phase ends. */
   void begin(int phase) throws IOException, InterruptedException;
 

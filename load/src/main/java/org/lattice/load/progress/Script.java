@@ -80,9 +80,11 @@ public final class Script {
     progress.clock().sleepUntil(timeline.endMicros());
     lastMilestoneMicros = timeline.endMicros();
     part.begin(timeline.phases());
-    for (Step step : EnumSet.range(Step.HEAL, Step.CHECK)) {
+    for (Step step : EnumSet.range(Step.HEAL, Step.SETTLE)) {
       perform(part, step);
     }
+    part.settled(reach("settled", part.isUnsettled() ? Map.of("late", 1L) : Map.of()).isEmpty());
+    perform(part, Step.CHECK);
   }
 
   private void perform(Part part, Step step) throws IOException, InterruptedException {

@@ -1,7 +1,5 @@
 package org.lattice.load.worker;
 
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -9,6 +7,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import org.lattice.client.Client;
 import org.lattice.client.ClientTransport;
 import org.lattice.client.Credentials;
 import org.lattice.client.net.WebSocketTransport;
-import org.lattice.load.audit.Servers;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.plan.Naming;
 import org.lattice.network.NettyLoop;
@@ -25,15 +23,16 @@ import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;
+import org.lattice.node.admin.NodeStatus;
 
 /** How a worker reaches each domain: as its clients, and through the admin API. Thread safe. */
-final class Federation implements Servers {
+final class Federation {
   private static final int ATTEMPTS = 30;
   private static final long RETRY_MILLIS = 500;
 
   private record Domain(List<URI> urls, List<AdminClient> admins, @Nullable SslContext tls) {}
 
-  private interface Call<T> {
+  interface Call<T> {
     T on(AdminClient node) throws IOException;
   }
 
@@ -93,29 +92,26 @@ final class Federation implements Servers {
         });
   }
 
-  @Override
-  public List<Copy> heads(int domain, List<String> conversations) throws IOException {
-    return onAnyNode(domain, node -> node.heads(conversations)).stream()
-        .map(head -> new Copy(head.version(), head.hash(), ByteString.EMPTY))
-        .toList();
-  }
-
-  @Override
-  public List<Copy> inspect(int domain, List<String> conversations) throws IOException {
-    return onAnyNode(domain, node -> node.inspect(conversations)).stream()
-        .map(checked -> new Copy(checked.version(), checked.hash(), checked.contentHash()))
-        .toList();
-  }
-
-  @Override
-  public List<List<ByteString>> history(int domain, List<Page> pages) throws IOException {
-    List<Admin.Range> ranges =
-        Lists.transform(pages, p -> new Admin.Range(p.conversation(), p.afterVersion(), p.limit()));
-    return Lists.transform(onAnyNode(domain, node -> node.history(ranges)), Admin.History::entries);
+  /** The node that leads in the highest term. It has applied whatever any node has shown. */
+  Optional<AdminClient> leader(int domain) {
+    AdminClient leader = null;
+    long term = -1;
+    for (AdminClient node : nodes(domain)) {
+      try {
+        NodeStatus status = node.status();
+        if (status.leading() && status.term() > term) {
+          leader = node;
+          term = status.term();
+        }
+      } catch (IOException e) {
+        WorkerMain.log("no status: " + e.getMessage());
+      }
+    }
+    return Optional.ofNullable(leader);
   }
 
   /** Starts at a random node, which spreads both the work and the checking over all of them. */
-  private <T> T onAnyNode(int domain, Call<T> call) throws IOException {
+  <T> T onAnyNode(int domain, Call<T> call) throws IOException {
     List<AdminClient> nodes = nodes(domain);
     int first = ThreadLocalRandom.current().nextInt(nodes.size());
     for (int attempt = 1; ; attempt++) {

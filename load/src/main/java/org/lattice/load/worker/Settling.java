@@ -150,7 +150,7 @@ final class Settling {
 
   private boolean await(Convergence convergence, long deadlineMicros) throws InterruptedException {
     boolean converged = await("copies behind their hosts", convergence::left, deadlineMicros);
-    if (!converged) {
+    if (!converged && !convergence.lastLag().isEmpty()) {
       stage.troubles().problem("for example: " + convergence.lastLag());
     }
     return converged;
@@ -161,7 +161,7 @@ final class Settling {
     for (long left = count.getAsLong(); left > 0; left = count.getAsLong()) {
       if (stage.clock().micros() >= deadlineMicros) {
         int phase = stage.timeline().phaseAt(deadlineMicros);
-        boolean atEnd = stage.timeline().endMicros() < deadlineMicros;
+        boolean atEnd = stage.timeline().endMicros() <= deadlineMicros;
         String when = atEnd ? "settle_s" : stage.plan().scenario().phases().get(phase).name();
         stage.troubles().problem("at the deadline of " + when + ": " + left + " " + what);
         return false;

@@ -82,7 +82,7 @@ final class Worker implements Part {
       case CONNECT -> connect();
       case HEAL -> clockError = stage.clock().error();
       case SAVE -> converged = settling.saved(Timeline.UNKNOWN, settleDeadlineMicros());
-      case SETTLE -> converged &= settling.atEnd(settleDeadlineMicros());
+      case SETTLE -> converged = converged && settling.atEnd(settleDeadlineMicros());
       case CHECK -> check();
       default -> {}
     }
@@ -119,6 +119,16 @@ final class Worker implements Part {
     if (phase.fill() != null) {
       filling.fill(phase.name(), phase.fill().set(), phase.fill().versions());
     }
+  }
+
+  @Override
+  public boolean isUnsettled() {
+    return !converged;
+  }
+
+  @Override
+  public void settled(boolean everywhere) {
+    converged = everywhere;
   }
 
   private void connect() throws InterruptedException {
@@ -161,13 +171,14 @@ final class Worker implements Part {
             stage.run().manifest().overrides().copiesRead(),
             converged,
             Lists.transform(lanes, l -> l.observations));
+    var servers = new Inspection(stage.federation(), converged);
     Path recordDir = job.recordDir();
     if (recordDir == null) {
-      writeResult(Audit.run(subject, stage.federation(), null));
+      writeResult(Audit.run(subject, servers, null));
       return;
     }
     try (var file = new JsonLines(recordDir.resolve("histories-" + job.index() + ".jsonl"))) {
-      writeResult(Audit.run(subject, stage.federation(), new HistoryRecorder(file)));
+      writeResult(Audit.run(subject, servers, new HistoryRecorder(file)));
     }
     if (job.index() == 0) {
       recordPhases(recordDir.resolve("phases.jsonl"));

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.document.Conversation;
 import org.lattice.document.Entry;
 import org.lattice.document.Refusal;
 import org.lattice.load.audit.FakeRun.Received;
@@ -147,6 +148,22 @@ final class AuditTest {
   void aFollowerThatNeverCaughtUp() throws Exception {
     run.stored.get(2).removeLast();
     assertThat(broken()).containsExactly(NO_FALSE_ACK);
+  }
+
+  @Test
+  void aCopyAheadOfItsHostIsABreachOnlyIfTheRunHadConverged() throws Exception {
+    run.stored.getFirst().removeLast();
+    Conversation host = Conversation.empty(run.id);
+    for (Entry entry : run.stored.getFirst()) {
+      host.replay(entry);
+    }
+    run.contentHashes.set(0, host.contentHash());
+    run.acks.removeLast();
+    run.shown.removeLast();
+    assertThat(broken()).containsExactly(ONE_ORDER);
+
+    run.converged = false;
+    assertThat(broken()).isEmpty();
   }
 
   @Test

@@ -53,6 +53,7 @@ final class FakeRun implements Servers {
   final List<ByteString> contentHashes = new ArrayList<>();
   ByteString readersContentHash;
   double copiesRead = 1;
+  boolean converged = true;
 
   private final Conversation host = Conversation.empty(id);
   private final List<Entry> entries = new ArrayList<>();
@@ -121,7 +122,7 @@ final class FakeRun implements Servers {
       reader.ended(host.version(), readersContentHash);
       log.seal();
       return Audit.run(
-          new Audit.Subject(plan, timeline, new Share(0, 1), copiesRead, true, List.of(log)),
+          new Audit.Subject(plan, timeline, new Share(0, 1), copiesRead, converged, List.of(log)),
           this,
           null);
     }
