@@ -1,0 +1,4 @@
+"""Checks a recording of `lattice bench` against Lattice's promises. See docs/checker.md.
+
+Written from the docs and .proto files alone. Keep it so: never port the servers' code into it.
+"""

@@ -1,0 +1,102 @@
+"""A conversation's document: participants, attributes and messages."""
+
+from checker.delta import Delta, domain_of
+from checker.text import Attributes, DoesNotFitError, Stamp, Text, attribute_list, merged
+from checker.wire import Json, encode
+
+
+class RefusedError(Exception):
+    """A host must refuse this delta. The message is the refusal code."""
+
+
+class Document:
+    def __init__(self, host: str) -> None:
+        self.version = 0
+        self.participants: dict[str, str] = {}
+        self._host = host
+        self._attributes: Attributes = ()
+        self._messages: dict[int, Json] = {}
+        self._texts: dict[int, Text] = {}
+
+    def apply(self, delta: Delta, time_ms: int) -> list[Json]:
+        """Returns the rebased operations. After a RefusedError the document is of no further use."""
+        role = self._role_of_author(delta)
+        self.version += 1
+        rebased = []
+        for op in delta.ops:
+            if not self._allows(role, delta.writer.author, op):
+                raise RefusedError("forbidden")
+            if "edit" in op:
+                rebased.append({"edit": self._edit(op["edit"], delta)})
+            else:
+                self._change(op, delta.writer.author, time_ms)
+                rebased.append(op)
+        return rebased
+
+    def content(self) -> bytes:
+        people = sorted(self.participants.items())
+        return encode(
+            "Content",
+            {
+                "participants": [{"address": address, "role": role} for address, role in people],
+                "attributes": attribute_list(self._attributes),
+                "messages": [
+                    message | {"runs": self._texts[message_id].runs()}
+                    for message_id, message in self._messages.items()
+                ],
+            },
+        )
+
+    def _role_of_author(self, delta: Delta) -> str:
+        author = delta.writer.author
+        if author in self.participants:
+            return self.participants[author]
+        creation = {"set_participant": {"address": author, "role": "OWNER"}}
+        if self.version == 0 and domain_of(author) == self._host and delta.ops[0] == creation:
+            return "OWNER"
+        raise RefusedError("not_participant")
+
+    def _allows(self, role: str, author: str, op: Json) -> bool:
+        if role == "OWNER" or op.get("remove_participant") == author:
+            return True
+        change = op.get("set_participant", {})
+        target = change.get("address", op.get("remove_participant"))
+        return role == "EDITOR" and "OWNER" not in (
+            change.get("role"),
+            self.participants.get(target),
+        )
+
+    def _edit(self, edit: Json, delta: Delta) -> Json:
+        self._require_message(edit["message"])
+        text = self._texts[edit["message"]]
+        try:
+            steps = text.rebase(edit["steps"], delta.writer, delta.base_version)
+        except DoesNotFitError as error:
+            raise RefusedError("does_not_fit") from error
+        text.apply(steps, Stamp(self.version, delta.writer))
+        return edit | {"steps": steps}
+
+    def _change(self, op: Json, author: str, time_ms: int) -> None:
+        match op:
+            case {"add_message": message}:
+                if message["id"] in self._messages:
+                    raise RefusedError("duplicate_message")
+                if "parent" in message:
+                    self._require_message(message["parent"])
+                self._messages[message["id"]] = message | {"author": author, "time_ms": time_ms}
+                self._texts[message["id"]] = Text()
+            case {"delete_message": message_id}:
+                self._require_message(message_id)
+                self._messages[message_id]["deleted"] = True
+            case {"set_attribute": attribute}:
+                self._attributes = merged(self._attributes, [attribute])
+            case {"set_participant": {"address": address, "role": role}}:
+                self.participants[address] = role
+            case {"remove_participant": address}:
+                self.participants.pop(address, None)
+        if self.participants and "OWNER" not in self.participants.values():
+            raise RefusedError("last_owner")
+
+    def _require_message(self, message_id: int) -> None:
+        if message_id not in self._messages:
+            raise RefusedError("no_message")

@@ -1,0 +1,66 @@
+"""The promises by name, and a tally of how often each was tested and broken."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from enum import StrEnum, auto
+
+MAX_EXAMPLES = 5
+
+
+class Promise(StrEnum):
+    """docs/checker.md defines each."""
+
+    SAVED_STAYS = auto()
+    ONE_ORDER = auto()
+    SAME_CONTENT = auto()
+    AT_MOST_ONCE = auto()
+    NO_GAP = auto()
+    NEVER_BACK = auto()
+    NO_FALSE_ACK = auto()
+    CATCHES_UP = auto()
+    HELD_SURVIVES = auto()
+    REFUSAL_FINAL = auto()
+    ANSWERED = auto()
+    SAME_ANSWER = auto()
+    AUTHENTIC = auto()
+    DELTA_UNCHANGED = auto()
+    CANONICAL = auto()
+    VALID_HISTORY = auto()
+    REBASE = auto()
+    ACCESS = auto()
+    TRUE_NOTICES = auto()
+
+
+@dataclass
+class Findings:
+    tested: Counter[Promise] = field(default_factory=Counter)
+    broken: Counter[Promise] = field(default_factory=Counter)
+    examples: dict[Promise, list[str]] = field(default_factory=dict)
+    totals: Counter[str] = field(default_factory=Counter)
+
+    def expect(self, promise: Promise, held: bool, where: object, problem: str) -> bool:
+        """Counts one test. `where` becomes text only on a failure, and must hold no user's text."""
+        self.tested[promise] += 1
+        if not held:
+            self.broken[promise] += 1
+            examples = self.examples.setdefault(promise, [])
+            if len(examples) < MAX_EXAMPLES:
+                examples.append(f"{where}: {problem}")
+        return held
+
+    def add(self, other: "Findings") -> None:
+        self.tested.update(other.tested)
+        self.broken.update(other.broken)
+        self.totals.update(other.totals)
+        for promise, examples in other.examples.items():
+            self.examples[promise] = (self.examples.get(promise, []) + examples)[:MAX_EXAMPLES]
+
+    def report(self) -> str:
+        lines = [", ".join(f"{count:,} {name}" for name, count in sorted(self.totals.items()))]
+        for promise in Promise:
+            tested, broken = self.tested[promise], self.broken[promise]
+            verdict = f"BROKEN {broken:,} times" if broken else "held" if tested else "not tested"
+            lines.append(f"{promise:<16}{tested:>12,} checks  {verdict}")
+            lines += [f"    {example}" for example in self.examples.get(promise, [])]
+        lines.append("FAILED" if self.broken else "PASSED")
+        return "\n".join(lines)

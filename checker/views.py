@@ -1,0 +1,166 @@
+"""Checks what clients were shown: the answers to Open, updates, notices and final documents."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from dataclasses import dataclass, field
+from hashlib import sha256
+from itertools import accumulate
+
+from checker.delta import domain_of
+from checker.findings import Findings, Promise
+from checker.history import History
+from checker.recording import CLOCK_SLACK_US, Event
+
+
+class _Floor:
+    """The highest version that some clients had been told of, by time."""
+
+    def __init__(self, told: list[tuple[int, int]]) -> None:
+        told.sort()
+        self._times_us = [time_us for time_us, _ in told]
+        self._versions = list(accumulate((version for _, version in told), max, initial=0))
+
+    def before(self, time_us: int) -> int:
+        return self._versions[bisect_left(self._times_us, time_us - CLOCK_SLACK_US)]
+
+
+@dataclass
+class _View:
+    """One client's stream of one conversation, on one connection."""
+
+    opens: list[Event] = field(default_factory=list)  # Unanswered, oldest first.
+    version: int | None = None  # Where the next update must start; None if none may come.
+
+
+class Views:
+    """Of one conversation."""
+
+    def __init__(self, history: History, events: list[Event], findings: Findings) -> None:
+        self._history = history
+        self._events = events
+        self._findings = findings
+        self._expect = findings.expect
+        self._views: dict[tuple[str, int], _View] = defaultdict(_View)
+        self._shown: dict[str, int] = defaultdict(int)  # To each client, on any connection.
+        told: dict[str, list[tuple[int, int]]] = defaultdict(list)
+        for event in events:
+            if event.kind in ("snapshot", "update", "saved"):
+                told[domain_of(event.address)].append((event.time_us, event.version))
+        self._floors = {domain: _Floor(pairs) for domain, pairs in told.items()}
+
+    def check(self) -> None:
+        # `close` changes nothing here: updates on their way still arrive, and must still be right.
+        handlers = {
+            "open": self._open,
+            "snapshot": self._snapshot,
+            "resumed": self._resumed,
+            "update": self._update,
+            "closed": self._closed,
+            "status": self._status,
+            "document": self._document,
+        }
+        for event in self._events:
+            if handler := handlers.get(event.kind):
+                handler(event, self._views[event.client, event.connection])
+
+    def _open(self, event: Event, view: _View) -> None:
+        view.opens.append(event)
+
+    def _answered(self, event: Event, view: _View, fitting: list[Event]) -> Event | None:
+        """Takes the oldest Open that fits, since answers do not say which one they are for."""
+        if not self._expect(Promise.NO_GAP, bool(fitting), event, "it answers no Open"):
+            return None
+        del view.opens[: view.opens.index(fitting[0]) + 1]
+        return fitting[0]
+
+    def _snapshot(self, event: Event, view: _View) -> None:
+        self._check_hash(event)
+        self._check_content(event, sha256(event.bytes_of("content")).digest())
+        allowed = self._history.is_participant(event.address, event.version)
+        self._expect(Promise.ACCESS, allowed, event, "shown to someone who is not a participant")
+        loads = [each for each in view.opens if "hash" not in each.body]
+        if asked := self._answered(event, view, loads):
+            least = max(
+                asked.version,
+                self._shown[event.client],
+                self._floors[domain_of(event.address)].before(asked.time_us),
+            )
+            problem = f"version {least} had been asked for, or shown on this domain"
+            self._expect(Promise.NEVER_BACK, event.version >= least, event, problem)
+        self._advance(event, view)
+
+    def _resumed(self, event: Event, view: _View) -> None:
+        resumes = [each for each in view.opens if "hash" in each.body]
+        fitting = [each for each in resumes if each.version == event.version]
+        if asked := self._answered(event, view, fitting):
+            self._check_hash(asked)
+        self._advance(event, view)
+
+    def _update(self, event: Event, view: _View) -> None:
+        changes = event.body.get("changes", [])
+        start = event.version - len(changes)
+        self._findings.totals["deliveries"] += len(changes)
+        self._check_hash(event)
+        self._expect(
+            Promise.ONE_ORDER,
+            changes == self._history.changes[start : event.version],
+            event,
+            "its changes are not the history's",
+        )
+        self._expect(
+            Promise.NO_GAP,
+            start == view.version,
+            event,
+            f"it follows version {start}, but the client was at {view.version}",
+        )
+        # The entry that removes someone is the last that they may see. A creator sees the first.
+        allowed = all(
+            self._history.is_participant(event.address, max(version, 1))
+            for version in range(start, event.version)
+        )
+        self._expect(Promise.ACCESS, allowed, event, "shown to someone who is not a participant")
+        self._advance(event, view)
+
+    def _advance(self, event: Event, view: _View) -> None:
+        view.version = event.version
+        self._shown[event.client] = max(self._shown[event.client], event.version)
+
+    def _closed(self, event: Event, view: _View) -> None:
+        asked = view.opens.pop(0) if view.opens else None
+        history, address = self._history, event.address
+        match event.body.get("cause"):
+            case "REMOVED":
+                since = asked.version if asked else (view.version or 0) - 1
+                true = history.removed_after(address, since)
+            case "NOT_FOUND" if asked:
+                # The server asks the host first, so what any domain knew counts.
+                known = max((it.before(asked.time_us) for it in self._floors.values()), default=0)
+                absent = not history.is_participant(address, known)
+                true = absent or history.removed_after(address, known)
+            case "DIVERGED" if asked:
+                true = history.hash_at(asked.version) != asked.bytes_of("hash")
+            case cause:
+                true = cause == "TOO_MANY"
+        self._expect(Promise.TRUE_NOTICES, true, event, "the history does not bear it out")
+        view.version = None
+
+    def _status(self, event: Event, _: _View) -> None:
+        true = event.body.get("state") != "STOPPED" and (
+            max(event.version, event.body.get("target", 0)) <= self._history.version
+        )
+        self._expect(Promise.TRUE_NOTICES, true, event, "stopped, or names an unknown version")
+
+    def _document(self, event: Event, _: _View) -> None:
+        self._check_content(event, event.bytes_of("content_hash"))
+        last = self._history.version
+        if self._history.is_participant(event.address, last):
+            caught_up = event.version == last == self._shown[event.client]
+            self._expect(Promise.CATCHES_UP, caught_up, event, f"the history ends at {last}")
+
+    def _check_hash(self, event: Event) -> None:
+        same = event.bytes_of("hash") == self._history.hash_at(event.version)
+        self._expect(Promise.ONE_ORDER, same, event, "the history has another hash there")
+
+    def _check_content(self, event: Event, content_hash: bytes) -> None:
+        same = content_hash == self._history.content_hashes.get(event.version)
+        self._expect(Promise.SAME_CONTENT, same, event, "the history gives another document")

@@ -1,0 +1,116 @@
+"""The canonical encoding of document.proto, to and from the JSON shape that recordings use."""
+
+from typing import Any
+
+Json = dict[str, Any]
+
+ROLES = ("ROLE_UNSPECIFIED", "READER", "EDITOR", "OWNER")
+
+# Each message's fields in number order, from 1. A capitalised type is a message; `*` repeats it.
+_FIELDS = {
+    "Delta": "author:text writer:int number:int base_version:int base_hash:bytes previous:bytes "
+    "ops:*Op",
+    "Entry": "delta:bytes rebased:*Op time_ms:int",
+    "Op": "edit:Edit add_message:AddMessage delete_message:int set_participant:Participant "
+    "remove_participant:text set_attribute:Attribute",
+    "AddMessage": "id:int parent:int",
+    "Edit": "message:int steps:*Step",
+    "Step": "keep:int insert:Insert delete:int format:Format",
+    "Insert": "text:text attributes:*Attribute",
+    "Format": "count:int attributes:*Attribute",
+    "Attribute": "key:text value:text",
+    "Participant": "address:text role:role",
+    "Content": "participants:*Participant attributes:*Attribute messages:*Message",
+    "Message": "id:int parent:int author:text time_ms:int deleted:int runs:*Run",
+    "Run": "deleted:int text:text attributes:*Attribute",
+}
+
+
+def _schema(fields: str) -> dict[int, tuple[str, str, bool]]:
+    """Maps each field's tag to its name, its type and whether it repeats."""
+    schema = {}
+    for number, field in enumerate(fields.split(), 1):
+        name, kind = field.split(":")
+        tag = number << 3 | (0 if kind in ("int", "role") else 2)
+        schema[tag] = (name, kind.lstrip("*"), kind.startswith("*"))
+    return schema
+
+
+_SCHEMAS = {message: _schema(fields) for message, fields in _FIELDS.items()}
+
+
+class MalformedError(Exception):
+    """Bytes that are not the one encoding of a valid value."""
+
+
+def encode(message: str, value: Json) -> bytes:
+    out = bytearray()
+    for tag, (name, kind, repeated) in _SCHEMAS[message].items():
+        field = value.get(name)
+        if not field:
+            continue
+        for element in field if repeated else (field,):
+            out.append(tag)
+            if kind == "int":
+                _write_varint(out, element)
+            elif kind == "role":
+                _write_varint(out, ROLES.index(element))
+            else:
+                if kind == "text":
+                    body = element.encode()
+                else:
+                    body = element if kind == "bytes" else encode(kind, element)
+                _write_varint(out, len(body))
+                out += body
+    return bytes(out)
+
+
+def decode(message: str, data: bytes) -> Json:
+    """Accepts only the canonical encoding."""
+    try:
+        value = _read(message, data)
+    except (IndexError, KeyError, UnicodeDecodeError) as error:
+        raise MalformedError(f"the {message} does not parse") from error
+    if encode(message, value) != data:
+        raise MalformedError(f"the {message} is not canonical")
+    return value
+
+
+def _write_varint(out: bytearray, number: int) -> None:
+    while number > 0x7F:
+        out.append(number & 0x7F | 0x80)
+        number >>= 7
+    out.append(number)
+
+
+def _read(message: str, data: bytes) -> Json:
+    schema = _SCHEMAS[message]
+    value: Json = {}
+    at = 0
+    while at < len(data):
+        name, kind, repeated = schema[data[at]]
+        number = shift = 0
+        more = True
+        while more:
+            at += 1
+            number |= (data[at] & 0x7F) << shift
+            shift += 7
+            more = data[at] > 0x7F
+        at += 1
+        element: object
+        if kind == "int":
+            element = number
+        elif kind == "role":
+            element = ROLES[number]
+        else:
+            body = data[at : at + number]
+            at += number
+            if kind == "text":
+                element = body.decode()
+            else:
+                element = body if kind == "bytes" else _read(kind, body)
+        if repeated:
+            value.setdefault(name, []).append(element)
+        else:
+            value[name] = element
+    return value
