@@ -114,7 +114,7 @@ class Answers:
                 self._expect(Promise.HELD_SURVIVES, settled, event, "neither applied nor refused")
         for (writer, number), submission in self._submissions.items():
             told = submission.saved or self._is_refused(writer, number)
-            # An answer is lost with its connection. A client that saw the change need not ask again.
+            # An answer is lost with its connection. Who saw the change need not ask again.
             self._expect(
                 Promise.ANSWERED,
                 self._is_settled(writer, number) and bool(told or not submission.last.survived),

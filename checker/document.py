@@ -19,7 +19,7 @@ class Document:
         self._texts: dict[int, Text] = {}
 
     def apply(self, delta: Delta, time_ms: int) -> list[Json]:
-        """Returns the rebased operations. After a RefusedError the document is of no further use."""
+        """Returns the rebased operations. A RefusedError leaves the document unusable."""
         role = self._role_of_author(delta)
         self.version += 1
         rebased = []

@@ -11,13 +11,17 @@ from checker.findings import Findings, Promise
 from checker.wire import Json, MalformedError, decode
 
 
+def first_hash(conversation: str) -> bytes:
+    return sha256(b"lattice-conversation-1:" + conversation.encode()).digest()
+
+
 class History:
     """Lists are indexed by version for `hashes`, and by version - 1 for the others."""
 
     def __init__(self, conversation: str, findings: Findings) -> None:
         self.conversation = conversation
         self.host = host_of(conversation)
-        self.hashes = [sha256(b"lattice-conversation-1:" + conversation.encode()).digest()]
+        self.hashes = [first_hash(conversation)]
         self.entries: list[bytes] = []
         self.deltas: list[Delta] = []
         self.changes: list[Json] = []  # As an Update carries them.

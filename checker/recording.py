@@ -1,4 +1,4 @@
-"""Reads a recording, and regroups its lines by conversation so that processes can share the work."""
+"""Reads a recording, and regroups its lines by conversation for processes to share the work."""
 
 import json
 import pickle

@@ -1,10 +1,15 @@
-"""The canonical encoding of document.proto, to and from the JSON shape that recordings use."""
+"""document.proto and client.proto, to and from the JSON shape that recordings use."""
 
 from typing import Any
 
 Json = dict[str, Any]
 
-ROLES = ("ROLE_UNSPECIFIED", "READER", "EDITOR", "OWNER")
+_ENUMS = {
+    "role": ("ROLE_UNSPECIFIED", "READER", "EDITOR", "OWNER"),
+    "cause": ("CAUSE_UNSPECIFIED", "NOT_FOUND", "REMOVED", "DIVERGED", "TOO_MANY"),
+    "state": ("LIVE", "CATCHING_UP", "HOST_UNREACHABLE", "STOPPED"),
+    "farewell": ("UNAVAILABLE", "UNAUTHORIZED", "BAD_REQUEST", "TOO_SLOW"),
+}
 
 # Each message's fields in number order, from 1. A capitalised type is a message; `*` repeats it.
 _FIELDS = {
@@ -23,6 +28,27 @@ _FIELDS = {
     "Content": "participants:*Participant attributes:*Attribute messages:*Message",
     "Message": "id:int parent:int author:text time_ms:int deleted:int runs:*Run",
     "Run": "deleted:int text:text attributes:*Attribute",
+    "ClientFrame": "messages:*ClientMessage",
+    "ClientMessage": "hello:Hello open:Open close:text submit:Submit",
+    "Hello": "protocol:int token:text",
+    "Open": "conversation:text version:int hash:bytes create:int",
+    "Submit": "conversation:text delta:bytes",
+    "ServerFrame": "messages:*ServerMessage",
+    "ServerMessage": "welcome:Welcome snapshot:Snapshot resumed:Resumed update:Update held:Held "
+    "saved:Saved refused:Refused deferred:Deferred closed:Closed status:Status cursors:bytes "
+    "inbox_changed:text goodbye:Goodbye",
+    "Welcome": "address:text silence_ms:int nodes:*text",
+    "Snapshot": "conversation:text version:int hash:bytes content:bytes",
+    "Resumed": "conversation:text version:int",
+    "Update": "conversation:text version:int hash:bytes changes:*Change",
+    "Change": "author:text writer:int number:int time_ms:int ops:*Op",
+    "Held": "conversation:text writer:int number:int",
+    "Saved": "conversation:text writer:int number:int version:int hash:bytes",
+    "Refused": "conversation:text writer:int number:int code:text reason:text",
+    "Deferred": "conversation:text writer:int number:int reason:text retry_ms:int",
+    "Closed": "conversation:text cause:cause",
+    "Status": "conversation:text state:state version:int target:int reason:text",
+    "Goodbye": "cause:farewell reason:text",
 }
 
 
@@ -31,7 +57,7 @@ def _schema(fields: str) -> dict[int, tuple[str, str, bool]]:
     schema = {}
     for number, field in enumerate(fields.split(), 1):
         name, kind = field.split(":")
-        tag = number << 3 | (0 if kind in ("int", "role") else 2)
+        tag = number << 3 | (0 if kind == "int" or kind in _ENUMS else 2)
         schema[tag] = (name, kind.lstrip("*"), kind.startswith("*"))
     return schema
 
@@ -53,8 +79,8 @@ def encode(message: str, value: Json) -> bytes:
             out.append(tag)
             if kind == "int":
                 _write_varint(out, element)
-            elif kind == "role":
-                _write_varint(out, ROLES.index(element))
+            elif kind in _ENUMS:
+                _write_varint(out, _ENUMS[kind].index(element))
             else:
                 if kind == "text":
                     body = element.encode()
@@ -68,7 +94,7 @@ def encode(message: str, value: Json) -> bytes:
 def decode(message: str, data: bytes) -> Json:
     """Accepts only the canonical encoding."""
     try:
-        value = _read(message, data)
+        value = read(message, data)
     except (IndexError, KeyError, UnicodeDecodeError) as error:
         raise MalformedError(f"the {message} does not parse") from error
     if encode(message, value) != data:
@@ -83,7 +109,8 @@ def _write_varint(out: bytearray, number: int) -> None:
     out.append(number)
 
 
-def _read(message: str, data: bytes) -> Json:
+def read(message: str, data: bytes) -> Json:
+    """Accepts any encoding of the known fields."""
     schema = _SCHEMAS[message]
     value: Json = {}
     at = 0
@@ -100,15 +127,15 @@ def _read(message: str, data: bytes) -> Json:
         element: object
         if kind == "int":
             element = number
-        elif kind == "role":
-            element = ROLES[number]
+        elif kind in _ENUMS:
+            element = _ENUMS[kind][number]
         else:
             body = data[at : at + number]
             at += number
             if kind == "text":
                 element = body.decode()
             else:
-                element = body if kind == "bytes" else _read(kind, body)
+                element = body if kind == "bytes" else read(kind, body)
         if repeated:
             value.setdefault(name, []).append(element)
         else:
