@@ -20,11 +20,14 @@ class Document:
 
     def apply(self, delta: Delta, time_ms: int) -> list[Json]:
         """Returns the rebased operations. A RefusedError leaves the document unusable."""
-        role = self._role_of_author(delta)
+        if self._creates(delta):
+            self.participants[delta.writer.author] = "OWNER"
+        elif delta.writer.author not in self.participants:
+            raise RefusedError("not_participant")
         self.version += 1
         rebased = []
         for op in delta.ops:
-            if not self._allows(role, delta.writer.author, op):
+            if not self._allows(delta.writer.author, op):
                 raise RefusedError("forbidden")
             if "edit" in op:
                 rebased.append({"edit": self._edit(op["edit"], delta)})
@@ -47,24 +50,21 @@ class Document:
             },
         )
 
-    def _role_of_author(self, delta: Delta) -> str:
+    def _creates(self, delta: Delta) -> bool:
         author = delta.writer.author
-        if author in self.participants:
-            return self.participants[author]
         creation = {"set_participant": {"address": author, "role": "OWNER"}}
-        if self.version == 0 and domain_of(author) == self._host and delta.ops[0] == creation:
-            return "OWNER"
-        raise RefusedError("not_participant")
+        return self.version == 0 and domain_of(author) == self._host and delta.ops[0] == creation
 
-    def _allows(self, role: str, author: str, op: Json) -> bool:
-        if role == "OWNER" or op.get("remove_participant") == author:
+    def _allows(self, author: str, op: Json) -> bool:
+        """Goes by the role that the delta's earlier operations left."""
+        role = self.participants.get(author)
+        if role == "OWNER" or (role and op.get("remove_participant") == author):
             return True
         change = op.get("set_participant", {})
-        target = change.get("address", op.get("remove_participant"))
-        return role == "EDITOR" and "OWNER" not in (
-            change.get("role"),
-            self.participants.get(target),
-        )
+        old = self.participants.get(change.get("address", op.get("remove_participant")))
+        new = change.get("role")
+        # Repeating an owner's addition changes no owner.
+        return role == "EDITOR" and (old == "OWNER") == (new == "OWNER")
 
     def _edit(self, edit: Json, delta: Delta) -> Json:
         self._require_message(edit["message"])

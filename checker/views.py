@@ -118,7 +118,7 @@ class Views:
             self._history.is_participant(event.address, max(version, 1))
             for version in range(start, event.version)
         )
-        self._expect(Promise.ACCESS, allowed, event, "shown to someone who is not a participant")
+        self._expect(Promise.ACCESS, allowed, event, "it goes past its reader's removal")
         self._advance(event, view)
 
     def _advance(self, event: Event, view: _View) -> None:

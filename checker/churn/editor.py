@@ -69,7 +69,8 @@ class Editor:
         hello = {"hello": {"protocol": 1, "token": self._account.token}}
         socket.send(encode("ClientFrame", {"messages": [hello]}))
         self._open(socket)
-        for delta in self._answered[-self._random.randint(1, 3) :] + [*self._unanswered.values()]:
+        repeats = self._answered[-self._random.randint(1, 3) :]
+        for delta in [*repeats, *self._unanswered.values()]:
             self._submit(socket, delta)
         listening = asyncio.create_task(self._listen(socket))
         try:

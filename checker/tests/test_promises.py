@@ -22,7 +22,9 @@ OTHER_HASH = b64encode(bytes(32)).decode()
 
 
 class RecordingTest(unittest.TestCase):
-    recording = "outage"
+    """Each recording is a folder's files, joined and compressed."""
+
+    recording: str
 
     def setUp(self) -> None:
         path = Path(__file__).parent / "recordings" / f"{self.recording}.jsonl.xz"
@@ -55,6 +57,8 @@ class RecordingTest(unittest.TestCase):
 
 class OutageTest(RecordingTest):
     """One conversation. Its host loses its leader and then its link, and two readers open late."""
+
+    recording = "outage"
 
     def entries(self, domain: str = HOST) -> list[str]:
         entries: list[str] = self.last("entries", domain=domain)["entries"]
@@ -194,6 +198,11 @@ class OutageTest(RecordingTest):
         self.change_delta(author="eve@d0.test", number=1, previous=b"")
         self.assert_breaks(Promise.VALID_HISTORY)
 
+    def test_editor_makes_an_owner(self) -> None:
+        op = {"set_participant": {"address": "eve@d0.test", "role": "OWNER"}}
+        self.change_delta(ops=[op])
+        self.assert_breaks(Promise.VALID_HISTORY)
+
     def test_base_is_of_another_history(self) -> None:
         self.change_delta(base_hash=bytes(32))
         self.assert_breaks(Promise.VALID_HISTORY)
@@ -219,6 +228,39 @@ class OutageTest(RecordingTest):
         closed = {"conversation": event["update"]["conversation"], "cause": "REMOVED"}
         self.add_after(event, closed=closed)
         self.assert_breaks(Promise.TRUE_NOTICES)
+
+
+class ChurnTest(RecordingTest):
+    """One conversation of `checker.churn`: repeats, reloads, refusals and removals."""
+
+    recording = "churn"
+
+    def test_passes_as_recorded_and_tests_every_promise(self) -> None:
+        findings = self.check()
+        self.assertFalse(findings.broken, findings.report())
+        self.assertEqual(set(findings.tested), set(Promise))
+
+    def test_update_goes_past_a_removal(self) -> None:
+        closed = next(it for it in self.all("closed") if it["closed"]["cause"] == "REMOVED")
+        earlier = self.events[: self.events.index(closed)]
+        own = [it for it in earlier if it.get("client") == closed["client"] and "update" in it]
+        removal = own[-1]["update"]["version"]
+        following = next(
+            update
+            for update in (event["update"] for event in self.all("update"))
+            if update["version"] - len(update["changes"]) == removal
+        )
+        self.add_after(own[-1], update=following)
+        self.assert_breaks(Promise.ACCESS)
+
+    def test_refusal_changes_its_code(self) -> None:
+        event = self.last("refused")
+        self.add_after(event, refused=event["refused"] | {"code": "too_large"})
+        self.assert_breaks(Promise.SAME_ANSWER)
+
+    def test_resumption_is_from_elsewhere(self) -> None:
+        self.last("resumed")["resumed"]["version"] = 1_000_000
+        self.assert_breaks(Promise.NO_GAP)
 
 
 def changed(delta: bytes, /, **fields: object) -> bytes:

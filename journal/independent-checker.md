@@ -1,0 +1,51 @@
+# The independent checker
+
+**Problem.** The load tool checks the promises with the servers' own `Conversation` class, so a mistake
+in the rebase or the encoding would agree with itself. Nothing tested whether the docs are enough to
+build another implementation.
+
+**Choice.** A second checker in Python, written from the docs and `.proto` files without reading any
+Java. Its first run agreed with the servers on every entry, hash and snapshot of a recording, and with
+`vectors/history.json`.
+
+## Design
+
+- The host's final history is replayed once, and all else is compared with it. Keeping a document for
+  each client was not tried: equal changes from an equal snapshot give an equal document.
+- Lines are regrouped by conversation in scratch files, with a regular expression and no JSON parsing,
+  and processes then take whole conversations. So one hot conversation runs on one core.
+- The rebase lists, for each item that the writer had not seen, how many seen items precede it. Then
+  each position is one bisection. Pairwise transformation would be more independent of the server's
+  method, but is quadratic in the backlog after an outage, and was not tried.
+
+On a 32-core machine at a load average near 100, a recording of `faults-small` (510,000 client events,
+739,000 deliveries, 34,000 deltas, 262 MB) took 27 CPU seconds: 3 to regroup, 6 to replay, 17 for the
+rest. The process with the busiest conversation peaked at 1.4 GB.
+
+## What the load tool's runs could not test
+
+They all passed, but with no check of `refusal_final` at all, and no reader was ever removed.
+`checker.churn` fills that gap. With each node paused in turn for 4 s, it found two things.
+
+**A wrong guess of ours.** The checker forbade an editor to set an owner's role to owner, and 11 such
+entries failed it. The role table reads that way, but "repeating an addition changes nothing" allows
+it. The checker now follows that sentence.
+
+**A reader who is removed and soon added again is not always closed.** If the node already has the
+second entry when it sends the first, updates run on past the removal, with no `REMOVED`. That happened
+in 8 updates of about 35,000 checked. It leaks nothing, since a participant may read all history, but
+the client protocol does not say so, and `access` reports it.
+
+## Where the docs left us to guess
+
+| Question | What the servers do |
+|---|---|
+| Does `delete_message` delete items? | It only sets the flag. The writer adds an edit. Only the vectors show this. |
+| Which role judges a delta that changes its author's own? | Apparently the one that its earlier operations left: no applied delta contradicts that. |
+| Are rebased steps merged when they touch, or dropped over deleted items? | Neither. |
+| What are a message's `author` and `time_ms`? | Those of the entry that added it. |
+| Must a message exist at the base, or only at the head? | Not seen. The checker asks only for the head. |
+| Which `Open` does an answer belong to, when a second replaced the first? | Not said. The checker takes the oldest that fits. |
+| Does `Refused`, for a later delta, name that delta or the first refused? | The first refused. |
+| Is a reader sent the entry that removes them? | Yes, and then `Closed`. |
+| Which process is the `node` URL of a recording's `connected`? | Not said, so answers from a cut node cannot be singled out. |
