@@ -147,6 +147,9 @@ final class Device implements ConversationListener {
     int node = world.dice().between(0, SimulatedDomain.NODES - 1);
     User next = world.federation().user(address, node, world.checker().client(address));
     next.transport().setDelayNanos(1000L * world.dice().scaled(100, 50_000));
-    return next;
+    if (world.dice().oneIn(3)) {
+next.client().watchInbox();
+}
+return next;
   }
 }

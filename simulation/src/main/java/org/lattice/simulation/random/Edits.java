@@ -55,7 +55,12 @@ final class Edits {
     open.edit(edit -> edit.format(message, start, count, dice.pick(FORMATS)));
   }
 
-  void reply() {
+  void moveCursor() {
+long message = message();
+open.showCursor(message, position(message), position(message));
+}
+
+void reply() {
     long parent = dice.oneIn(3) ? 0 : message();
     long id = client.newId();
     open.edit(edit -> edit.addMessage(id, parent).insert(id, 0, "re"));
