@@ -77,8 +77,11 @@ public final class Checker implements Observer {
           @Override
           public void refused(Book book, FederationProto.Refusal refusal) {
             trace.add(() -> node + " refuses " + Trace.describe(refusal));
-            if (book.hosted()) {
-              history(book.id()).refusedByHost(Refusals.writer(refusal), refusal.getNumber());
+            History history = history(book.id());
+            if (book.hosted()
+                && history.refusedByHost(
+                    Refusals.writer(refusal), refusal.getNumber(), refusal.getCode())) {
+              federation.scheduler().schedule(0, history::logEntryApplied);
             }
           }
 

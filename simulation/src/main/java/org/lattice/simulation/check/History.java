@@ -32,6 +32,8 @@ public final class History {
   private final Map<WriterId, Map<Long, Delta>> submitted = new HashMap<>();
   private final Map<WriterId, Long> refusedFrom = new HashMap<>();
 
+  private final Map<Delta, String> unjustified = new LinkedHashMap<>();
+
   /** Refused before the host was restored from a backup, which may not hold the refusal. */
   private final Set<WriterId> revocable = new HashSet<>();
 
@@ -119,14 +121,29 @@ public final class History {
     stored.merge(domain, number, Math::max);
   }
 
-  void refusedByHost(WriterId writer, long number) {
+  /** Returns whether this is news. */
+  boolean refusedByHost(WriterId writer, long number, String code) {
     require(
         number > document.lastNumber(writer),
         "%s: delta %d of %s was applied, then refused",
         id,
         number,
         writer);
-    refusedFrom.put(writer, number);
+    if (Objects.equals(refusedFrom.put(writer, number), number)) {
+      return false;
+    }
+    unjustified.put(sent(writer, number), code);
+    justifyRefusals();
+    return true;
+  }
+
+  /** A node reports a refusal before the versions that precede it in the same log entry. */
+  void logEntryApplied() {
+    unjustified.forEach(
+        (delta, code) -> {
+          throw new BrokenPromise(
+              "%s: %s was refused as %s for no reason".formatted(id, delta, code));
+        });
   }
 
   boolean isRefusedFrom(WriterId writer, long number) {
@@ -177,8 +194,11 @@ public final class History {
 
   private void extend(Version version) {
     Delta delta = version.entry().delta();
-    Delta sent = submitted.getOrDefault(delta.writer(), Map.of()).get(delta.number());
-    require(sent != null && sent.bytes().equals(delta.bytes()), "%s: nobody sent %s", id, delta);
+    require(
+        sent(delta.writer(), delta.number()).bytes().equals(delta.bytes()),
+        "%s: %s was altered",
+        id,
+        delta);
     require(
         delta.number() == document.lastNumber(delta.writer()) + 1,
         "%s: %s was applied twice, or out of turn",
@@ -188,13 +208,10 @@ public final class History {
       require(revocable.remove(delta.writer()), "%s: %s was refused, then applied", id, delta);
       refusedFrom.remove(delta.writer());
     }
-    require(
-        delta.baseVersion() <= head() && hashAt(delta.baseVersion()).equals(delta.baseHash()),
-        "%s: %s was written against another history",
-        id,
-        delta);
+    require(hasBase(delta), "%s: %s was written against another history", id, delta);
     replay(document, version);
     versions.add(version);
+    justifyRefusals();
     Set<String> present = new HashSet<>(document.participants().keySet());
     present.addAll(document.domains());
     // A first delta may add its author and remove them again.
@@ -205,6 +222,33 @@ public final class History {
         addedAt.put(reader, head());
       }
     }
+  }
+
+  private Delta sent(WriterId writer, long number) {
+    Delta delta = submitted.getOrDefault(writer, Map.of()).get(number);
+    if (delta == null) {
+      throw new BrokenPromise("%s: nobody sent delta %d of %s".formatted(id, number, writer));
+    }
+    return delta;
+  }
+
+  private boolean hasBase(Delta delta) {
+    return delta.baseVersion() <= head() && hashAt(delta.baseVersion()).equals(delta.baseHash());
+  }
+
+  private void justifyRefusals() {
+    unjustified.entrySet().removeIf(refusal -> deserves(refusal.getKey(), refusal.getValue()));
+  }
+
+  private boolean deserves(Delta delta, String code) {
+    try {
+      var _ = Conversation.load(document.save()).order(delta, document.timeMillis());
+    } catch (Refusal refusal) {
+      if (refusal.code().equals(code)) {
+        return true;
+      }
+    }
+    return code.equals(Refusal.BAD_BASE) && !hasBase(delta);
   }
 
   private void replay(Conversation target, Version version) {

@@ -22,7 +22,7 @@ final class Crowd {
     DELETE_MESSAGE(1),
     PASTE(2),
     BACKLOG(1),
-MOVE_CURSOR(2),
+    MOVE_CURSOR(2),
     MISFIT(1),
     INVITE(5),
     REMOVE(3),
@@ -163,7 +163,7 @@ MOVE_CURSOR(2),
       case DELETE -> edits.delete();
       case FORMAT -> edits.format();
       case REPLY -> edits.reply();
-case MOVE_CURSOR -> edits.moveCursor();
+      case MOVE_CURSOR -> edits.moveCursor();
       case DELETE_MESSAGE -> edits.deleteMessage();
       case PASTE -> {
         edits.paste(Math.max(largePaste, dice.scaled(20, 3000)));

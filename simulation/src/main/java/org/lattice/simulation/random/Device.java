@@ -148,8 +148,8 @@ final class Device implements ConversationListener {
     User next = world.federation().user(address, node, world.checker().client(address));
     next.transport().setDelayNanos(1000L * world.dice().scaled(100, 50_000));
     if (world.dice().oneIn(3)) {
-next.client().watchInbox();
-}
-return next;
+      next.client().watchInbox();
+    }
+    return next;
   }
 }

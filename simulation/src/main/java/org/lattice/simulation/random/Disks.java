@@ -32,6 +32,7 @@ final class Disks {
     this.world = world;
     this.domain = domain;
     domain.nodes().forEach(this::copy);
+    backUp(domain.leader());
   }
 
   /** Keeps the node's disk as it is now, to come back later as an old one. */

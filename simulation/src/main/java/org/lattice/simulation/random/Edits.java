@@ -56,11 +56,11 @@ final class Edits {
   }
 
   void moveCursor() {
-long message = message();
-open.showCursor(message, position(message), position(message));
-}
+    long message = message();
+    open.showCursor(message, position(message), position(message));
+  }
 
-void reply() {
+  void reply() {
     long parent = dice.oneIn(3) ? 0 : message();
     long id = client.newId();
     open.edit(edit -> edit.addMessage(id, parent).insert(id, 0, "re"));

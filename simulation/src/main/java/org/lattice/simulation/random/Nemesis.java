@@ -38,6 +38,7 @@ final class Nemesis {
   /** Half of all faults strike here, so that they overlap. */
   private final SimulatedDomain victim;
 
+  /** One restore a run: a second could lose the only other copy of the first one's tail. */
   private boolean restored;
 
   private record Direction(String from, String to) {}
@@ -120,9 +121,11 @@ final class Nemesis {
         return ofDomain.spoil(node, fault);
       }
       case RESTORE -> {
-        // One restore a run: a second could lose the only other copy of the first one's tail.
-        if (restored || !ofDomain.restore()) {
+        if (dice.oneIn(4)) {
           ofDomain.backUp(node);
+          return false;
+        }
+        if (restored || !ofDomain.restore()) {
           return false;
         }
         restored = true;

@@ -1,17 +1,18 @@
 package org.lattice.simulation.field;
 
-import org.lattice.client.OpenConversation;
-import com.google.protobuf.ByteString;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.lattice.relay.fault.Parcel;
-import java.util.ArrayList;
-import org.lattice.simulation.Federation;
-import org.lattice.simulation.SimulatedDomain;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.relay.fault.Parcel;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.SimulatedDomain;
 
 /**
  * Field case 6 where a saved version is really gone: only the host had it. That is beyond the
@@ -22,12 +23,15 @@ class LostTailTest {
 
   @Test
   void aPushFromBeforeTheRestoreIsNotTakenAfterIt() {
-    OpenConversation alice = federation.user("alice@a.test").create("pad", ">", List.of("bob@b.test"));
+    OpenConversation alice =
+        federation.user("alice@a.test").create("pad", ">", List.of("bob@b.test"));
     OpenConversation bob = federation.user("bob@b.test").open(alice.id());
     SimulatedDomain host = federation.domain("a.test");
     ByteString backup = host.call(_ -> host.backUp(host.leader()));
     List<Parcel> delayed = new ArrayList<>();
-    federation.relay().intercept(parcel -> !(parcel.from().equals("a.test") && delayed.add(parcel)));
+    federation
+        .relay()
+        .intercept(parcel -> !(parcel.from().equals("a.test") && delayed.add(parcel)));
     type(alice, "lost");
     federation.await("it is saved", () -> alice.version() == 2);
 
