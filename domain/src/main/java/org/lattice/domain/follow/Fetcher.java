@@ -284,7 +284,7 @@ public final class Fetcher {
     if (verify) {
       office.ledger().signers().signatures().verify(segment);
     }
-    office.rounds().add(Appends.command(segment, verify));
+    office.rounds().add(Appends.command(book, segment, verify));
     lack.proposed = segment.end();
     lack.proposedHash = segment.endHash();
     lack.failures = 0;

@@ -134,6 +134,12 @@ final class Intake implements Rounds.Source {
     return lane;
   }
 
+  /** The lane of a writer of this domain, if it has been active lately. */
+  @Nullable Lane find(String domain, String conversation, WriterId writer) {
+    Sender sender = senders.get(domain);
+    return sender == null ? null : sender.lanes.get(new Key(conversation, writer));
+  }
+
   /** Logs a delta that its writer's refusal covers, so that its text is kept. */
   void keep(Book book, Delta delta) {
     office.rounds().add(command(book.id(), order(delta).build()));

@@ -1,6 +1,7 @@
 package org.lattice.domain.host;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +12,8 @@ import java.util.function.BooleanSupplier;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
+import org.lattice.document.WriterId;
+import org.lattice.document.proto.DocumentProto;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Office;
@@ -71,6 +74,9 @@ public final class Reception implements Ledger.Listener {
       link.blame("submits more than " + DOMAIN_DELTAS_PER_SECOND + " deltas a second");
       return;
     }
+    if (isRepeat(link, submission)) {
+      return;
+    }
     List<Delta> deltas = new ArrayList<>(count);
     List<Proof> proofs = authenticate(link, submission, deltas);
     Set<Intake.Lane> receipts = new LinkedHashSet<>();
@@ -104,6 +110,33 @@ public final class Reception implements Ledger.Listener {
       intake.refused(book, Refusals.writer(refusal));
       send(refusal);
     }
+  }
+
+  /**
+   * Answers a submission that brings nothing new, without checking it. A host that falls behind is
+   * sent everything again, and would otherwise fall further behind for checking it twice.
+   */
+  private boolean isRepeat(Link link, Submission submission) {
+    Set<Intake.Lane> lanes = new LinkedHashSet<>();
+    for (SubmittedDelta submitted : submission.getDeltasList().reversed()) {
+      DocumentProto.Delta delta;
+      try {
+        delta = DocumentProto.Delta.parseFrom(submitted.getDelta());
+      } catch (InvalidProtocolBufferException e) {
+        return false;
+      }
+      Intake.Lane lane =
+          intake.find(
+              link.peer(),
+              submitted.getConversation(),
+              new WriterId(delta.getAuthor(), delta.getWriter()));
+      if (lane == null || delta.getNumber() > lane.received()) {
+        return false;
+      }
+      lanes.add(lane);
+    }
+    lanes.forEach(lane -> link.out().addReceipts(receipt(lane, false)));
+    return true;
   }
 
   /** Fills in the deltas and returns a proof for each, or none if anything is wrong. */

@@ -7,9 +7,17 @@ import org.lattice.protocol.Segment;
 
 /** A segment's way through the log. Only the leader must decode it, to compute its hashes. */
 public final class Appends {
+  private static final int MOST_KEPT_DECODED = 16;
+
   private Appends() {}
 
-  public static Command command(Segment segment, boolean verified) {
+  public static Command command(Book book, Segment segment, boolean verified) {
+    if (book.pinned()) {
+      if (book.proposed.size() == MOST_KEPT_DECODED) {
+        book.proposed.removeFirst();
+      }
+      book.proposed.add(segment);
+    }
     Outline outline = segment.outline();
     Append append =
         Append.newBuilder()
@@ -27,6 +35,12 @@ public final class Appends {
   }
 
   static Segment segment(Book book, Append append) {
+    while (!book.proposed.isEmpty() && book.proposed.getFirst().end() <= append.getEnd()) {
+      Segment decoded = book.proposed.removeFirst();
+      if (decoded.bytes().equals(append.getSegment())) {
+        return decoded;
+      }
+    }
     Outline outline =
         new Outline(
             append.getAfter(),

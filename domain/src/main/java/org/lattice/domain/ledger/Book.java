@@ -59,6 +59,11 @@ public final class Book {
   /** The leader checked the signatures of the versions after this one, up to the head. */
   long verifiedAfter;
 
+  /**
+   * Segments that this node decoded and proposed, kept so that showing them need not decode again.
+   */
+  final List<Segment> proposed = new ArrayList<>(0);
+
   int pins;
   long countedWeight;
 
