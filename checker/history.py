@@ -63,6 +63,11 @@ class History:
     def removed_after(self, address: str, version: int) -> bool:
         return any(removal > version for removal in self._moves.get(address, [])[1::2])
 
+    def next_addition(self, address: str, version: int) -> Delta | None:
+        """The first delta after `version` that makes the address a participant."""
+        additions = self._moves.get(address, [])[::2]
+        return next((self.deltas[added - 1] for added in additions if added > version), None)
+
     def members(self) -> set[str]:
         return {domain_of(address) for address in self._document.participants}
 

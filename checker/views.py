@@ -113,13 +113,24 @@ class Views:
             event,
             f"it follows version {start}, but the client was at {view.version}",
         )
-        # The entry that removes someone is the last that they may see. A creator sees the first.
-        allowed = all(
-            self._history.is_participant(event.address, max(version, 1))
-            for version in range(start, event.version)
-        )
+        allowed = all(self._may_follow(event, version) for version in range(start, event.version))
         self._expect(Promise.ACCESS, allowed, event, "it goes past its reader's removal")
         self._advance(event, view)
+
+    def _may_follow(self, event: Event, version: int) -> bool:
+        """Whether the reader could, at the event's time, be shown the entry after `version`."""
+        if self._history.is_participant(
+            event.address, max(version, 1)
+        ):  # A creator sees the first.
+            return True
+        # A recording does not show when a delta was committed, but it cannot precede its sending.
+        addition = self._history.next_addition(event.address, version)
+        return addition is not None and any(
+            each.kind == "submit"
+            and each.time_us < event.time_us + CLOCK_SLACK_US
+            and each.bytes_of("delta") == addition.data
+            for each in self._events
+        )
 
     def _advance(self, event: Event, view: _View) -> None:
         view.version = event.version

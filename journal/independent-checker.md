@@ -1,8 +1,8 @@
 # The independent checker
 
-**Problem.** The load tool checks the promises with the servers' own `Conversation` class, so a mistake
-in the rebase or the encoding would agree with itself. Nothing tested whether the docs are enough to
-build another implementation.
+**Problem.** The load tool's check is part of the same Java code as the servers, so a mistake in the
+rebase or the encoding could agree with itself. Nothing tested whether the docs are enough to build
+another implementation.
 
 **Choice.** A second checker in Python, written from the docs and `.proto` files without reading any
 Java. Its first run agreed with the servers on every entry, hash and snapshot of a recording, and with
@@ -33,18 +33,21 @@ it. The checker now follows that sentence.
 
 **A reader who is removed and soon added again is not always closed.** If the node already has the
 second entry when it sends the first, updates run on past the removal, with no `REMOVED`. That happened
-in 8 updates of about 35,000 checked. It leaks nothing, since a participant may read all history, but
-the client protocol does not say so, and `access` reports it.
+in 8 updates of about 35,000 checked. In each, the addition had already been committed. That leaks
+nothing, since a participant may read all history, so the client protocol now says so. `access` allows
+it only once the adding delta has been sent.
 
 ## Where the docs left us to guess
+
+The first five and the removal entry are now in the docs.
 
 | Question | What the servers do |
 |---|---|
 | Does `delete_message` delete items? | It only sets the flag. The writer adds an edit. Only the vectors show this. |
-| Which role judges a delta that changes its author's own? | Apparently the one that its earlier operations left: no applied delta contradicts that. |
+| Which role judges a delta that changes its author's own? | The one that its earlier operations left. |
 | Are rebased steps merged when they touch, or dropped over deleted items? | Neither. |
 | What are a message's `author` and `time_ms`? | Those of the entry that added it. |
-| Must a message exist at the base, or only at the head? | Not seen. The checker asks only for the head. |
+| Must a message exist at the base, or only at the head? | Only at the head. |
 | Which `Open` does an answer belong to, when a second replaced the first? | Not said. The checker takes the oldest that fits. |
 | Does `Refused`, for a later delta, name that delta or the first refused? | The first refused. |
 | Is a reader sent the entry that removes them? | Yes, and then `Closed`. |
