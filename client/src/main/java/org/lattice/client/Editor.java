@@ -18,7 +18,7 @@ import org.lattice.document.Role;
  */
 public final class Editor {
   /** At up to three bytes a char, a piece and its attributes always fit in one delta. */
-  private static final int PIECE_CHARS = Limits.DELTA_BYTES / 8;
+  public static final int PIECE_CHARS = Limits.DELTA_BYTES / 8;
 
   private static final int ATTRIBUTE_BYTES = Limits.DELTA_BYTES / 2;
 

@@ -3,6 +3,7 @@ package org.lattice.load.scenario;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.lattice.client.Editor;
 import org.lattice.load.BenchException;
 import org.lattice.load.scenario.Fault.Blow;
 import org.lattice.load.scenario.Scenario.ConversationSet;
@@ -134,13 +135,18 @@ public final class ScenarioReader {
     String alphabet = fields.has("alphabet") ? fields.text("alphabet") : Typing.DEFAULT_ALPHABET;
     fields.require(!alphabet.isEmpty(), "alphabet", "must not be empty");
     fields.require(fields.number("burst", 1) >= 1, "burst", "must be 1 or more");
+    int span = fields.integer("span", 1, Typing.DEFAULT_SPAN);
+    // The client library splits a longer paste, and the audit takes each operation for an action.
+    int maxSpan =
+        Editor.PIECE_CHARS / (alphabet.codePoints().allMatch(Character::isBmpCodePoint) ? 1 : 2);
+    fields.require(span <= maxSpan, "span", "must be at most " + maxSpan + " with this alphabet");
     return new Typing(
         fields.number("rate", 0) * overrides.rate(),
         fields.number("burst", 1),
         fields.number("pause_s", 0),
         fields.flag("shared"),
         mix,
-        fields.integer("span", 1, Typing.DEFAULT_SPAN),
+        span,
         alphabet);
   }
 

@@ -80,6 +80,7 @@ final class ScenarioReaderTest {
           "name": "reader" | "name": "typist" | clients[1].name repeats
           host:pad | host:pod | phases[1].faults[0].domain must be one of [host:pad]
           "shared": true | "stop": "never" | clients[0].stop must be one of [calm, away, back]
+          "shared": true | "span": 40000 | clients[0].span must be at most 32768
           "nodes": 3 | "nodes": 2.5 | domains.nodes must be a whole number
           "seed": 1 | "seed": 1, "seed": 2 | the scenario is not JSON
           """)
