@@ -25,6 +25,7 @@ class ForkTest extends HostileStory {
   void aSecondHistoryStopsTheConversationUntilTheOperatorResumesIt(int pushedAfter) {
     evil.publish(B, pad.type(EVE, "one "), 0);
     OpenConversation bob = user(BOB, 0).open(pad.id());
+    awaitText(bob, "one hi>");
 
     evil.publish(B, pad.branchAt(2).type(EVE, Forgery.TEXT).type(EVE, "!"), pushedAfter);
     federation.await("it is a fork", () -> isFork(B));

@@ -19,6 +19,9 @@ import org.lattice.domain.lead.PeerStatus;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.testing.Forgery;
 import org.lattice.protocol.testing.ScriptedHistory;
+import org.lattice.relay.fault.Impairment;
+import org.lattice.relay.fault.LinkDelays;
+import org.lattice.replication.ReplicaSettings;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedNode;
 import org.lattice.simulation.User;
@@ -38,16 +41,31 @@ abstract class HostileStory {
   static final String CAROL = "carol@c.test";
   static final String EVE = "eve@evil.test";
 
-  /** A lost frame and its retry fit in this much simulated time. */
+  /** A few round trips, in simulated time. */
   static final Duration PROMPTLY = Duration.ofMillis(600);
 
-  final Federation federation = Federation.of(1, A, B, C);
+  final Federation federation = federation();
   final TestFederation trust = federation.trust();
   final ScriptedDomain evil = new ScriptedDomain(federation, EVIL);
 
   private final List<ServerMessage> forgeriesShown = new ArrayList<>();
   private final OpenConversation calmAtA = user(ALICE, 0).create("calm", ">", List.of(BOB));
   private final OpenConversation calmAtB = user(BOB, 0).open(calmAtA.id());
+
+  /** Log files are small, since zeroing production's would take most of each test's time. */
+  private static Federation federation() {
+    var options =
+        new Federation.Options(
+            settings -> settings,
+            node -> new ReplicaSettings(node, 3, 128 << 10, 1 << 20, 1L << 30, 512 << 10));
+    Federation federation = new Federation(1, options, List.of(A, B, C));
+    LinkDelays delays = LinkDelays.of(List.of(A, B, C, EVIL), (_, _) -> 35);
+    var jittery =
+        new Impairment(
+            delays, 10, new Impairment.Loss(0, 0), 0.01, new Impairment.Reorder(0, 0), 1000);
+    federation.relay().change(faults -> faults.impair(jittery));
+    return federation;
+  }
 
   @BeforeEach
   final void meet() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Stored;
@@ -54,6 +55,7 @@ final class ScriptedDomain implements RelayPort.Receiver {
   private final Map<String, Shelf> shelves = new HashMap<>();
   private final List<Packet> heard = new ArrayList<>();
   private boolean answers = true;
+  private UnaryOperator<Packet.Builder> tampering = packet -> packet;
 
   /** What one peer is told. */
   private static final class Shelf {
@@ -82,6 +84,11 @@ final class ScriptedDomain implements RelayPort.Receiver {
   /** Whether it answers questions. It greets either way. */
   void setAnswering(boolean answering) {
     answers = answering;
+  }
+
+  /** Changes each packet just before it is sealed. */
+  void setTampering(UnaryOperator<Packet.Builder> change) {
+    tampering = change;
   }
 
   void withholdSigner(ByteString id) {
@@ -160,10 +167,7 @@ final class ScriptedDomain implements RelayPort.Receiver {
     if (!packet.hasMeasures()) {
       packet.setMeasures(Measures.newBuilder().setCopies(2).setWantedCopies(2));
     }
-    sendRaw(peer, packet.setProtocol(1).build().toByteString());
-  }
-
-  void sendRaw(String peer, ByteString payload) {
+    ByteString payload = tampering.apply(packet.setProtocol(1)).build().toByteString();
     byte[] frame = requireNonNull(seals.seal(peer, payload), "meet the peer first");
     if (frame.length <= RelayPort.MAX_FRAME_BYTES) {
       port.send(peer, frame);
