@@ -13,10 +13,14 @@ import java.util.Arrays;
 final class Pacer {
   private static final double LEAST_BYTES_PER_SECOND = 32 << 10;
   private static final long TOLERATED_NANOS = 8 * MILLI;
+
+  /** On a shorter link the rate would change faster than a tolerated queue can show. */
+  private static final long LEAST_ROUND_TRIP_NANOS = 60 * MILLI;
+
   private static final long FORGET_NANOS = 10 * SECOND;
   private static final int BURST_BYTES = 32 << 10;
-  private static final double CUT = 0.7;
-  private static final int CAUTIOUS_ROUND_TRIPS = 40;
+  private static final double CUT = 0.8;
+  private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
   private final double firstRate;
   private final double growthPerRoundTrip;
@@ -77,7 +81,7 @@ final class Pacer {
     for (long sample : queues) {
       queue = Math.min(queue, sample);
     }
-    long roundTrip = Math.max(roundTripNanos, 10 * MILLI);
+    long roundTrip = Math.max(roundTripNanos, LEAST_ROUND_TRIP_NANOS);
     // A frame takes time to cross a link even when nothing is ahead of it.
     long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16) + cost(frameBytes);
     // Only a pace that holds something back can be the cause of a queue, or be shown to be safe.

@@ -1,0 +1,57 @@
+package org.lattice.domain.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.domain.schedule.Nanos.MICRO;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A pacer in simulated time, sending into a first-in, first-out link whose speed it is not told.
+ */
+class PacerTest {
+  private static final long SETTLED_NANOS = 30 * SECOND;
+  private static final long END_NANOS = 90 * SECOND;
+
+  private record Report(long atNanos, long queueNanos) {}
+
+  @ParameterizedTest
+  @CsvSource({"10, 80, 10", "100, 80, 10", "1000, 80, 10", "100, 20, 2", "50, 400, 40"})
+  void fillsMostOfALinkWithoutQueueingMuchOnIt(int mbit, int roundTripMillis, int jitterMillis) {
+    double capacity = mbit * 1e6 / 8;
+    long roundTrip = roundTripMillis * MILLI;
+    var random = new SplittableRandom(1);
+    Pacer pacer = new Pacer(1 << 20, 0.2, 0);
+    var reports = new ArrayDeque<Report>();
+    List<Long> queues = new ArrayList<>();
+    long busyUntil = 0;
+    long sent = 0;
+
+    for (long now = 0; now < END_NANOS; now += 100 * MICRO) {
+      while (!reports.isEmpty() && reports.getFirst().atNanos() <= now) {
+        pacer.reported(reports.removeFirst().queueNanos(), roundTrip, now);
+      }
+      if (pacer.waitNanos(now) == 0) {
+        int bytes = Math.clamp((long) pacer.bytesPerSecond() / 400, 4 << 10, 48 << 10);
+        pacer.sent(bytes, now);
+        busyUntil = Math.max(busyUntil, now) + (long) (bytes * SECOND / capacity);
+        long jitter = random.nextLong(jitterMillis * MILLI);
+        reports.add(new Report(busyUntil + roundTrip, busyUntil - now + jitter));
+        if (now > SETTLED_NANOS) {
+          sent += bytes;
+          queues.add(busyUntil - now);
+        }
+      }
+    }
+
+    queues.sort(null);
+    assertThat(sent / (capacity * (END_NANOS - SETTLED_NANOS) / SECOND)).isGreaterThan(0.7);
+    assertThat(queues.get(queues.size() * 99 / 100)).isLessThan(10 * MILLI + roundTrip / 3);
+  }
+}
