@@ -8,7 +8,6 @@ import static org.lattice.simulation.User.type;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
@@ -24,8 +23,13 @@ class InboxTest extends Story {
   @Test
   void pagesRunByRecencyFollowChangesAndSurviveARestart() {
     List<String> expected = new ArrayList<>(List.of(PAD));
-    IntStream.range(0, 300)
-        .forEach(i -> expected.addFirst(alicesClient.create("n" + i, "x", List.of(BOB)).id()));
+    for (int i = 0; i < 300; i++) {
+      expected.addFirst(A + "/n" + i);
+      alicesClient
+          .client()
+          .create(A + "/n" + i, new Told(), e -> e.setParticipant(BOB, Role.READER));
+      federation.runFor(ofMillis(10));
+    }
     assertThat(ids("")).isEqualTo(expected);
 
     type(alice, "news");

@@ -8,6 +8,7 @@ import static org.lattice.simulation.User.type;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -87,6 +88,17 @@ class ProgramTest {
       assertThat(LocalConversation.load(BOT, at.content()).text(User.FIRST_MESSAGE))
           .isEqualTo(text(alice).substring(0, version));
     }
+  }
+
+  @Test
+  void aTokenThatIsIssuedTooLateToBeRevokedIsUseless() {
+    SimulatedDomain home = federation.domain("b.test");
+    home.call(domain -> domain.accounts().disable("bot"));
+
+    String late = home.call(domain -> domain.accounts().issueToken("bot", "late"));
+
+    Optional<String> owner = home.call(domain -> domain.accounts().authenticate(late));
+    assertThat(owner).isEmpty();
   }
 
   private void typeMany(int keys) {

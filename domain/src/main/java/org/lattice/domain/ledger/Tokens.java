@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.platform.Store;
 
 /**
@@ -29,6 +30,14 @@ public final class Tokens {
   /** The account's name, if the token is valid. */
   public static @Nullable String owner(Store store, ByteString key) {
     byte[] bytes = key.toByteArray();
-    return store.get(bytes) == null ? null : Keys.name(bytes, 1);
+    if (store.get(bytes) == null) {
+      return null;
+    }
+    // An account can issue itself a token while it is being disabled.
+    String name = Keys.name(bytes, 1);
+    byte[] account = store.get(Keys.ACCOUNT.of(name));
+    return account != null && Stored.parse(AccountRow.parser(), account).getDisabled()
+        ? null
+        : name;
   }
 }

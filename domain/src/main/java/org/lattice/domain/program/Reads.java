@@ -12,6 +12,7 @@ import org.lattice.document.Conversation;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Live;
 import org.lattice.domain.UnavailableException;
+import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.ledger.Book;
 import org.lattice.protocol.Version;
 
@@ -69,6 +70,12 @@ public final class Reads {
                     // Never past the version that granted access.
                     .history(conversation, after, (int) Math.min(limit, head - after))
                     .thenApply(versions -> new Changes(versions, head)));
+  }
+
+  /** A page of signed history. Access is checked again after it, which may run to a later head. */
+  public CompletableFuture<Inspector.Export> export(String conversation, long after) {
+    return start(conversation, _ -> domain.inspector().export(conversation, after))
+        .thenCompose(page -> document(conversation, _ -> page));
   }
 
   private <T> CompletableFuture<T> start(

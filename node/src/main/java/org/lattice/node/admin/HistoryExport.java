@@ -9,20 +9,29 @@ import org.lattice.protocol.export.ExportPages;
 
 /** Streams a conversation's signed history in the format of export.proto. */
 public final class HistoryExport {
-  private final Inspector inspector;
+  private final Pages pages;
   private final String conversation;
   private final ResponseStream out;
 
-  private HistoryExport(Inspector inspector, String conversation, ResponseStream out) {
-    this.inspector = inspector;
+  /** Where the history comes from. A page that fails breaks off the response. */
+  public interface Pages {
+    CompletableFuture<Inspector.Export> after(long version);
+  }
+
+  private HistoryExport(Pages pages, String conversation, ResponseStream out) {
+    this.pages = pages;
     this.conversation = conversation;
     this.out = out;
   }
 
-  /** The caller has checked that the reader may see the conversation. */
+  /** For an operator, who may see every conversation. */
   public static CompletableFuture<Response> respond(Inspector inspector, String conversation) {
-    return inspector
-        .export(conversation, 0)
+    return respond(conversation, version -> inspector.export(conversation, version));
+  }
+
+  public static CompletableFuture<Response> respond(String conversation, Pages pages) {
+    return pages
+        .after(0)
         .thenApply(
             first -> {
               if (first.end() == 0) {
@@ -30,7 +39,7 @@ public final class HistoryExport {
               }
               return Response.stream(
                   "application/x-protobuf",
-                  out -> new HistoryExport(inspector, conversation, out).write(first));
+                  out -> new HistoryExport(pages, conversation, out).write(first));
             });
   }
 
@@ -47,8 +56,8 @@ public final class HistoryExport {
 
   private void continueAfter(long version) {
     var _ =
-        inspector
-            .export(conversation, version)
+        pages
+            .after(version)
             .thenAccept(this::write)
             .exceptionally(
                 _ -> {

@@ -111,9 +111,7 @@ final class ReadCalls {
     if (call.version("version").isPresent()) {
       throw HttpException.badRequest("A history is exported whole, so it takes no version.");
     }
-    return call.reads()
-        .document(conversation, Document::messageCount)
-        .thenCompose(_ -> HistoryExport.respond(call.domain().inspector(), conversation))
+    return HistoryExport.respond(conversation, after -> call.reads().export(conversation, after))
         .thenApply(response -> attach(call, "lattice", response));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -22,13 +23,17 @@ import org.lattice.node.api.Program.Events;
 import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
+import org.lattice.protocol.export.ExportAudit;
 import org.lattice.protocol.proto.ClientProto.Update;
+import org.lattice.trust.RootTrust;
+import org.lattice.trust.folder.KeysFolder;
 
 /** The API and its examples, on two domains of real processes. Alice's hosts; Bob's follows. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpApiTest {
   private static final AtomicInteger TESTS = new AtomicInteger();
   private static LocalFederation federation;
+  private static KeysFolder keys;
   private static LocalDomain a;
   private static LocalDomain b;
 
@@ -45,6 +50,7 @@ class HttpApiTest {
             LocalFederation.Options.of(dir, List.of("a.test", "b.test")).withFaultInjection());
     a = federation.domain("a.test");
     b = federation.domain("b.test");
+    keys = new KeysFolder(a.nodes().getFirst().config().paths().keys());
   }
 
   @AfterAll
@@ -207,7 +213,15 @@ class HttpApiTest {
     assertThat(alice.call("GET " + pad + "/export?format=html").text())
         .contains("<p>db is down</p>");
     assertThat(alice.call("GET " + pad + "/export?version=1").text()).contains("🔥 db is down");
-    assertThat(alice.call("GET " + pad + "/export?format=history").ok().text()).contains(id);
+
+    bob.await(pad, 2);
+    byte[] history = bob.call("GET " + pad + "/export?format=history").ok().response().body();
+    var audit =
+        ExportAudit.of(
+            new ByteArrayInputStream(history),
+            new RootTrust(keys.roots()),
+            System.currentTimeMillis());
+    assertThat(Bodies.hex(audit.document().hash())).isEqualTo(alice.call("GET " + pad).at("/hash"));
   }
 
   @Test
