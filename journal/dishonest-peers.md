@@ -29,6 +29,23 @@ Found by reading, and tested only after the change:
 - One delta inviting 5,000 made-up domains opened 5,000 links that probe for ever.
 - A client that reopened a document and read nothing was sent snapshots without limit.
 
+## Fuzzing
+
+Random bytes end at the seal or the first signature, so the fuzzer changes one field of a valid
+message, at any depth, and signs the result. Leaders restart meanwhile, and on even seeds the domain is
+restored from a backup. 125 seeds of 1,500 steps found no exception after the changes above. To see
+whether that means anything, we removed four checks, one at a time:
+
+| Check removed | Caught by, of 6 seeds |
+|---|---|
+| A delta's base is not in the future | 6 |
+| A pull names a valid conversation | 5 |
+| A compared head's version is positive | 1 |
+| An opened version is not negative | 1 |
+
+So the two seeds that always run are a smoke test. After a change to the protocol, run many:
+`-Dtest=FuzzTest -Dfuzz.seeds=100`.
+
 ## Choices
 
 **Expansion is limited in the format, to 32 times.** The alternative was to count inflated bytes in
