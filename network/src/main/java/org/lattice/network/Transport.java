@@ -3,6 +3,7 @@ package org.lattice.network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -18,12 +19,18 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** The one place that chooses Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class Transport {
+  /** A crowd of arriving clients must not keep timers and writes waiting. */
+  private static final int SOCKETS_PER_TURN = 64;
+
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
   private Transport() {}
 
   public static EventLoopGroup newGroup(String name, int threads) {
-    IoHandlerFactory handlers = LINUX ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    IoHandlerFactory handlers =
+        LINUX
+            ? EpollIoHandler.newFactory(SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)
+            : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), handlers);
   }
 

@@ -48,6 +48,9 @@ final class Admission {
 
   void add(Viewer viewer) {
     waiting.add(viewer);
+    if (!viewer.resumes()) {
+      view.load();
+    }
     if (views.leadership().health().getBehindList().contains(book.host())) {
       views.leadership().want(book.id());
     }
@@ -56,6 +59,11 @@ final class Admission {
           if (viewer.state == State.SYNCING) {
             viewer.state = State.WAITING;
             viewer.needs = Math.max(book.version(), viewer.open.getVersion());
+            if (missedNothing(viewer)) {
+              sendResumed(viewer);
+            } else {
+              view.load();
+            }
             admit(viewer);
             if (viewer.state == State.WAITING && viewer.needs > book.version()) {
               askHost();
@@ -90,6 +98,25 @@ final class Admission {
     }
   }
 
+  /**
+   * When a node fails, thousands of its clients resume here at once, and few have missed anything.
+   * They already hold the head, so they can wait for the next change before anything is loaded.
+   */
+  private boolean missedNothing(Viewer viewer) {
+    return viewer.open.getVersion() == book.version()
+        && book.locals().contains(viewer.session.address())
+        && viewer.open.getHash().equals(book.hash());
+  }
+
+  private void sendResumed(Viewer viewer) {
+    if (!viewer.resumed) {
+      viewer.resumed = true;
+      Resumed.Builder resumed =
+          Resumed.newBuilder().setConversation(book.id()).setVersion(viewer.open.getVersion());
+      viewer.session.send(ServerMessage.newBuilder().setResumed(resumed));
+    }
+  }
+
   private void admit(Viewer viewer) {
     Conversation document = view.document();
     if (viewer.state == State.SYNCING || document == null || document.version() < viewer.needs) {
@@ -103,7 +130,7 @@ final class Admission {
       } else {
         admitLater.within(SNAPSHOT_PAUSE_NANOS);
       }
-    } else if (!book.hosted() && !viewer.hostAsked) {
+    } else if (!book.hosted() && !viewer.hostAsked && !viewer.resumed) {
       viewer.hostAsked = true;
       viewer.state = State.INQUIRING;
       askHost();
@@ -131,9 +158,7 @@ final class Admission {
       viewer.close(Closed.Cause.DIVERGED);
       return;
     }
-    viewer.session.send(
-        ServerMessage.newBuilder()
-            .setResumed(Resumed.newBuilder().setConversation(book.id()).setVersion(version)));
+    sendResumed(viewer);
     viewer.position = version;
     viewer.state = version == view.shown() ? State.LIVE : State.RESUMING;
     if (viewer.state == State.RESUMING) {

@@ -40,6 +40,7 @@ final class Submissions {
   }
 
   void submit(Session session, Delta delta) {
+    view.load();
     int own = 0;
     for (Lane lane : lanes.getOrDefault(delta.writer(), List.of())) {
       if (lane.session == session) {

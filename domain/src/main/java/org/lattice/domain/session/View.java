@@ -61,7 +61,13 @@ final class View implements Room.Audience {
     this.status = views.status(book);
     book.pin();
     housekeeping.after(LINGER_NANOS);
-    work();
+  }
+
+  /** Starts on the document, which is left on disk until someone needs it. */
+  void load() {
+    if (shown < 0 && !working) {
+      work();
+    }
   }
 
   Book book() {
@@ -85,6 +91,7 @@ final class View implements Room.Audience {
 
   /** Made when the first cursor appears. */
   Room room() {
+    load();
     if (room == null) {
       room = new Room(views.loop(), book.id(), this);
     }

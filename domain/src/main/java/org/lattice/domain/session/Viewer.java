@@ -30,6 +30,9 @@ final class Viewer {
 
   boolean hostAsked;
 
+  /** It has been sent Resumed. */
+  boolean resumed;
+
   /** While resuming, the last version sent. */
   long position;
 
@@ -45,7 +48,7 @@ final class Viewer {
 
   /** Only those who have been let in are seen. */
   void moved(Cursor cursor) {
-    if (state == State.LIVE || state == State.RESUMING) {
+    if (state == State.LIVE || resumed) {
       view.room().moved(this, session.address(), cursor);
     }
   }

@@ -60,10 +60,13 @@ final class Federation {
     }
   }
 
-  /** Account k starts at node k mod nodes. */
+  /** Account k starts at node k mod nodes. A failed node's clients spread over the others. */
   Client.Settings settings(int domain, int account) {
     var urls = new ArrayList<>(domains.get(domain).urls());
     Collections.rotate(urls, -(account % urls.size()));
+    if (account / urls.size() % 2 == 1) {
+      Collections.reverse(urls.subList(1, urls.size()));
+    }
     return new Client.Settings(
         new Credentials(Naming.address(domain, account), Naming.token(secret, domain, account)),
         urls);
