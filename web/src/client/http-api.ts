@@ -6,6 +6,7 @@ import { UpdateSchema } from "./generated/lattice/client_pb";
 /** For a response's headers. Its body may take as long as it needs. */
 const ANSWER_TIMEOUT_MS = 15_000;
 const CHECK_MS = 1000;
+const INBOX_PAGE_ENTRIES = 100;
 
 export interface Credentials {
   readonly address: string;
@@ -20,9 +21,18 @@ export interface InboxEntry {
   readonly readVersion: number;
   readonly unread: number;
   readonly updatedMs: number;
+  /** Only the first few of a large conversation. */
   readonly participants: readonly { readonly address: string }[];
   /** `conversation#message`, for a private reply. */
   readonly parent?: string | null;
+}
+
+export interface InboxQuery {
+  /** Words to search for. */
+  readonly q?: string;
+  /** A conversation whose private replies to list. */
+  readonly parent?: string;
+  readonly limit: number;
 }
 
 export interface InboxPage {
@@ -84,8 +94,17 @@ export class HttpApi {
     return this.json("server");
   }
 
-  inbox(query: { q?: string; parent?: string; after?: string; limit: number }): Promise<InboxPage> {
-    return this.json("conversations", { query });
+  /** The latest conversations. A search's pages may be short or empty, so this reads on. */
+  async inbox({ limit, ...filter }: InboxQuery, wanted = () => true): Promise<InboxPage> {
+    const entries = new Map<string, InboxEntry>();
+    let after: string | undefined;
+    do {
+      const query = { ...filter, after, limit: Math.min(limit - entries.size, INBOX_PAGE_ENTRIES) };
+      const page = await this.json<InboxPage>("conversations", { query });
+      for (const entry of page.conversations) entries.set(entry.id, entry);
+      after = page.next ?? undefined;
+    } while (after && entries.size < limit && wanted());
+    return { conversations: [...entries.values()], next: after };
   }
 
   async markRead(conversation: string, version: number): Promise<void> {

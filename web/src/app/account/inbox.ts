@@ -4,7 +4,7 @@ import { describe } from "../ui/toasts";
 import { Throttle } from "../ui/throttle";
 
 const PAGE_SIZE = 40;
-const REFRESH_GAP_MS = 700;
+const REFRESH_GAP_MS = 500;
 
 export interface InboxView {
   readonly query: string;
@@ -19,7 +19,6 @@ export class Inbox {
   readonly view = signal<InboxView | undefined>(undefined);
   readonly error = signal<string | undefined>(undefined);
   private pages = 1;
-  private requests = 0;
   private readonly throttle = new Throttle(REFRESH_GAP_MS, () => this.load());
 
   constructor(private readonly api: HttpApi) {}
@@ -48,18 +47,15 @@ export class Inbox {
   }
 
   private async load(): Promise<void> {
-    const request = ++this.requests;
     const query = this.query.value.trim();
-    const entries = new Map<string, InboxEntry>();
-    let after: string | undefined;
+    const wanted = () => query === this.query.value.trim();
     try {
-      for (let pages = 0; pages < this.pages && (pages === 0 || after); pages++) {
-        const page = await this.api.inbox({ q: query || undefined, after, limit: PAGE_SIZE });
-        for (const entry of page.conversations) entries.set(entry.id, entry);
-        after = page.next ?? undefined;
-      }
-      if (request !== this.requests) return;
-      this.view.value = { query, entries: [...entries.values()], more: Boolean(after) };
+      const page = await this.api.inbox(
+        { q: query || undefined, limit: this.pages * PAGE_SIZE },
+        wanted,
+      );
+      if (!wanted()) return;
+      this.view.value = { query, entries: page.conversations, more: Boolean(page.next) };
       this.error.value = undefined;
     } catch (error) {
       this.error.value = describe(error);
