@@ -1,3 +1,4 @@
+import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Person } from "../support/person";
 
@@ -59,4 +60,29 @@ export async function scrollingFrames(
   }
   await Promise.all(turns);
   return frames;
+}
+
+/**
+ * Sums up a probe's samples, and adds the CPU time that the page's thread used meanwhile, as a share
+ * of one core. Other work on the machine changes that figure far less than it does the samples.
+ */
+export async function measure(
+  person: Person,
+  probe: () => Promise<number[]>,
+): Promise<{ samples: number; text: string }> {
+  const devtools = await person.context.newCDPSession(person.page);
+  await devtools.send("Performance.enable", { timeDomain: "threadTicks" });
+  const threadSeconds = async () =>
+    (await devtools.send("Performance.getMetrics")).metrics.find(
+      ({ name }) => name === "ThreadTime",
+    )?.value ?? NaN;
+  const [before, startMs] = [await threadSeconds(), Date.now()];
+  const samples = await probe();
+  const percent = (100_000 * ((await threadSeconds()) - before)) / (Date.now() - startMs);
+  await devtools.detach();
+  const load = loadavg()[0]?.toFixed(0) ?? "";
+  return {
+    samples: samples.length,
+    text: `${summary(samples)}; page ${percent.toFixed(0)}% of a core; machine load ${load}`,
+  };
 }

@@ -4,7 +4,7 @@ import { randomFrom } from "../support/documents";
 import { ALICE, BOB, CAROL, startConversation } from "../support/federation";
 import { Person } from "../support/person";
 import { randomText, startHotLoad } from "./hot-load";
-import { scrollingFrames, summary, typingDelays } from "./probes";
+import { measure, scrollingFrames, summary, typingDelays } from "./probes";
 
 const TYPISTS = [
   ALICE,
@@ -37,21 +37,27 @@ test("with hot.json's load", { timeout: 400_000 }, async () => {
     ["second minute", 60],
   ] as const) {
     const [version, startMs] = [conversation.version, Date.now()];
-    const delays = await typingDelays(bob, seconds);
+    const typed = await measure(bob, () => typingDelays(bob, seconds));
     const rate = Math.round((1000 * (conversation.version - version)) / (Date.now() - startMs));
     report(
       `hot, ${phase}, typing in the shared message`,
-      `${summary(delays)}; ${rate} deltas/s; ${shared?.items.length ?? 0} characters`,
+      `${typed.text}; ${rate} deltas/s; ${shared?.items.length ?? 0} characters`,
     );
-    keys += delays.length;
+    keys += typed.samples;
   }
   await bob.screenshot("hot");
-  report("hot, scrolling the shared message", summary(await scrollingFrames(bob, 5, 40)));
+  report(
+    "hot, scrolling the shared message",
+    (await measure(bob, () => scrollingFrames(bob, 5, 40))).text,
+  );
   await bob.button("Latest").click();
-  report("hot, scrolling the replies", summary(await scrollingFrames(bob, 5, -40)));
+  report(
+    "hot, scrolling the replies",
+    (await measure(bob, () => scrollingFrames(bob, 5, -40))).text,
+  );
   await bob.screenshot("hot-replies");
   await bob.page.getByRole("textbox").nth(-8).click({ force: true });
-  report("hot, typing in a reply", summary(await typingDelays(bob, 15)));
+  report("hot, typing in a reply", (await measure(bob, () => typingDelays(bob, 15))).text);
   stop();
   await bob.hasStatus("Saved");
   expect(typedKeys(shared?.text)).toBeGreaterThan(keys * 0.8);
@@ -77,12 +83,18 @@ test("with 10,000 messages", async () => {
   }
   report("10,000 messages, from reload to shown", summary(opens));
   await bob.composer.click();
-  const delays = await typingDelays(bob, 30);
-  report("10,000 messages, typing", summary(delays));
-  report("10,000 messages, scrolling 2,400 px/s", summary(await scrollingFrames(bob, 10, -40)));
-  report("10,000 messages, scrolling 12,000 px/s", summary(await scrollingFrames(bob, 10, -200)));
+  const typed = await measure(bob, () => typingDelays(bob, 30));
+  report("10,000 messages, typing", typed.text);
+  report(
+    "10,000 messages, scrolling 2,400 px/s",
+    (await measure(bob, () => scrollingFrames(bob, 10, -40))).text,
+  );
+  report(
+    "10,000 messages, scrolling 12,000 px/s",
+    (await measure(bob, () => scrollingFrames(bob, 10, -200))).text,
+  );
   await bob.screenshot("long");
   await expect
     .poll(() => typedKeys(conversation.document?.messages.at(-1)?.text))
-    .toBeGreaterThan(delays.length * 0.8);
+    .toBeGreaterThan(typed.samples * 0.8);
 });

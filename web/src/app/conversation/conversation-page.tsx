@@ -75,7 +75,7 @@ function OpenConversation({
   return (
     <>
       <Header conversation={conversation} />
-      {stage.canEdit() && <Toolbar stage={stage} />}
+      {stage.canEdit() && <Toolbar key={stage} stage={stage} />}
       <Notices conversation={conversation} />
       <Banners stage={stage} conversation={conversation} />
       <MessageList stage={stage} />

@@ -25,7 +25,7 @@ export function MessageList({ stage }: { stage: Stage }) {
         ROW_PX + LINE_PX * Math.ceil((message.text.length + 1) / LINE_CHARS),
       render: (row, element) => render(<MessageRow {...rowProps(stage, row)} />, element),
       remove: (element) => render(null, element),
-      isPinned: ({ message }) => stage.active.peek()?.editor.message === message,
+      pinnedKey: () => stage.active.peek()?.editor.message.id,
     });
     const growth = new ResizeObserver(checkDistance);
     growth.observe(content.current);

@@ -20,6 +20,7 @@ import {
   Underline,
   Undo2,
 } from "lucide-preact";
+import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { type Action, ACTIONS, FORMATS } from "../editor/formats";
 import { IconButton, moveFocus } from "../ui/controls";
@@ -64,12 +65,23 @@ const GROUPS: readonly (readonly Tool[])[] = [
 /** Acts on the editor in use. It is one stop for Tab; the arrow keys move within it. */
 export function Toolbar({ stage }: { stage: Stage }) {
   const [tabStop, setTabStop] = useState(GROUPS[0]?.[0]);
-  const active = stage.active.value;
+  // Text, so that a keystroke which changes no button renders nothing.
+  const pressed = useComputed(() => {
+    const state = stage.active.value?.state;
+    return (
+      state &&
+      Object.values(FORMATS)
+        .filter((format) => format.isActive?.(state))
+        .map(({ label }) => label)
+        .join()
+    );
+  }).value?.split(",");
 
   const button = (tool: Tool) => {
     const { label, key } = "format" in tool ? FORMATS[tool.format] : ACTIONS[tool.action];
     const isActive = "format" in tool ? FORMATS[tool.format].isActive : undefined;
     const use = () => {
+      const active = stage.active.peek();
       active?.editor.view.focus();
       if ("format" in tool) active?.editor.run(FORMATS[tool.format].command);
       else active?.editor.perform(tool.action);
@@ -80,8 +92,8 @@ export function Toolbar({ stage }: { stage: Stage }) {
         icon={tool.icon}
         label={label}
         shortcut={key}
-        aria-disabled={!active}
-        aria-pressed={isActive && active !== undefined && isActive(active.state)}
+        aria-disabled={!pressed}
+        aria-pressed={isActive && (pressed?.includes(label) ?? false)}
         tabIndex={tool === tabStop ? 0 : -1}
         onFocus={() => setTabStop(tool)}
         onClick={use}
@@ -90,7 +102,7 @@ export function Toolbar({ stage }: { stage: Stage }) {
   };
   return (
     <div
-      class={active ? "toolbar in-use" : "toolbar"}
+      class={pressed ? "toolbar in-use" : "toolbar"}
       role="toolbar"
       aria-label="Formatting"
       onMouseDown={(event) => event.preventDefault()}

@@ -10,7 +10,7 @@ export interface RowRenderer<Row> {
   render(row: Row, element: HTMLElement): void;
   remove(element: HTMLElement): void;
   /** A row that must stay in the page wherever it is, such as the one being edited. */
-  isPinned(row: Row): boolean;
+  pinnedKey(): number | undefined;
 }
 
 interface Anchor {
@@ -31,6 +31,7 @@ export class VirtualList<Row> {
   private readonly onScroll = () => this.schedule();
   private viewportTopPx: number | undefined;
   private spacers: HTMLElement[] = [];
+  private range = [0, 0];
   private frame = 0;
 
   constructor(
@@ -80,7 +81,7 @@ export class VirtualList<Row> {
     this.resizes.disconnect();
     this.scroller.removeEventListener("scroll", this.onScroll);
     this.rows = [];
-    this.layOut(undefined);
+    this.layOut(undefined, true);
   }
 
   /** A notice that appears above the list covers its top, instead of pushing its rows down. */
@@ -158,21 +159,19 @@ export class VirtualList<Row> {
   private layOut(anchor: Anchor | undefined, rowsChanged = false): void {
     const { renderer, mounted } = this;
     const [from, to] = this.rangeAround(anchor ?? this.estimatedAnchor());
-    const wanted = new Map<number, { row: Row; gapPx: number }>();
-    let gapPx = 0;
-    this.rows.forEach((row, i) => {
-      if ((i >= from && i < to) || renderer.isPinned(row)) {
-        wanted.set(renderer.key(row), { row, gapPx });
-        gapPx = 0;
-      } else {
-        gapPx += this.heightOf(row);
-      }
-    });
-    if (
-      rowsChanged ||
-      wanted.size !== mounted.size ||
-      [...wanted.keys()].some((key) => !mounted.has(key))
-    ) {
+    if (rowsChanged || from !== this.range[0] || to !== this.range[1]) {
+      this.range = [from, to];
+      const pinned = renderer.pinnedKey();
+      const wanted = new Map<number, { row: Row; gapPx: number }>();
+      let gapPx = 0;
+      this.rows.forEach((row, i) => {
+        if ((i >= from && i < to) || renderer.key(row) === pinned) {
+          wanted.set(renderer.key(row), { row, gapPx });
+          gapPx = 0;
+        } else {
+          gapPx += this.heightOf(row);
+        }
+      });
       this.mount(wanted, gapPx, rowsChanged);
     }
     const row = anchor && this.rows[anchor.index];
