@@ -28,13 +28,16 @@ the checker's own document accepts. The first 3,000 seeds took 796 CPU-seconds o
   all left; a first delta may remove its author.
 - **That random runs would find everything.** Two of the three bugs below came from stories, one of them written
   after reading the code. 3,000 seeds had passed over the first.
+- **That every planted bug is a bug.** Without the ledger's skip of entries that a book already holds,
+  1,000 seeds passed. Orders and appends ignore repeats anyway. The patch was dropped, and the miss is
+  in the docs.
 
 ## Bugs found
 
 | Bug | Found by | Fix |
 |---|---|---|
 | A restored host waited only for the members that its backup knew. One that had joined later held the only copy of the tail, and version 2 was given out twice. | A story | Wait for every peer. One absent peer now holds up all hosted conversations until the operator overrides: time, instead of a wrong answer. |
-| A follower waited for ever for signer info. One leader had signed a push with a key that was replaced before its siblings used it. | Seed 1185 of the first 3,000 | After four waits, drop the segment and pull it again. Logging each own key before its first use would not help a push that overtakes that log entry. |
+| A follower waited for ever for signer info. One leader had signed a push with a key that was replaced before its siblings used it. | Seed 1185 of the first 3,000 | After four waits, drop the segment and pull it again. Logging each own key before its first use would still fail if that entry died with its leader. |
 | After three hours of silence on both sides, the first keystroke waited for the next probe, up to 22 s away. | A story | The first thing to send after a lull probes at once. |
 
 ## Hours
