@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.lattice</groupId>
+      <artifactId>lattice-simulation</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
       <artifactId>lattice-node</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -21,6 +21,7 @@ import org.lattice.load.BenchException;
 import org.lattice.load.peers.PeersCommand;
 import org.lattice.load.replay.ReplayCommand;
 import org.lattice.network.config.ConfigException;
+import org.lattice.simulation.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       ReplayCommand.class,
       PeersCommand.class,
+      SimulateCommand.class,
       KeysCommand.class,
       TrustCommand.class,
       VerifyCommand.class

@@ -99,7 +99,7 @@ public final class Rounds {
     // Much of a round's cost is fixed, so a machine that is slow to commit gets fewer.
     long longest = LONGEST_GAP_FACTOR * gapNanos;
     commitNanos += (Math.min(loop.nanos() - round.nanos(), longest) - commitNanos) / 16;
-    batcher.setGapNanos(Math.clamp(3 * commitNanos, gapNanos, longest));
+    batcher.setGapNanos(Math.clamp(commitNanos, gapNanos, longest));
     round.callbacks().forEach(Runnable::run);
     if (wanted) {
       request();
