@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Opens a conversation for an alert, and waits until someone acknowledges it.
 
-    LATTICE_URL=http://127.0.0.1:8000 LATTICE_TOKEN=bot.secret \\
-        examples/alert-bot.py disk-db1-0412 "Disk is 97% full on db1" oncall@b.test
+    LATTICE_URL=http://127.0.0.1:8400 LATTICE_TOKEN=bot.secret \\
+        examples/alert-bot.py disk-db1-0412 "Disk is 97% full on db1" bob@beta.test
 
 Anyone in the conversation acknowledges with a message that starts with "ack". The bot keeps no
 state: run it again with the same arguments, after a crash say, and it carries on where it was.

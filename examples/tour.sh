@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A tour of the HTTP API with curl and jq: opens an incident, works on it and exports it.
 #
-#   LATTICE_URL=http://127.0.0.1:8000 LATTICE_TOKEN=alice.secret examples/tour.sh bob@b.test
+#   LATTICE_URL=http://127.0.0.1:8400 LATTICE_TOKEN=alice.secret examples/tour.sh bob@beta.test
 set -euo pipefail
 
 colleague=${1:?usage: tour.sh ADDRESS-TO-INVITE}
@@ -45,7 +45,7 @@ echo "Found: $(api GET 'conversations?q=rolling+back&limit=1' | jq -r '.conversa
 echo "Versions: $(api GET "$conversation/changes" | jq -c '[.changes[].ops[0].type]')"
 
 # The stream never ends by itself, so read it for two seconds.
-echo "Events after version 3:"
+echo "Event ids, resuming from 3:"
 { api GET "$conversation/events?after=3" --no-buffer --max-time 2 2>/dev/null || true; } | grep '^id:'
 
 api GET "$conversation/export?format=markdown"

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
 import org.lattice.domain.Domain;
-import org.lattice.domain.UnavailableException;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
@@ -62,12 +61,6 @@ final class Line implements ClientLink {
       connection.closed();
       connection = null;
     }
-  }
-
-  static RuntimeException failure(Goodbye goodbye) {
-    return goodbye.getCause() == Goodbye.Cause.UNAUTHORIZED
-        ? new DeniedException(DeniedException.UNAUTHORIZED, "The token is not valid.")
-        : new UnavailableException(goodbye.getReason());
   }
 
   @Override

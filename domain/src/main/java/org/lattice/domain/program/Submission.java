@@ -80,7 +80,8 @@ final class Submission implements Line.Listener {
     if (goodbye.getCause() == Goodbye.Cause.BAD_REQUEST) {
       result.completeExceptionally(keyReused());
     } else {
-      stopWaiting(Line.failure(goodbye));
+      // Even a revoked token leaves it open whether the delta got through first.
+      stopWaiting(unanswered());
     }
   }
 

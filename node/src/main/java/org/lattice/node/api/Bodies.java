@@ -85,7 +85,6 @@ final class Bodies {
   /** The status that goes with the code of a denial or a refusal. */
   static int status(String code) {
     return switch (code) {
-      case DeniedException.UNAUTHORIZED -> 401;
       case Refusal.FORBIDDEN, Refusal.NOT_PARTICIPANT -> 403;
       case DeniedException.NOT_FOUND, Refusal.NO_MESSAGE -> 404;
       case DeniedException.EXISTS, Refusal.LAST_OWNER, Refusal.DUPLICATE_MESSAGE -> 409;

@@ -1,5 +1,7 @@
 package org.lattice.node.api;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -99,6 +101,19 @@ public final class ApiBenchmark {
         i -> "PUT " + path + "/participants/u" + i + "@b.test",
         "{'role':'reader'}");
     time(data, "mark read", _ -> "PUT " + path + "/read", "{'version':" + pad.version() + "}");
+    timeStream(data, pad);
+  }
+
+  /** Once only: from version 0 to the newest. */
+  private void timeStream(String data, Pad pad) throws Exception {
+    long start = System.nanoTime();
+    try (Program.Events events = reader.follow(pad.path() + "/events?after=0")) {
+      for (long version = 0; version <= pad.version(); version++) {
+        checkState(events.next().startsWith("id: " + version + " "), "no version %s", version);
+      }
+    }
+    System.out.printf(
+        "%-22s %-26s %9.1f%n", data, "stream it all", (System.nanoTime() - start) / 1e6);
   }
 
   private void timeInbox(String data) throws Exception {

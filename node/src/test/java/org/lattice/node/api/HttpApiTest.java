@@ -46,8 +46,7 @@ class HttpApiTest {
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     federation =
-        LocalFederation.start(
-            LocalFederation.Options.of(dir, List.of("a.test", "b.test")).withFaultInjection());
+        LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test", "b.test")));
     a = federation.domain("a.test");
     b = federation.domain("b.test");
     keys = new KeysFolder(a.nodes().getFirst().config().paths().keys());
@@ -135,7 +134,7 @@ class HttpApiTest {
   void aWriteIsHeldWhileTheHostIsAwayThenSavedOrRefused() throws Exception {
     String post = "POST " + pad + "/messages";
     String promote = "PUT " + pad + "/participants/" + bob.address();
-    b.leader().orElseThrow().admin().cut();
+    federation.relay().getFirst().kill();
     try {
       Answer held = bob.write("post", post + "?wait=0", "{'text':'anyone?'}");
       assertThat(held.status()).isEqualTo(202);
@@ -143,7 +142,7 @@ class HttpApiTest {
       bob.write("orphan", post + "?wait=0", "{'parent':7,'text':'keep me'}").ok();
       assertThat(bob.write("post", post + "?wait=0", "{'text':'else'}").status()).isEqualTo(422);
     } finally {
-      b.leader().orElseThrow().admin().heal();
+      federation.relay().getFirst().start();
     }
 
     assertThat(bob.write("post", post + "?wait=60", "{'text':'anyone?'}").at("/version"))
