@@ -41,19 +41,26 @@ public final class Delta {
 
   /** Accepts only the one canonical encoding of a valid delta. */
   public static Delta parse(ByteString bytes) throws MalformedException {
+    Delta delta = parseAgain(bytes);
+    if (!encode(delta.header, delta.ops).equals(bytes)) {
+      throw new MalformedException("malformed delta: the encoding is not canonical");
+    }
+    return delta;
+  }
+
+  /** For bytes that {@link #parse} has accepted before. It skips encoding them again to compare. */
+  public static Delta parseAgain(ByteString bytes) throws MalformedException {
     try {
       checkSize(bytes);
       DocumentProto.Delta in = DocumentProto.Delta.parseFrom(bytes);
-      Delta delta =
-          of(
+      Header header =
+          new Header(
               new WriterId(in.getAuthor(), in.getWriter()),
               in.getNumber(),
               in.getBaseVersion(),
               in.getBaseHash(),
-              in.getPrevious(),
-              Ops.decodeAll(in.getOpsList()));
-      checkArgument(delta.bytes.equals(bytes), "the encoding is not canonical");
-      return delta;
+              in.getPrevious());
+      return new Delta(header, List.copyOf(Ops.decodeAll(in.getOpsList())), bytes);
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new MalformedException("delta", e);
     }
@@ -73,20 +80,24 @@ public final class Delta {
       ByteString previous,
       List<Op> ops) {
     Header header = new Header(writer, number, baseVersion, baseHash, previous);
+    ByteString bytes = encode(header, ops);
+    checkSize(bytes);
+    return new Delta(header, List.copyOf(ops), bytes);
+  }
+
+  private static ByteString encode(Header header, List<Op> ops) {
     DocumentProto.Delta.Builder out =
         DocumentProto.Delta.newBuilder()
-            .setAuthor(writer.author())
-            .setWriter(writer.id())
-            .setNumber(number)
-            .setBaseVersion(baseVersion)
-            .setBaseHash(baseHash)
-            .setPrevious(previous);
+            .setAuthor(header.writer.author())
+            .setWriter(header.writer.id())
+            .setNumber(header.number)
+            .setBaseVersion(header.baseVersion)
+            .setBaseHash(header.baseHash)
+            .setPrevious(header.previous);
     for (Op op : ops) {
       out.addOps(Ops.encode(op));
     }
-    ByteString bytes = out.build().toByteString();
-    checkSize(bytes);
-    return new Delta(header, List.copyOf(ops), bytes);
+    return out.build().toByteString();
   }
 
   private static void checkSize(ByteString bytes) {

@@ -27,11 +27,23 @@ public final class Entry {
 
   /** Accepts only the one canonical encoding. {@link Conversation#replay} checks the rebase. */
   public static Entry parse(ByteString bytes) throws MalformedException {
+    return parse(bytes, false);
+  }
+
+  /** For bytes that {@link #parse} has accepted before. It skips encoding them again to compare. */
+  public static Entry parseAgain(ByteString bytes) throws MalformedException {
+    return parse(bytes, true);
+  }
+
+  private static Entry parse(ByteString bytes, boolean again) throws MalformedException {
     try {
       checkArgument(bytes.size() <= Limits.ENTRY_BYTES, "it is too large");
       DocumentProto.Entry in = DocumentProto.Entry.parseFrom(bytes);
-      Delta delta = Delta.parse(in.getDelta());
+      Delta delta = again ? Delta.parseAgain(in.getDelta()) : Delta.parse(in.getDelta());
       List<Op> ops = in.getRebasedCount() == 0 ? delta.ops() : Ops.decodeAll(in.getRebasedList());
+      if (again) {
+        return new Entry(delta, List.copyOf(ops), in.getTimeMs(), bytes);
+      }
       Entry entry = of(delta, ops, in.getTimeMs());
       checkArgument(entry.bytes.equals(bytes), "the encoding is not canonical");
       return entry;

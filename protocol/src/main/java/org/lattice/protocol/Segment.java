@@ -51,6 +51,13 @@ public final class Segment {
     return segment;
   }
 
+  /** For bytes that this domain has parsed or made before. */
+  public static Segment parseAgain(ByteString bytes) {
+    Segment segment = SegmentCodec.decodeAgain(bytes);
+    segment.encoded = bytes;
+    return segment;
+  }
+
   /** Joins consecutive segments. The last one's signed head vouches for them all. */
   public static Segment join(List<Segment> parts) {
     Segment first = parts.getFirst();

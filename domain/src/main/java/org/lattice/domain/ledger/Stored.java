@@ -12,7 +12,6 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.Rows;
 import org.lattice.platform.Store;
-import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 
 /**
@@ -42,18 +41,14 @@ public final class Stored {
 
   public static Delta delta(ByteString bytes) {
     try {
-      return Delta.parse(bytes);
+      return Delta.parseAgain(bytes);
     } catch (MalformedException e) {
       throw new IllegalStateException(e);
     }
   }
 
   public static Segment segment(ByteString bytes) {
-    try {
-      return Segment.parse(bytes);
-    } catch (BadHistoryException e) {
-      throw new IllegalStateException(e);
-    }
+    return Segment.parseAgain(bytes);
   }
 
   /** For arrays that nobody changes afterwards. */

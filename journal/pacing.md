@@ -1,0 +1,45 @@
+# Bulk traffic paces itself by delay
+
+The relay is first in, first out, and tells nobody its speed. Whatever queue a backfill builds, keystrokes
+wait in. Loss cannot be the signal, since the relay drops only after two seconds of queue.
+
+So receivers report one-way delay above the link's recent least, and senders keep the least of eight
+reports, since jitter delays some frames and a queue delays all. There is one rate for each peer and one
+for all, because 150 flows that each tolerate a small queue do not agree on what "no queue" is.
+
+## What went wrong
+
+**Catch-up could starve for good.** In the first everyday.json run over 1% of keystrokes waited until the
+load stopped, up to 150 s. The likely chain, from reading and not from a trace: collector pauses at a
+follower read as a queue, the rate fell to its floor, pulls timed out, and their late answers were thrown
+away. Three changes, after which it did not recur: late history is used; a rate is cut only while it holds
+something back; and live traffic earns bulk as many bytes again, so catching up outruns typing.
+
+**A frame's own length read as a queue.** backfill-small.json took 58 s and used a third of its link.
+Frames were a hundredth of a second's worth, and 40 KB takes 6.6 ms to cross two 100 Mbit/s links, which
+with jitter reached the threshold. Frames are now a quarter of that, and their time is allowed for.
+
+**The worst burst was not bulk.** The first second after the links healed had a live p99 of 727 ms. Fifty
+returning typists submitted 3,000 held deltas, and the host pushed each to nine peers, twice, as live
+traffic. A writer's backlog is now admitted at the shared rate, charged for what its pushes will cost.
+Announcing such entries and letting followers pull them would be cheaper still, but would add a round trip
+for everyone typing in the same conversation.
+
+**Pushing into an outage.** A host kept pushing to twelve silent peers for the three seconds that it took
+to give up on them, at three times its link's speed: live p99 was 4.4 s for that phase. A peer now counts as
+absent after one timeout if 128 KiB have gone unanswered.
+
+## The constants
+
+A model of one sender on a link of unknown speed (`PacerTest`), with 80 ms round trips and 10 ms of jitter.
+Use of the link, and the p99 of its queue:
+
+| Cut | Round trips to full growth | Tolerated | 10 Mbit/s | 100 Mbit/s | 1,000 Mbit/s |
+|---|---|---|---|---|---|
+| 0.7 | 40 | 8 ms | 68%, 30 ms | 68%, 28 ms | 76%, 18 ms |
+| 0.7 | 120 | 8 ms | 74%, 21 ms | 74%, 18 ms | 72%, 13 ms |
+| 0.8 | 40 | 8 ms | 81%, 30 ms | 81%, 28 ms | 80%, 19 ms |
+| 0.8 | 120 | 4 ms | 82%, 14 ms | 79%, 10 ms | 35%, 0 ms |
+| **0.8** | **120** | **8 ms** | 77%, 21 ms | 80%, 18 ms | 83%, 12 ms |
+
+At 4 ms, jitter alone trips the cut often enough to halve a fast link.
