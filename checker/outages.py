@@ -15,7 +15,7 @@ class Outages:
         self._without_majority: Spans = defaultdict(list)
         edges = [0] + [phase[edge] for phase in phases for edge in ("time_us", "end_us")]
         out: dict[str, set[str]] = defaultdict(set)
-        for fault in sorted(faults, key=lambda each: each["time_us"]):
+        for fault in sorted(faults, key=lambda each: int(each["time_us"])):
             target, kind, time_us = fault["target"], fault["fault"], fault["time_us"]
             # A fault is noted just after it, so a repair is certain only not to precede its phase.
             repaired_us = max(edge for edge in edges if edge <= time_us)

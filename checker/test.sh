@@ -1,12 +1,8 @@
 #!/usr/bin/env bash
-# Lints and tests the checker. The linters are installed into target/; the checker itself needs none.
+# Lints and tests the checker. It needs flake8 and mypy; the checker itself needs only Python 3.11.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-tools=target/checker-tools
-[[ -x $tools/bin/pip ]] || python3 -m venv "$tools"
-"$tools/bin/pip" install --quiet --disable-pip-version-check -r checker/requirements-dev.txt
-"$tools/bin/ruff" format --no-cache --check checker
-"$tools/bin/ruff" check --no-cache checker
-"$tools/bin/mypy" --strict --cache-dir "$tools/mypy-cache" checker
+flake8 --max-line-length 100 --extend-ignore E203 checker
+mypy --strict --cache-dir target/mypy-cache checker
 python3 -m unittest discover --start-directory checker --top-level-directory .

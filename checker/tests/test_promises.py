@@ -168,7 +168,7 @@ class OutageTest(RecordingTest):
         self.assert_breaks(Promise.REFUSAL_FINAL)
 
     def test_delta_gets_no_answer(self) -> None:
-        self.events.remove(max(self.all("saved"), key=lambda each: each["time_us"]))
+        self.events.remove(max(self.all("saved"), key=lambda each: int(each["time_us"])))
         self.assert_breaks(Promise.ANSWERED)
 
     def test_repeat_gets_another_answer(self) -> None:
