@@ -20,15 +20,27 @@ import org.lattice.node.launch.Layout;
 /**
  * The machine of each node, relay shard and worker, in order. Ports count up from a base and differ
  * across the whole run, so a rehearsal can put every machine on one.
+ *
+ * @param unsupervised machines whose nodes someone else starts, so that the run outlives them
  */
-public record Inventory(List<String> nodes, List<String> shards, List<String> workers) {
+public record Inventory(
+    List<String> nodes, List<String> shards, List<String> workers, List<String> unsupervised) {
   private static final Splitter WORDS = Splitter.on(Pattern.compile("\\s+")).omitEmptyStrings();
 
   /** Reads lines of {@code ROLE HOST [COUNT]}. */
   public static Inventory parse(List<String> lines, Scenario.Domains domains) {
-    var inventory = new Inventory(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    var inventory =
+        new Inventory(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Map<String, List<String>> roles =
-        Map.of("node", inventory.nodes, "relay", inventory.shards, "load", inventory.workers);
+        Map.of(
+            "node",
+            inventory.nodes,
+            "relay",
+            inventory.shards,
+            "load",
+            inventory.workers,
+            "unsupervised",
+            inventory.unsupervised);
     for (int i = 0; i < lines.size(); i++) {
       List<String> words = WORDS.splitToList(lines.get(i).replaceFirst("#.*", ""));
       if (words.isEmpty()) {
@@ -38,7 +50,7 @@ public record Inventory(List<String> nodes, List<String> shards, List<String> wo
       Integer count = Ints.tryParse(words.size() == 3 ? words.get(2) : "1");
       if (hosts == null || words.size() < 2 || words.size() > 3 || count == null || count < 1) {
         throw new BenchException(
-            "inventory line " + (i + 1) + " must be: node|relay|load HOST [COUNT]");
+            "inventory line " + (i + 1) + " must be: node|relay|load|unsupervised HOST [COUNT]");
       }
       hosts.addAll(Collections.nCopies(count, words.get(1)));
     }
@@ -57,13 +69,16 @@ public record Inventory(List<String> nodes, List<String> shards, List<String> wo
     return new Inventory(
         Collections.nCopies(nodes, host),
         Collections.nCopies(shards, host),
-        Collections.nCopies(workers, host));
+        Collections.nCopies(workers, host),
+        List.of());
   }
 
+  /** Those that have a supervisor. */
   public Set<String> machines() {
-    var machines = new LinkedHashSet<>(workers);
+    var machines = new LinkedHashSet<>(nodes);
+    machines.removeAll(unsupervised);
     machines.addAll(shards);
-    machines.addAll(nodes);
+    machines.addAll(workers);
     return machines;
   }
 

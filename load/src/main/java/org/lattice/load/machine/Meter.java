@@ -1,6 +1,7 @@
 package org.lattice.load.machine;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -21,7 +22,7 @@ import org.lattice.load.measure.MachineResult.Role;
 final class Meter {
   private static final long ROLE_PATIENCE_MILLIS = 100;
 
-  private record Reading(long cpuNanos, Role role) {}
+  private record Reading(long cpuNanos, CompletableFuture<Role> role) {}
 
   private record Mark(long wallMillis, long relayBytes, Map<Child, Reading> readings) {}
 
@@ -35,28 +36,31 @@ final class Meter {
   /** Called at each boundary between phases. */
   void mark() throws IOException {
     long wallMillis = System.currentTimeMillis();
-    // The phase's faults wait for this, so a node that is slow to answer is not waited for.
     List<CompletableFuture<Role>> roles =
         processes.nodes.stream()
             .map(
                 node ->
-                    CompletableFuture.supplyAsync(() -> roleOf(node), Thread::startVirtualThread)
-                        .completeOnTimeout(Role.UNKNOWN, ROLE_PATIENCE_MILLIS, MILLISECONDS))
+                    CompletableFuture.supplyAsync(() -> roleOf(node), Thread::startVirtualThread))
             .toList();
     var readings = new HashMap<Child, Reading>();
     for (int i = 0; i < roles.size(); i++) {
-      read(processes.nodes.get(i).child(), roles.get(i).join(), readings);
+      read(processes.nodes.get(i).child(), roles.get(i), readings);
     }
     long relayBytes = 0;
     for (Shard shard : processes.shards) {
-      read(shard.child(), Role.RELAY, readings);
+      read(shard.child(), completedFuture(Role.RELAY), readings);
       relayBytes += shard.acceptedBytes();
     }
-    processes.workers.forEach(worker -> read(worker, Role.LOAD, readings));
+    processes.workers.forEach(worker -> read(worker, completedFuture(Role.LOAD), readings));
+    // The phase's faults wait for this, so slow answers are collected later.
+    CompletableFuture.allOf(roles.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, ROLE_PATIENCE_MILLIS, MILLISECONDS)
+        .join();
     marks.add(new Mark(wallMillis, relayBytes, readings));
   }
 
-  private static void read(Child child, Role role, Map<Child, Reading> readings) {
+  private static void read(
+      Child child, CompletableFuture<Role> role, Map<Child, Reading> readings) {
     readings.put(child, new Reading(child.process().cpuNanos(), role));
   }
 
@@ -89,7 +93,7 @@ final class Meter {
     Reading last = requireNonNull(to.readings().get(child));
     DoubleSummaryStatistics paused = pauses.between(from.wallMillis(), to.wallMillis());
     return new PhaseUse(
-        last.role(),
+        last.role().join(),
         (last.cpuNanos() - first.cpuNanos()) / 1e9,
         paused.getSum(),
         Math.max(0, paused.getMax()));

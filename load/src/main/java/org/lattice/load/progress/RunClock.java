@@ -19,6 +19,7 @@ public final class RunClock {
   private final LongSupplier nanos;
   private final ArrayDeque<Reading> readings = new ArrayDeque<>();
   private volatile long offsetMicros;
+  private long quickestMicros = Long.MAX_VALUE;
   private long firstOffsetMicros;
   private ClockError error = ClockError.NONE;
 
@@ -62,11 +63,17 @@ public final class RunClock {
             reply.runMicros() - (reply.partMicros() + roundTrip / 2),
             reply.wallMillis() - (System.currentTimeMillis() - roundTrip / 2000)));
     Reading best = Collections.min(readings, Comparator.comparingLong(Reading::roundTripMicros));
-    offsetMicros = best.offsetMicros();
+    // A busy machine makes every exchange slow, which is no reason to doubt a quicker, older one.
+    if (best.roundTripMicros() / 2 <= quickestMicros
+        || Math.abs(best.offsetMicros() - offsetMicros) > best.roundTripMicros() / 2) {
+      offsetMicros = best.offsetMicros();
+      quickestMicros = Math.min(quickestMicros, best.roundTripMicros());
+    }
     error =
         error.worst(
             new ClockError(
-                best.roundTripMicros() / 2000.0,
+                (best.roundTripMicros() / 2 + Math.abs(best.offsetMicros() - offsetMicros))
+                    / 1000.0,
                 Math.abs(offsetMicros - firstOffsetMicros) / 1000.0,
                 (double) Math.abs(best.wallOffsetMillis())));
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.plan.Naming;
+import org.lattice.load.scenario.Scenario.Fill;
 
 /** The unmeasured, closed-loop work of the hosts that a worker tends: creating and filling. */
 public final class Filling {
@@ -40,17 +41,21 @@ public final class Filling {
   }
 
   /** {@code phase} names the fillers' streams. */
-  void fill(String phase, int set, int versions) throws InterruptedException {
-    int fillers = Math.min(MAX_FILLERS, Math.ceilDiv(versions, DELTAS_PER_FILLER));
+  void fill(String phase, List<Fill> fills) throws InterruptedException {
     var chores = new ArrayList<Chore.Order>();
-    List<ConversationPlan> conversations = tended(stage.plan().set(set));
-    for (ConversationPlan conversation : conversations) {
-      for (int filler = 0; filler < fillers; filler++) {
-        int deltas = versions / fillers + (filler < versions % fillers ? 1 : 0);
-        chores.add(new Chore.Fill(conversation, --lastViewer, phase, filler, deltas));
+    long steps = 0;
+    for (Fill fill : fills) {
+      int versions = fill.versions();
+      int fillers = Math.min(MAX_FILLERS, Math.ceilDiv(versions, DELTAS_PER_FILLER));
+      for (ConversationPlan conversation : tended(stage.plan().set(fill.set()))) {
+        for (int filler = 0; filler < fillers; filler++) {
+          int deltas = versions / fillers + (filler < versions % fillers ? 1 : 0);
+          chores.add(new Chore.Fill(conversation, --lastViewer, phase, filler, deltas));
+        }
+        steps += versions;
       }
     }
-    run("deltas to fill", chores, (long) versions * conversations.size());
+    run("deltas to fill", chores, steps);
   }
 
   private List<ConversationPlan> tended(List<ConversationPlan> conversations) {

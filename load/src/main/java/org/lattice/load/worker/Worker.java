@@ -73,11 +73,12 @@ final class Worker implements Part {
                   .toList(),
               domain -> stage.federation().createAccounts(domain, stage.plan().accounts(domain)));
       case CONVERSATIONS -> filling.create();
-      case HISTORY -> {
-        for (int set = 0; set < scenario.sets().size(); set++) {
-          filling.fill("history", set, scenario.sets().get(set).history());
-        }
-      }
+      case HISTORY ->
+          filling.fill(
+              "history",
+              IntStream.range(0, scenario.sets().size())
+                  .mapToObj(set -> new Scenario.Fill(set, scenario.sets().get(set).history()))
+                  .toList());
       case CONVERGE -> settling.afterSetUp();
       case CONNECT -> connect();
       case HEAL -> clockError = stage.clock().error();
@@ -117,7 +118,7 @@ final class Worker implements Part {
       caughtUpSeconds.put(index, (stage.clock().micros() - beginMicros) / 1e6);
     }
     if (phase.fill() != null) {
-      filling.fill(phase.name(), phase.fill().set(), phase.fill().versions());
+      filling.fill(phase.name(), List.of(phase.fill()));
     }
   }
 

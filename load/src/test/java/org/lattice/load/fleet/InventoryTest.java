@@ -21,6 +21,14 @@ final class InventoryTest {
   }
 
   @Test
+  void anUnsupervisedMachineHasNodesButNoPartInTheScript() {
+    Inventory inventory = parse("node a 2\nnode b 2\nunsupervised b\nrelay c\nload c");
+
+    assertThat(inventory.machines()).containsExactly("a", "c");
+    assertThat(inventory.nodes()).containsExactly("a", "a", "b", "b");
+  }
+
+  @Test
   void saysWhatIsWrong() {
     assertThatThrownBy(() -> parse("node a 4\nrealy b")).hasMessageContaining("line 2");
     assertThatThrownBy(() -> parse("node a 3")).hasMessageContaining("has 4 nodes");

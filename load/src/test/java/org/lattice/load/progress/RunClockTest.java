@@ -26,6 +26,16 @@ final class RunClockTest {
     assertThat(clock.error().driftMs()).isCloseTo(33, within(1.0));
   }
 
+  @Test
+  void keepsAGoodReadingThroughASpellOfSlowExchanges() {
+    exchange(200, 200);
+    for (int i = 0; i < 20; i++) {
+      exchange(30_000, 200);
+    }
+
+    assertThat(clock.micros()).isCloseTo(trueMicros, within(400L));
+  }
+
   private void exchange(long thereMicros, long backMicros) {
     var reply = new Note.Time(clock.localMicros(), trueMicros + thereMicros, 0);
     trueMicros += thereMicros + backMicros;
