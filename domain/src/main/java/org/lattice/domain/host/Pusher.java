@@ -163,7 +163,7 @@ public final class Pusher implements Ledger.Listener {
           feed.next = push;
           due.add(feed);
         }
-        if (whole && feed.nextBytes + bytes.size() <= FRAME_BYTES) {
+        if (whole && !feed.link.doubtful() && feed.nextBytes + bytes.size() <= FRAME_BYTES) {
           push.addSegments(bytes);
           feed.nextBytes += bytes.size();
         } else {

@@ -16,7 +16,7 @@ import org.lattice.protocol.Segment;
  * segment, stored as it is sent.
  */
 public final class Histories {
-  private static final int RECENT_BLOCKS = 48;
+  private static final int RECENT_BLOCKS = 16;
   private static final int RECENT_BYTES = 4 << 20;
 
   private final Store store;
@@ -24,6 +24,8 @@ public final class Histories {
 
   /** Decoded, newest first. Base hashes and resuming clients come back to the same few. */
   private final ArrayDeque<Segment> recent = new ArrayDeque<>();
+
+  private final RecentHashes hashes = new RecentHashes();
 
   /** A signed segment, ready to send. */
   public record Block(long end, ByteString bytes) {}
@@ -55,7 +57,11 @@ public final class Histories {
     if (version == book.version) {
       return book.hash();
     }
-    return version == 0 ? Conversation.firstHash(book.id()) : after(book, version).hashAt(version);
+    if (version == 0) {
+      return Conversation.firstHash(book.id());
+    }
+    ByteString known = version < book.storedVersion() ? hashes.find(book.id(), version) : null;
+    return known != null ? known : after(book, version).hashAt(version);
   }
 
   /** The block that holds the entry after a version. It may start earlier. */
@@ -111,6 +117,7 @@ public final class Histories {
     book.version = version;
     book.hash = straddling.hashAt(version);
     recent.clear();
+    hashes.clear();
   }
 
   private static void put(Segment block, Store.Batch batch) {
@@ -173,6 +180,7 @@ public final class Histories {
   }
 
   private void remember(Segment block) {
+    hashes.add(block);
     recent.addFirst(block);
     long bytes = recent.stream().mapToLong(Segment::entryBytes).sum();
     while (recent.size() > RECENT_BLOCKS || bytes > RECENT_BYTES) {

@@ -24,7 +24,8 @@ public final class Link {
 
   private static final long ASK_AFTER_NANOS = 1500 * MILLI;
   private static final long ABSENT_AFTER_NANOS = 3 * SECOND;
-  private static final int ASK_AFTER_BYTES = 32 << 10;
+  private static final int ASK_EVERY_BYTES = 12 << 10;
+  private static final int DOUBTFUL_BYTES = 64 << 10;
   private static final int ABSENT_AFTER_BYTES = 128 << 10;
   private static final long LONGEST_PROBE_GAP_NANOS = 30 * SECOND;
   private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
@@ -52,7 +53,7 @@ public final class Link {
   private boolean expecting = true;
   private long silentSinceNanos;
   private long unansweredBytes;
-  private boolean asked;
+  private long askedAtBytes;
   private long askedNanos;
   private long lastProbeNanos;
   private long lastWantedNanos;
@@ -88,6 +89,11 @@ public final class Link {
   /** Absent for long enough to tell users, unlike a link that has only just been opened. */
   public boolean lost() {
     return !reachable && loop.nanos() - silentSinceNanos >= ABSENT_AFTER_NANOS;
+  }
+
+  /** So much has gone unanswered that more should not be sent unasked. */
+  public boolean doubtful() {
+    return unansweredBytes >= DOUBTFUL_BYTES;
   }
 
   public long roundTripNanos() {
@@ -221,7 +227,7 @@ public final class Link {
   void heard(boolean greeting) {
     expecting = false;
     unansweredBytes = 0;
-    asked = false;
+    askedAtBytes = 0;
     silence.clear();
     long now = loop.nanos();
     if (!reachable || (greeting && now - lastBackNanos > SHORTEST_PROBE_GAP_NANOS)) {
@@ -250,16 +256,16 @@ public final class Link {
    * Much traffic into an outage would crowd out other peers' long before the usual silence ends.
    */
   private void watchUnanswered(Packet.Builder packet) {
-    if (!reachable || unansweredBytes < ASK_AFTER_BYTES) {
+    if (!reachable || unansweredBytes - askedAtBytes < ASK_EVERY_BYTES) {
       return;
     }
-    if (!asked) {
-      asked = true;
+    if (askedAtBytes == 0) {
       askedNanos = loop.nanos();
-      packet.setWantsReply(true);
       expectReply();
-    } else if (unansweredBytes >= ABSENT_AFTER_BYTES
-        && loop.nanos() - askedNanos > timeoutNanos()) {
+    }
+    askedAtBytes = unansweredBytes;
+    packet.setWantsReply(true);
+    if (unansweredBytes >= ABSENT_AFTER_BYTES && loop.nanos() - askedNanos > timeoutNanos()) {
       reachable = false;
       silence.after(0);
     }

@@ -36,6 +36,7 @@ public final class Links implements RelayPort.Receiver {
   private final Seals seals;
   private final Handler handler;
   private final Bulk bulk;
+  private final Arrivals arrivals;
   private final Batcher flusher;
   private final Allowance logLines;
   private final Map<String, Link> links = new LinkedHashMap<>();
@@ -61,6 +62,7 @@ public final class Links implements RelayPort.Receiver {
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
     this.handler = handler;
     this.bulk = new Bulk(loop, chores);
+    this.arrivals = new Arrivals(loop, this::open);
     this.flusher = new Batcher(loop, 0, this::flush);
     this.logLines = new Allowance(1, 50, loop.nanos());
   }
@@ -90,6 +92,10 @@ public final class Links implements RelayPort.Receiver {
 
   @Override
   public void receive(String from, byte[] frame) {
+    arrivals.add(from, frame);
+  }
+
+  private void open(String from, byte[] frame) {
     Link known = links.get(from);
     if (known == null && (!Names.isDomain(from) || from.equals(domain))) {
       return;

@@ -3,8 +3,6 @@ package org.lattice.domain.link;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.Arrays;
-
 /**
  * Sets the rate of bulk traffic by the delay that it causes. The relay is first in, first out, so
  * any queue that bulk builds is one that keystrokes wait in. The rate falls as soon as a queue
@@ -18,8 +16,10 @@ final class Pacer {
   private static final long LEAST_ROUND_TRIP_NANOS = 60 * MILLI;
 
   private static final long FORGET_NANOS = 10 * SECOND;
+  private static final long LONG_AGO_NANOS = 3600 * SECOND;
   private static final int BURST_BYTES = 32 << 10;
   private static final double CUT = 0.8;
+  private static final double DEEP_CUT = 0.5;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
   private final double firstRate;
@@ -32,7 +32,6 @@ final class Pacer {
   private long frameBytes;
   private double rate;
   private long readyNanos;
-  private long lastSentNanos;
   private long lastLimitedNanos;
   private long lastCutNanos;
   private long lastReportNanos;
@@ -40,7 +39,11 @@ final class Pacer {
   Pacer(double firstBytesPerSecond, double growthPerRoundTrip, long now) {
     this.firstRate = firstBytesPerSecond;
     this.growthPerRoundTrip = growthPerRoundTrip;
-    restart(now);
+    this.rate = firstRate;
+    this.readyNanos = now - SECOND;
+    this.lastReportNanos = now;
+    this.lastLimitedNanos = now - LONG_AGO_NANOS;
+    this.lastCutNanos = now - LONG_AGO_NANOS;
   }
 
   double bytesPerSecond() {
@@ -49,8 +52,10 @@ final class Pacer {
 
   /** How long a sender must wait. */
   long waitNanos(long now) {
-    if (now - lastSentNanos > FORGET_NANOS) {
-      restart(now);
+    // A rate that has held nothing back for a while has not been tried on the link as it is now.
+    if (now - lastLimitedNanos > FORGET_NANOS && readyNanos - now <= 0) {
+      rate = firstRate;
+      lastCutNanos = now - LONG_AGO_NANOS;
     }
     if (readyNanos - now <= 0) {
       return 0;
@@ -72,7 +77,6 @@ final class Pacer {
     frameBytes = Math.min(bytes, BURST_BYTES);
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
-    lastSentNanos = now;
   }
 
   void reported(long queueNanos, long roundTripNanos, long now) {
@@ -88,7 +92,9 @@ final class Pacer {
     boolean limiting = now - lastLimitedNanos < 2 * roundTrip;
     if (limiting && queue > tolerated) {
       if (now - lastCutNanos > roundTrip + queue) {
-        rate = Math.max(LEAST_BYTES_PER_SECOND, rate * CUT);
+        // A long queue must drain before the receiver takes it for the link's usual delay.
+        double cut = queue > 8 * tolerated ? DEEP_CUT : CUT;
+        rate = Math.max(LEAST_BYTES_PER_SECOND, rate * cut);
         lastCutNanos = now;
       }
     } else if (limiting) {
@@ -98,16 +104,6 @@ final class Pacer {
       rate *= 1 + growthPerRoundTrip * boldness * roundTrips;
     }
     lastReportNanos = now;
-  }
-
-  private void restart(long now) {
-    rate = firstRate;
-    Arrays.fill(queues, 0);
-    readyNanos = now - SECOND;
-    lastSentNanos = now;
-    lastReportNanos = now;
-    lastLimitedNanos = now - 3600 * SECOND;
-    lastCutNanos = lastLimitedNanos;
   }
 
   private long cost(long bytes) {

@@ -1,0 +1,63 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import org.lattice.platform.Loop;
+
+/**
+ * Frames from the relay, handled a few milliseconds' worth at a time. One read can bring a second
+ * of work, and a leader that does it all at once stops committing, and is voted out for being busy.
+ */
+final class Arrivals {
+  private static final long SLICE_NANOS = 3 * MILLI;
+  private static final long MOST_BYTES = 16 << 20;
+  private static final int FRAME_OVERHEAD_BYTES = 100;
+
+  private final Loop loop;
+  private final BiConsumer<String, byte[]> handler;
+  private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+  private long bytes;
+  private boolean scheduled;
+
+  @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
+  private record Frame(String from, byte[] bytes) {
+    int weight() {
+      return bytes.length + FRAME_OVERHEAD_BYTES;
+    }
+  }
+
+  Arrivals(Loop loop, BiConsumer<String, byte[]> handler) {
+    this.loop = loop;
+    this.handler = handler;
+  }
+
+  /** Past the bound a frame is dropped, as the relay might have dropped it. */
+  void add(String from, byte[] content) {
+    if (bytes < MOST_BYTES) {
+      Frame frame = new Frame(from, content);
+      frames.add(frame);
+      bytes += frame.weight();
+      schedule();
+    }
+  }
+
+  private void schedule() {
+    if (!scheduled && !frames.isEmpty()) {
+      scheduled = true;
+      loop.execute(this::slice);
+    }
+  }
+
+  private void slice() {
+    scheduled = false;
+    long start = loop.nanos();
+    while (!frames.isEmpty() && loop.nanos() - start < SLICE_NANOS) {
+      Frame frame = frames.remove();
+      bytes -= frame.weight();
+      handler.accept(frame.from(), frame.bytes());
+    }
+    schedule();
+  }
+}
