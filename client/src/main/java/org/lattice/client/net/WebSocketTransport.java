@@ -4,11 +4,13 @@ import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -31,6 +33,8 @@ import org.lattice.network.Transport;
 /** WebSockets on one loop, for any number of clients on that loop. An https URL means TLS. */
 public final class WebSocketTransport implements ClientTransport {
   /** The largest frame is a snapshot of the largest conversation. */
+  private static final int READ_BYTES = 16 << 10;
+
   private static final int MAX_FRAME_BYTES = 256 << 20;
 
   private static final int MAX_HTTP_BYTES = 8 << 10;
@@ -62,6 +66,10 @@ public final class WebSocketTransport implements ClientTransport {
     Frames frames = new Frames(receiver);
     ChannelFuture connecting =
         Transport.client(loop.eventLoop())
+            // A client with much to catch up on takes turns with the others on its loop.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES).maxMessagesPerRead(1))
             .handler(
                 new ChannelInitializer<Channel>() {
                   @Override
