@@ -1,0 +1,139 @@
+package org.lattice.node.api;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.api.Program.Answer;
+import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
+import org.lattice.protocol.export.ExportAudit;
+import org.lattice.trust.RootTrust;
+import org.lattice.trust.folder.KeysFolder;
+
+/**
+ * Runs today's node on a data folder that 0.1.0 left when it was killed. If this fails, an upgrade
+ * would fail too: change the code, never the archive or what is expected of it.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OldDataTest {
+  private static final String HOSTED = "a.test/26f345988a9ee19a8b3bf317";
+  private static final String FOLLOWED = "b.test/06ea3dce23ad6833adb4fbe7";
+
+  private static LocalFederation federation;
+  private static LocalNode node;
+  private static Program alice;
+
+  /** The other domain stays away, so nothing can be fetched again. */
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    unpack("/old-data/0.1.0.zip", dir);
+    federation =
+        LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test")).withNodes(1));
+    node = federation.nodes().getFirst();
+    alice = new Program(node.url(), "alice@a.test", "alice.a-secret-for-the-tests");
+  }
+
+  @AfterAll
+  static void stop() {
+    federation.close();
+  }
+
+  @Test
+  void theHostedHistoryVerifiesAndGrows() throws Exception {
+    ExportAudit audit = audit(HOSTED);
+    assertThat(audit.domains()).containsExactly("a.test", "b.test");
+    assertThat(audit.document().version()).isEqualTo(77);
+    assertThat(Bodies.hex(audit.document().hash()))
+        .isEqualTo("0f74e643a74a2b783ed71d9de0c3338a1b31f759ea5af74a7f2563f56c89657e");
+    assertThat(Bodies.hex(audit.document().contentHash()))
+        .isEqualTo("c92a0b3aaf80113d983632391e6ca901d4bb70cfb63ce8f2dfc9e24e392ce3db");
+    assertThat(node.admin().content(HOSTED)).isEqualTo(audit.document().content());
+
+    Answer pad = alice.call("GET conversations/" + HOSTED).ok();
+    assertThat(pad.at("/attributes/title")).isEqualTo("Outage 69");
+    assertThat(pad.all("address")).containsExactly("alice@a.test", "bob@b.test");
+    assertThat(pad.at("/messages/0/text")).isEqualTo("Now: 🔥 db is back up");
+    assertThat(pad.at("/messages/0/spans/1/text")).isEqualTo("db");
+    assertThat(pad.at("/messages/0/spans/1/attributes/bold")).isEqualTo("1");
+    assertThat(pad.at("/messages/1/author")).isEqualTo("carol@a.test");
+    assertThat(pad.at("/messages/1/text")).isEqualTo("Looking");
+
+    String first = "conversations/" + HOSTED + "/messages/5712623513837453";
+    alice.call("PATCH " + first, "{'version':1,'edits':[{'position':2,'insert':'the '}]}").ok();
+    assertThat(alice.call("GET " + first).at("/message/text"))
+        .isEqualTo("Now: 🔥 the db is back up");
+    assertThat(audit(HOSTED).passesThrough(audit.document().hash())).isTrue();
+  }
+
+  @Test
+  void theFollowedHistoryVerifies() throws Exception {
+    ExportAudit audit = audit(FOLLOWED);
+    assertThat(audit.domains()).containsExactly("a.test", "b.test");
+    assertThat(audit.document().version()).isEqualTo(4);
+    assertThat(Bodies.hex(audit.document().hash()))
+        .isEqualTo("22c5987c5f40c6bd18216450f6f7e3d6a2e2f8c279a07192d2d13d3b2ca70034");
+    assertThat(Bodies.hex(audit.document().contentHash()))
+        .isEqualTo("e3a18e4430c88afd98858177d208feb883fc0ec0326ca3b3a86649852eb4d0b5");
+    assertThat(node.admin().content(FOLLOWED)).isEqualTo(audit.document().content());
+
+    String pad = "GET conversations/" + FOLLOWED;
+    assertThat(alice.call(pad).at("/messages/0/text")).isEqualTo("Now: ship it on Friday");
+    assertThat(alice.call(pad + "?version=1").at("/messages/0/text")).isEqualTo("ship it");
+  }
+
+  @Test
+  void unsavedTextAndReadMarksAreKept() throws Exception {
+    assertThat(alice.call("GET refused").all("text")).containsExactly("keep me");
+    assertThat(node.admin().status().peers())
+        .singleElement()
+        .satisfies(b -> assertThat(b.outbox()).isEqualTo(1));
+    assertThat(alice.call("GET conversations?q=Friday").all("readVersion")).containsExactly("2");
+  }
+
+  @Test
+  void accountsAndRemovalsStand() throws Exception {
+    assertThat(node.admin().accounts(""))
+        .extracting(Admin.Account::name)
+        .containsExactly("alice", "carol", "dave");
+    String signIn = "{'name':'alice','password':'alice\\u0027s password'}";
+    assertThat(alice.call("POST sign-in", signIn).ok().at("/address")).isEqualTo("alice@a.test");
+
+    Program carol = new Program(node.url(), "carol@a.test", "carol.a-secret-for-the-tests");
+    assertThat(carol.call("GET conversations/" + HOSTED).status()).isEqualTo(404);
+  }
+
+  /** Checks the hash chain, every signature and every rebase. */
+  private static ExportAudit audit(String conversation) throws Exception {
+    var export = new ByteArrayOutputStream();
+    node.admin().export(conversation, export);
+    return ExportAudit.of(
+        new ByteArrayInputStream(export.toByteArray()),
+        new RootTrust(new KeysFolder(node.config().paths().keys()).roots()),
+        System.currentTimeMillis());
+  }
+
+  private static void unpack(String resource, Path dir) throws IOException {
+    try (var zip =
+        new ZipInputStream(requireNonNull(OldDataTest.class.getResourceAsStream(resource)))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path file = dir.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(zip, file);
+      }
+    }
+  }
+}
