@@ -56,6 +56,10 @@ public final class WebSocket {
   private final Runnable flush = this::flush;
 
   private Loop.@Nullable Timer deadline;
+
+  /** Only the latest is answered (RFC 6455, 5.5.3), so that pings cannot fill the queue. */
+  private @Nullable ByteString unansweredPing;
+
   private boolean flushDue;
   private boolean closing;
 
@@ -135,6 +139,10 @@ public final class WebSocket {
 
   /** Writes one piece. The rest waits for later turns, so that one download stalls nobody. */
   private void flush() {
+    if (unansweredPing != null && channel.isWritable()) {
+      enqueue(FrameQueue.PONG, unansweredPing);
+      unansweredPing = null;
+    }
     flushDue = false;
     if (queue.bytes() > 0 && channel.isWritable()) {
       ByteBuf piece = queue.take(channel.alloc());
@@ -175,7 +183,8 @@ public final class WebSocket {
         }
         case PingWebSocketFrame _ -> {
           meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
-          enqueue(FrameQueue.PONG, payload);
+          unansweredPing = payload;
+          scheduleFlush();
         }
         case PongWebSocketFrame _ ->
             meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
@@ -186,7 +195,7 @@ public final class WebSocket {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-      if (channel.isWritable() && queue.bytes() > 0) {
+      if (channel.isWritable() && (queue.bytes() > 0 || unansweredPing != null)) {
         loop.execute(WebSocket.this::scheduleFlush);
       }
     }

@@ -189,6 +189,23 @@ class WebSocketTest {
   }
 
   @Test
+  void doesNotQueueAPongForEachOfManyPings() throws Exception {
+    int pings = 200_000;
+    ByteBuffer frames = ByteBuffer.allocate((pings + 1) * FrameQueue.CLIENT_HEADER_BYTES);
+    for (int i = 0; i < pings; i++) {
+      frames.put(new byte[] {(byte) 0x89, (byte) 0x80, 0, 0, 0, 0});
+    }
+    frames.put(new byte[] {(byte) 0x88, (byte) 0x80, 0, 0, 0, 0});
+    try (Socket client = connectWithoutReading()) {
+      accepted.take();
+      client.getOutputStream().write(frames.array());
+      byte[] answers = client.getInputStream().readAllBytes();
+      assertThat(answers.length).isLessThan(pings / 10);
+      assertThat(answers).endsWith(0x8a, 0, 0x88, 2, 1000 >> 8, 1000 & 0xff);
+    }
+  }
+
+  @Test
   void boundsWhatUnfinishedFramesHoldAltogether() throws Exception {
     List<Socket> clients = new ArrayList<>();
     byte[] header = {(byte) 0x82, (byte) 0xff, 0, 0, 0, 0, 0, 0x40, 0, 0, 0, 0, 0, 0};
