@@ -40,10 +40,6 @@ public final class Alarm {
     set = false;
   }
 
-  public boolean isSet() {
-    return set;
-  }
-
   private void arm(long delayNanos) {
     if (timer != null) {
       timer.cancel();

@@ -12,36 +12,21 @@ public final class LocalFederation implements AutoCloseable {
   private final List<ManagedProcess> relay = new ArrayList<>();
 
   /**
-   * What to start.
+   * What to start, with one relay shard, on free ports.
    *
    * @param dir holds configuration, keys, logs and data; what an earlier run left is used again
-   * @param basePort 0 to choose free ports
    */
-  public record Options(
-      Path dir,
-      List<String> domains,
-      int nodes,
-      int relayShards,
-      int basePort,
-      boolean faultInjection) {
+  public record Options(Path dir, List<String> domains, int nodes, boolean faultInjection) {
     public static Options of(Path dir, List<String> domains) {
-      return new Options(dir, domains, 3, 1, 0, false);
+      return new Options(dir, domains, 3, false);
     }
 
     public Options withNodes(int count) {
-      return new Options(dir, domains, count, relayShards, basePort, faultInjection);
-    }
-
-    public Options withRelayShards(int count) {
-      return new Options(dir, domains, nodes, count, basePort, faultInjection);
-    }
-
-    public Options withBasePort(int port) {
-      return new Options(dir, domains, nodes, relayShards, port, faultInjection);
+      return new Options(dir, domains, count, faultInjection);
     }
 
     public Options withFaultInjection() {
-      return new Options(dir, domains, nodes, relayShards, basePort, true);
+      return new Options(dir, domains, nodes, true);
     }
   }
 
@@ -63,9 +48,7 @@ public final class LocalFederation implements AutoCloseable {
 
   /** Returns once every node serves clients and has reached the relay. */
   public static LocalFederation start(Options options) throws IOException, InterruptedException {
-    Layout layout =
-        Layout.loopback(
-            options.domains(), options.nodes(), options.relayShards(), options.basePort());
+    Layout layout = Layout.loopback(options.domains(), options.nodes(), 1, 0);
     return start(options.faultInjection() ? layout.withFaultInjection() : layout, options.dir());
   }
 
