@@ -1,7 +1,6 @@
 package org.lattice.node;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.lattice.platform.local.DataFolder;
+import org.lattice.platform.local.Folders;
 
 /** A node's data folder, which says whose it is so that it is never run as another node's. */
 public final class NodeData {
@@ -46,6 +46,7 @@ public final class NodeData {
     if (!Files.isDirectory(folder)) {
       Files.createDirectories(folder);
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      Folders.sync(folder.toAbsolutePath().resolveSibling(""));
     }
     return DataFolder.open(folder, loop);
   }
@@ -65,9 +66,7 @@ public final class NodeData {
     for (String part : PARTS.reversed()) {
       Files.move(replacement.resolve(part), folder.resolve(part), StandardCopyOption.ATOMIC_MOVE);
     }
-    try (FileChannel entries = FileChannel.open(folder)) {
-      entries.force(true);
-    }
+    Folders.sync(folder);
     return aside;
   }
 

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import org.lattice.platform.local.Folders;
 
 /** Random secrets, and the files that hold them. */
 public final class Secrets {
@@ -27,10 +29,12 @@ public final class Secrets {
     return Files.readString(file).strip();
   }
 
-  /** The file appears whole, and only its owner can read it. */
+  /** The file appears whole, outlasts a power cut, and only its owner can read it. */
   public static void write(Path file, String text) throws IOException {
-    Path temporary = Files.createTempFile(file.toAbsolutePath().getParent(), ".new", "");
-    Files.writeString(temporary, text + "\n");
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    Path temporary = Files.createTempFile(folder, ".new", "");
+    Files.writeString(temporary, text + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(folder);
   }
 }

@@ -37,7 +37,7 @@ public final class DataFolder implements AutoCloseable {
   public static DataFolder open(Path folder, Executor loop) throws IOException {
     Files.createDirectories(folder.resolve("log"));
     Files.createDirectories(folder.resolve("store"));
-    FileDisk.syncFolder(folder);
+    Folders.sync(folder);
     FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();

@@ -36,7 +36,7 @@ final class FileDisk implements Disk {
     Path path = folder.resolve(name);
     try {
       FileChannel.open(path, CREATE, WRITE).close();
-      syncFolder(folder);
+      Folders.sync(folder);
       return new OpenFile(path, FileChannel.open(path, READ, WRITE));
     } catch (IOException e) {
       throw failure("open", path, e);
@@ -48,15 +48,9 @@ final class FileDisk implements Disk {
     Path path = folder.resolve(name);
     try {
       Files.deleteIfExists(path);
-      syncFolder(folder);
+      Folders.sync(folder);
     } catch (IOException e) {
       throw failure("delete", path, e);
-    }
-  }
-
-  static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
     }
   }
 

@@ -80,7 +80,7 @@ final class RocksStore implements DurableStore {
     close();
     try {
       MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-      FileDisk.syncFolder(folder);
+      Folders.sync(folder);
     } catch (IOException e) {
       throw StorageException.unavailable("cannot erase " + folder + ": " + e.getMessage(), e);
     }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -48,6 +49,10 @@ final class TextFiles {
           temporary.toFile().setReadable(true, false);
         }
         Files.move(temporary, file, ATOMIC_MOVE);
+        // Otherwise a power cut could undo the rename, and with it a revocation or a block.
+        try (FileChannel names = FileChannel.open(folder)) {
+          names.force(true);
+        }
       } finally {
         Files.deleteIfExists(temporary);
       }
