@@ -117,7 +117,10 @@ public final class Domain {
   private final class Machine implements ReplicatedLog.StateMachine {
     @Override
     public void open(long index) {
-      live = new Live(settings, parts, index);
+      // Assigned before the store is read, so that it is closed even if that fails. Left running,
+      // its timers would later tell the next log that entries were stored which are not.
+      live = new Live(settings, parts);
+      live.ledger().open(index);
     }
 
     @Override

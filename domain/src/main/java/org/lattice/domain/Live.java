@@ -33,7 +33,7 @@ public final class Live {
   private final Rewinds rewinds;
   private final Map<Object, CompletableFuture<?>> calls = new LinkedHashMap<>();
 
-  Live(Settings settings, Domain.Parts parts, long index) {
+  Live(Settings settings, Domain.Parts parts) {
     scope = new Scope(parts.loop());
     ledger = new Ledger(settings, scope, parts.store(), parts.keyring(), parts.log()::settled);
     leadership = new Leadership(settings, parts.on(scope), ledger);
@@ -46,7 +46,6 @@ public final class Live {
     ledger.listen(sessions);
     ledger.listen(inboxes);
     ledger.listen(new Auditor(scope, ledger, leadership::send));
-    ledger.open(index);
   }
 
   public Loop loop() {
@@ -134,9 +133,9 @@ public final class Live {
   }
 
   void close() {
+    scope.close();
     sessions.setServing(false);
     leadership.close();
-    scope.close();
     List.copyOf(calls.values())
         .forEach(
             call ->
