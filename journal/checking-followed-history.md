@@ -35,8 +35,8 @@ on the followers. Time to open includes connecting and signing in. CPU is that o
 
 ## What they say
 
-**In these scenarios checking on arrival is the better side.** The slowest open takes half the time or
-less in five pairs of six. Median CPU rises by 13% in the first scenario, and by 4% in the quietest pair
+**In these scenarios checking on arrival is the better side.** The slowest open takes 25-65% of the
+time in each pair of runs. Median CPU rises by 13% in the first scenario, and by 4% in the quietest pair
 of its runs. We ran the second to widen that gap, and it shrank to 5%, inside the spread of the runs.
 A rebase takes a few microseconds, and the busier a host is, the more entries share one signature.
 
@@ -50,6 +50,6 @@ The scenarios are that side's best case, in three ways that we did not measure:
 
 ## The choice
 
-Checking on first read stays, on those grounds and not on these figures. Its price is known and bounded:
-5-55 ms on a median open, and no open above 200 ms. Its saving at a hundred hosts is still an argument.
+Checking on first read stays, on those grounds and not on these figures. Its price here was
+up to 60 ms on a median open, and no open above 200 ms. Its saving at a hundred hosts is still an argument.
 Running `scenarios/federation.json` and `scenarios/backfill-small.json` with the patch would settle it.
