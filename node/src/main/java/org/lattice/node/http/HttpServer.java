@@ -96,7 +96,8 @@ public final class HttpServer {
         .addLast(
             meter,
             new HttpServerCodec(),
-            new HttpObjectAggregator(MAX_BODY_BYTES),
+            // It answers a failed Expect by itself, however many answers already wait unread.
+            new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true),
             new HttpConnection(loop, router, channel, traffic, meter));
   }
 }

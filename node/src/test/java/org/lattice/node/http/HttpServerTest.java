@@ -97,6 +97,12 @@ class HttpServerTest {
   }
 
   @Test
+  void closesAfterAnExpectationThatItCannotMeet() throws Exception {
+    assertThat(raw("POST / HTTP/1.1\r\nExpect: miracles\r\nContent-Length: 1\r\n\r\n"))
+        .startsWith("HTTP/1.1 417");
+  }
+
+  @Test
   void aHandlerThatThrowsIsFatal() throws Exception {
     IllegalStateException bug = new IllegalStateException();
     router.add(
