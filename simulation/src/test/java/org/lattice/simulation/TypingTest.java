@@ -7,7 +7,9 @@ import static org.lattice.simulation.User.type;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
+import org.lattice.document.Role;
 
 class TypingTest {
   private final Federation federation = Federation.of(1, "a.test", "b.test", "c.test");
@@ -23,6 +25,29 @@ class TypingTest {
     federation.await("carol sees it", () -> carol.version() == 2);
 
     assertThat(text(carol)).isEqualTo("Hi there");
+  }
+
+  @Test
+  void aConversationIsPushedEvenIfItsHostNeverHadAParticipant() {
+    User alice = federation.user("alice@a.test");
+    OpenConversation handedOver =
+        alice
+            .client()
+            .create(
+                "a.test/pad",
+                new ConversationListener() {},
+                edit ->
+                    edit.addMessage(User.FIRST_MESSAGE, 0)
+                        .setParticipant("bob@b.test", Role.OWNER)
+                        .removeParticipant(alice.address()));
+    federation.await("it is created", () -> handedOver.version() == 1);
+    OpenConversation bob = federation.user("bob@b.test").open(handedOver.id());
+    federation.runFor(Duration.ofSeconds(30));
+
+    type(bob, "mine");
+    federation.await("it comes back", () -> bob.version() == 2);
+
+    assertThat(text(bob)).isEqualTo("mine");
   }
 
   @Test

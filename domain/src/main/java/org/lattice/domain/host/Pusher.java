@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
@@ -105,8 +106,9 @@ public final class Pusher implements Ledger.Listener {
 
   @Override
   public void appended(Book book, Segment segment) {
-    // A hosted book's members are this domain and its followers.
-    if (book.hosted() && book.members().domains().size() > 1) {
+    // The host itself need not be a member: a creator may leave in the very first delta.
+    Set<String> members = book.members().domains();
+    if (book.hosted() && members.size() > (members.contains(book.host()) ? 1 : 0)) {
       segments.add(segment);
       audiences.add(book.members());
       batcher.request();
