@@ -1,0 +1,81 @@
+package org.lattice.domain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.platform.RelayPort;
+import org.lattice.platform.StorageException;
+import org.lattice.platform.simulated.MemoryStore;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.platform.simulated.SimulatedNetwork;
+import org.lattice.replication.ReplicatedLog;
+import org.lattice.trust.testing.TestFederation;
+
+class DomainTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final List<ReplicatedLog.StateMachine> machines = new ArrayList<>();
+  private final List<Long> settled = new ArrayList<>();
+
+  @Test
+  void aStoreThatFailsWhileOpeningLeavesNothingRunning() {
+    MemoryStore store = MemoryStore.opened();
+    store.close();
+    var process = scheduler.newProcess("node");
+    var siblings = new SimulatedNetwork(scheduler, 1).attach(0, 0, process);
+    var keyring = new TestFederation(1).keyring("a.test");
+    var parts = new Domain.Parts(process, store, new Log(), siblings, new NoRelay(), keyring);
+    new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts).start();
+    ReplicatedLog.StateMachine machine = machines.getFirst();
+
+    assertThatThrownBy(() -> machine.open(123)).isInstanceOf(StorageException.class);
+    machine.close();
+    store.open();
+    machine.open(7);
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(settled).containsOnly(7L);
+  }
+
+  private final class Log implements ReplicatedLog {
+    @Override
+    public void start(StateMachine machine) {
+      machines.add(machine);
+    }
+
+    @Override
+    public void settled(long index) {
+      settled.add(index);
+    }
+
+    @Override
+    public boolean propose(byte[] entry) {
+      return false;
+    }
+
+    @Override
+    public void barrier(Runnable task) {}
+
+    @Override
+    public void stepDown() {}
+
+    @Override
+    public Status status() {
+      return new Status(0, NO_LEADER, false, false, "opening");
+    }
+  }
+
+  private static final class NoRelay implements RelayPort {
+    @Override
+    public void send(String domain, byte[] frame) {}
+
+    @Override
+    public void claim(long term, Receiver receiver) {}
+
+    @Override
+    public void release() {}
+  }
+}
