@@ -13,11 +13,15 @@ import org.lattice.protocol.proto.FederationProto.Measures;
 final class Delays {
   private static final long UNMEASURED_NANOS = 250 * MILLI;
   private static final long LONGEST_NANOS = 10 * SECOND;
+  private static final long SLOWEST_EXTRA_NANOS = 200 * MILLI;
   private static final int NONE = Integer.MAX_VALUE;
 
   private boolean measured;
   private long roundTrip = UNMEASURED_NANOS;
   private long variation = UNMEASURED_NANOS / 4;
+
+  private long quickestBefore = LONGEST_NANOS;
+  private long quickestNow = LONGEST_NANOS;
 
   private boolean heard;
   private int peerSentMicros;
@@ -58,6 +62,10 @@ final class Delays {
     // The least delay is forgotten after two periods, so that a longer path is not taken for a
     // queue.
     if (now - periodStartNanos > Math.max(3 * SECOND, 15 * roundTrip)) {
+      if (quickestNow < LONGEST_NANOS) {
+        quickestBefore = quickestNow;
+        quickestNow = LONGEST_NANOS;
+      }
       leastBefore = leastNow;
       leastNow = NONE;
       periodStartNanos = now;
@@ -91,14 +99,16 @@ final class Delays {
     if (nanos < 0 || nanos > LONGEST_NANOS) {
       return;
     }
+    quickestNow = Math.min(quickestNow, nanos);
     if (!measured) {
       measured = true;
       roundTrip = nanos;
       variation = nanos / 4;
       return;
     }
-    // Frames that a relay held through an outage say little about the link.
-    long capped = Math.min(nanos, 2 * roundTrip + 100 * MILLI);
+    // Frames that a relay held through an outage, or a stalled peer left unread, say little about
+    // the link. Thousands in a row would stretch every timeout just when they are needed.
+    long capped = Math.min(nanos, 3 * Math.min(quickestBefore, quickestNow) + SLOWEST_EXTRA_NANOS);
     variation += (Math.abs(capped - roundTrip) - variation) / 4;
     roundTrip += (capped - roundTrip) / 8;
   }
