@@ -22,18 +22,6 @@ import org.lattice.relay.RelayControl;
 
 /** What the inventory puts on one machine, set up in its work folder but not yet started. */
 final class Processes {
-  /** Workers' pauses would count as the servers' latency, so they use the pauseless collector. */
-  private static final List<String> WORKER_FLAGS =
-      List.of(
-          "-XX:+UseZGC",
-          "-XX:ErgoHeapSizeLimit=16g",
-          "-XX:+UseCompactObjectHeaders",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:+PerfDisableSharedMem",
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-Dio.netty.leakDetection.level=disabled");
-
   final List<Node> nodes = new ArrayList<>();
   final List<Shard> shards = new ArrayList<>();
   final List<Child> workers = new ArrayList<>();
@@ -99,8 +87,8 @@ final class Processes {
                 machine.out(),
                 machine.options().recordDir)
             .write(Files.createDirectory(machine.work().resolve(name)));
-    var flags = new ArrayList<>(WORKER_FLAGS);
-    flags.add("-XX:MaxRAMPercentage=" + (nodes.isEmpty() ? 75.0 : 50.0) / divisor);
+    double memoryShare = (nodes.isEmpty() ? 0.75 : 0.5) / divisor;
+    var flags = new ArrayList<>(WorkerJvm.flags(run, memoryShare));
     flags.addAll(flags(name, machine.options().workerFlags));
     workers.add(new Child(name, ManagedProcess.tool(WorkerMain.class, file, flags)));
   }
