@@ -41,7 +41,7 @@ public final class Courier {
   private static final int LIVE_BYTES = 16 << 10;
   private static final int LIVE_RUN = 16;
   private static final int MOST_REFUSAL_BYTES = 4 << 10;
-  private static final int SLICE_DELTAS = 128;
+  private static final int SLICE_DELTAS = 64;
   private static final int WINDOW_DELTAS = 2048;
   private static final long RECEIVED_PATIENCE_NANOS = 2 * SECOND;
   private static final long LONGEST_RETRY_NANOS = 10 * SECOND;

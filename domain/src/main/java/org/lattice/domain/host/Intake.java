@@ -33,7 +33,7 @@ final class Intake implements Rounds.Source {
   private static final int LIVE_DELTAS = 16;
 
   /** Consecutive deltas of one writer share a signature, and compress well. */
-  private static final int SLICE_DELTAS = 64;
+  private static final int SLICE_DELTAS = 32;
 
   private static final int ROUND_BYTES = 512 << 10;
   private static final int MOST_AHEAD = 4096;
@@ -198,7 +198,7 @@ final class Intake implements Rounds.Source {
   private void addBacklogs(List<Lane> backlogs, long budget) {
     backlogs.sort((a, b) -> Long.signum(a.progressNanos - b.progressNanos));
     // However many are behind, they must gain on what is being typed.
-    long left = SLICE_DELTAS + 2L * backlogs.size();
+    long left = Math.max(SLICE_DELTAS, 3L * backlogs.size() / 2);
     for (Lane lane : backlogs) {
       if (left <= 0 || budget <= 0 || !bulk.hasRoom()) {
         return;
