@@ -28,3 +28,14 @@ Machines' wall clocks can differ by tens of milliseconds, a large part of a 150 
 therefore read the board's monotonic clock five times a second and use the quickest of the last 16
 exchanges. On one busy machine the reported bound was 0.6 to 1.3 ms, although the true error there
 can only come from the method: the board's thread and the worker's are not woken equally fast.
+
+On a starved machine the offset then wandered by 3.2 ms, where the truth was 0, because all 16 exchanges
+were slow. A slow reading now replaces a quick one only if it proves it wrong. Across virtual machines
+the bound was 1.9 to 2.9 ms. Their monotonic clocks drifted 5 ms in under three minutes, and their wall
+clocks stood up to 87 ms apart.
+
+## Power cuts
+
+A power cut ends the supervisor with its node, and a lost part ends the run. Rejoining would need the
+board to replay its milestones. Marking a machine `unsupervised` took ten lines instead: its node is
+started from outside, and the workers check it like any other.

@@ -23,6 +23,9 @@ public final class JvmOptions {
   /** What nodes need when this many share the machine, instead of having a core and 4 GiB each. */
   public static List<String> sharing(int nodes) {
     List<String> options = new ArrayList<>();
+    if (nodes > 1) {
+      options.addAll(List.of("-Xms" + LEAST_HEAP_MIB + "m", "-XX:-AlwaysPreTouch"));
+    }
     if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
       // The optimising compiler takes each node some 15 CPU-seconds, which they cannot spare.
       options.add("-XX:TieredStopAtLevel=1");

@@ -1,0 +1,57 @@
+# What real one-core machines changed
+
+Single runs on rented virtual machines; docs/performance-fleet.md describes them. Several runs changed
+more than one thing, and the tables say which.
+
+## A hot conversation
+
+`hot.json` on 90 nodes kept every promise from the first run, but that run collapsed.
+
+| Run | p50 and p99, first minute | Second minute | Disconnects |
+|---|---|---|---|
+| First | 10.8 s, 43 s | 8.8 s, 21 s | 864 |
+| Relay input in slices, block hashes cached | 1.7 s, 17 s | 117 ms, 3.5 s | 440 |
+| Also: nodes' and workers' heaps touched before the run | 116 ms, 305 ms | 109 ms, 209 ms | 0 |
+
+In the first run the host went through ten terms in 140 s. A leader that was busy reading the relay
+missed its heartbeats, and each new one was sent every outbox again. Once deltas were far behind, a
+third of the host's time went on decoding a stored block to check each one's base hash.
+
+The wrong guess was that the rest was the servers' too. The load tool's `schedule_lag` reached 8 s, on
+machines that were a third busy. Its flight recording showed spells of 2.5 cores of *system* time with
+almost none in Java, while its heap grew to 12 GiB. Touching the heap first brought the lag to 2 ms at
+p99. Nodes got the same change in the same run, so its share in the gain is not known. It stayed,
+because it costs only start-up time and memory that a busy node reaches anyway.
+
+## Compiler and round length
+
+`everyday.json` on 36 nodes, with rounds of 12 ms and relay ticks of 3 ms instead of 6 and 1:
+
+| Nodes | Result |
+|---|---|
+| C1 only, growing heap | Fell further behind throughout: `saved` p99 went from 5 s to 38 s, and the run was stopped. |
+| C2, touched heap | Delivered p50 129 ms, p99 720 ms. |
+
+On the 32-core machine C1 had used no more CPU than C2, so it was expected to win here by leaving the
+core alone. Longer rounds were expected to help by sending fewer packets. The same load with the default
+rounds, as the peak of `federation-12.json`, had a `saved` p50 of 116-138 ms and a p99 of 0.3-2 s once
+warm, so they showed no clear gain. Both defaults stayed.
+
+## Where a core goes
+
+The leader in `large-domain.json`, which it could not carry, before the changes above:
+
+| Use | Share of the core |
+|---|---|
+| The event loop | 0.25 |
+| The JVM's other threads, mostly the collector (27 allocation stalls) | 0.32 |
+| Outside the JVM: the network's tunnel and the kernel | 0.28 |
+
+Only 8.5% of the loop's Java samples applied the log. Reading the relay took 39%, nearly half of that
+in submissions.
+
+## Still open
+
+Killing a loaded domain's leader stalls a fifth of the federation's actions for tens of seconds,
+although the election takes 0.3 s. The guess, not tested: a writer with more than 16 unsent deltas moves
+to paced bulk, and its new keystrokes wait behind them at the pace that a busy node allows.
