@@ -29,6 +29,11 @@ for everyone typing in the same conversation.
 to give up on them, at three times its link's speed: live p99 was 4.4 s for that phase. A peer now counts as
 absent after one timeout if 128 KiB have gone unanswered.
 
+**Backlogs could starve too.** On one-core machines a killed leader stalled a fifth of all typing for 45 s.
+By reading: a busy node's lag reads as a queue, the rate falls to its floor, and a writer with a backlog sends
+new keystrokes behind it, so at the floor the backlog barely shrinks. Such a keystroke now earns three times
+its size, and a host admits a slice of every backlog at least twice a second.
+
 ## The constants
 
 A model of one sender on a link of unknown speed (`PacerTest`), with 80 ms round trips and 10 ms of jitter.

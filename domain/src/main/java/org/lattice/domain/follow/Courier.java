@@ -39,6 +39,7 @@ public final class Courier {
   private static final long SIGNING_GAP_NANOS = 4 * MILLI;
 
   private static final int LIVE_BYTES = 16 << 10;
+  private static final int KEYSTROKE_BYTES = 256;
   private static final int LIVE_RUN = 16;
   private static final int MOST_REFUSAL_BYTES = 4 << 10;
   private static final int SLICE_DELTAS = 64;
@@ -114,6 +115,9 @@ public final class Courier {
     } else if (next && live.bytes + delta.bytes().size() <= LIVE_BYTES) {
       live.add(lane, delta);
       liveSender.request();
+    } else {
+      // It joins a backlog, which must shrink faster than it grows, however low the pace falls.
+      link.earn(3 * Math.min(delta.bytes().size(), KEYSTROKE_BYTES));
     }
   }
 

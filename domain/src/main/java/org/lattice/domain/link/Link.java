@@ -151,9 +151,14 @@ public final class Link {
       watchUnanswered(packet);
       int bytes = transmit(packet, copies);
       unansweredBytes += bytes;
-      pacer.sentLive(bytes, loop.nanos());
-      links.bulk().shared().sentLive(bytes, loop.nanos());
+      earn(bytes);
     }
+  }
+
+  /** Lets this much bulk go on top of the pace, for traffic that was or would have been live. */
+  public void earn(int bytes) {
+    pacer.sentLive(bytes, loop.nanos());
+    links.bulk().shared().sentLive(bytes, loop.nanos());
   }
 
   /** Queues paced work. */
