@@ -27,3 +27,6 @@ replayed from too late a point, and that node gave out different versions.
 
 The seventh: a creator who left in the conversation's first delta left it with one member domain, and the
 host took "one member" to mean itself, and never pushed.
+
+The second 100,000 had one failure, which lost nothing. A follower that had been waiting for signer info
+counted a long relay outage against the host, and reported the conversation as stopped.

@@ -154,7 +154,7 @@ public final class Fetcher {
   }
 
   public void back() {
-    signerWait.back();
+    signerWait.retryAll();
     pulls.back();
   }
 

@@ -37,7 +37,8 @@ final class SignerWait {
   void add(Lack lack, List<Signatures.Claim> claims) throws BadHistoryException {
     long now = loop.nanos();
     Long since = lack.signersAskedNanos;
-    if (since == null || !link.reachable()) {
+    // Time for which the peer was away does not count against it.
+    if (since == null || !link.reachable() || link.cameBackAfter(since)) {
       since = now;
     }
     lack.signersAskedNanos = since;
@@ -77,12 +78,6 @@ final class SignerWait {
         holding.release(link.peer(), lack.arrived.pollFirstEntry().getValue());
       }
     }
-    retryAll();
-  }
-
-  /** The peer was away, which does not count against it. */
-  void back() {
-    waiting.forEach(lack -> lack.signersAskedNanos = null);
     retryAll();
   }
 }

@@ -96,6 +96,11 @@ public final class Link {
     return unansweredBytes >= DOUBTFUL_BYTES;
   }
 
+  /** Whether the peer has been away, or has had a new leader, since that time. */
+  public boolean cameBackAfter(long nanos) {
+    return lastBackNanos - nanos > 0;
+  }
+
   public long roundTripNanos() {
     return delays.roundTripNanos();
   }
