@@ -35,9 +35,6 @@ final class Intake implements Rounds.Source {
   /** Consecutive deltas of one writer share a signature, and compress well. */
   private static final int SLICE_DELTAS = 32;
 
-  /** However low the pace falls, a backlog shrinks faster than anyone types. */
-  private static final long LONGEST_SLICE_GAP_NANOS = SECOND / 2;
-
   private static final int ROUND_BYTES = 512 << 10;
   private static final int MOST_AHEAD = 4096;
   private static final long DOMAIN_BYTES = 16 << 20;
@@ -203,8 +200,7 @@ final class Intake implements Rounds.Source {
     // However many are behind, they must gain on what is being typed.
     long left = Math.max(SLICE_DELTAS, 3L * backlogs.size() / 2);
     for (Lane lane : backlogs) {
-      boolean overdue = office.loop().nanos() - lane.progressNanos >= LONGEST_SLICE_GAP_NANOS;
-      if (left <= 0 || budget <= 0 || !(overdue || bulk.hasRoom())) {
+      if (left <= 0 || budget <= 0 || !bulk.hasRoom()) {
         return;
       }
       long before = lane.proposed;
