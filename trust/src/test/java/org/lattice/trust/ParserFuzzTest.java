@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.trust.Seals.Opened;
 import org.lattice.trust.proto.TrustProto.Proof;
 import org.lattice.trust.proto.TrustProto.SignerInfo;
@@ -67,9 +69,11 @@ class ParserFuzzTest {
   }
 
   /** A dishonest domain signs its own junk, which then gets as far as the chain check. */
-  @Test
-  void certificatesBoundByTheirOwnKey() throws Exception {
-    var forge = new Forge();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void certificatesBoundByTheirOwnKey(int seed) throws Exception {
+    var forge = new Forge(seed);
+    assertThat(forge.info().build()).isEqualTo(new Forge(seed).info().build());
     assertThat(forge.admit(forge.info().build()).domain()).isEqualTo(A);
     for (int i = 0; i < ROUNDS / 10; i++) {
       byte[] der = mutations.of(forge.info().getCertificates(0).toByteArray());

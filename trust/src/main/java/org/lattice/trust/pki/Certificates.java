@@ -29,6 +29,11 @@ public final class Certificates {
     if (!Arrays.equals(certificate.getEncoded(), der)) {
       throw new CertificateException("not exactly one DER certificate");
     }
+    // The byte before the signature counts its unused bits. The issuer's signature does not cover
+    // it, and the JDK clears that many bits and verifies the rest.
+    if (der[der.length - certificate.getSignature().length - 1] != 0) {
+      throw new CertificateException("the signature is not a whole number of bytes");
+    }
     return certificate;
   }
 
