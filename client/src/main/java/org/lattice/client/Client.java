@@ -14,6 +14,7 @@ import org.lattice.document.Names;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Hello;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -26,7 +27,6 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
  * frame as that turn ends.
  */
 public final class Client {
-  private static final int PROTOCOL = 1;
 
   /**
    * Whom to connect as, and where.
@@ -211,7 +211,8 @@ public final class Client {
 
   /** Tells a new socket everything, without waiting a round trip for its welcome. */
   void greet() {
-    Hello hello = Hello.newBuilder().setProtocol(PROTOCOL).setToken(credentials.token()).build();
+    Hello hello =
+        Hello.newBuilder().setProtocol(Protocols.CLIENT).setToken(credentials.token()).build();
     send(ClientMessage.newBuilder().setHello(hello));
     List<OpenConversation> open = List.copyOf(conversations.values());
     open.forEach(OpenConversation::subscribe);

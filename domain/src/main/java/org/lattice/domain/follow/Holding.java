@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
+import org.lattice.platform.LruMap;
 import org.lattice.protocol.Segment;
 import org.lattice.trust.Signer;
 import org.lattice.trust.UntrustedException;
@@ -31,9 +32,9 @@ public final class Holding implements Rounds.Source {
 
   private final Office office;
   private final LinkedHashMap<Lack, Runnable> awaitingRound = new LinkedHashMap<>();
-  private final Map<ByteString, Long> askedNanos = new HashMap<>();
-  private final Map<ByteString, Distrust> distrusted = new HashMap<>();
-  private final Map<String, Integer> cuts = new HashMap<>();
+  private final Map<ByteString, Long> askedNanos = new LruMap<>(MOST_REMEMBERED);
+  private final Map<ByteString, Distrust> distrusted = new LruMap<>(MOST_REMEMBERED);
+  private final Map<String, Integer> cuts = new LruMap<>(MOST_REMEMBERED);
   private final Map<String, Long> bytesByPeer = new HashMap<>();
   private long bytes;
 
@@ -53,7 +54,7 @@ public final class Holding implements Rounds.Source {
         Signer signer = Signer.parse(info);
         String reason =
             "a key of " + signer.domain() + " that is not trusted here: " + e.getMessage();
-        bounded(distrusted).put(signer.id(), new Distrust(reason, office.loop().nanos()));
+        distrusted.put(signer.id(), new Distrust(reason, office.loop().nanos()));
       } catch (UntrustedException unreadable) {
         // It has no id, so nothing is waiting for it.
       }
@@ -105,7 +106,7 @@ public final class Holding implements Rounds.Source {
     if (last != null && office.loop().nanos() - last < gapNanos) {
       return false;
     }
-    bounded(askedNanos).put(signer, office.loop().nanos());
+    askedNanos.put(signer, office.loop().nanos());
     return true;
   }
 
@@ -120,18 +121,11 @@ public final class Holding implements Rounds.Source {
    * Counts one more cut of a conversation, so that the same bad history is pulled ever less often.
    */
   int cuts(String conversation) {
-    return bounded(cuts).merge(conversation, 1, Integer::sum);
+    return cuts.merge(conversation, 1, Integer::sum);
   }
 
   private void count(String peer, long change) {
     bytes += change;
     bytesByPeer.merge(peer, change, Long::sum);
-  }
-
-  private static <K, V> Map<K, V> bounded(Map<K, V> map) {
-    if (map.size() >= MOST_REMEMBERED) {
-      map.clear();
-    }
-    return map;
   }
 }

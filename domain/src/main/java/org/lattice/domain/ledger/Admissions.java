@@ -1,9 +1,9 @@
 package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.LruMap;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
@@ -17,7 +17,7 @@ public final class Admissions {
   private final Signers signers;
   private final Keyring keyring;
   private final Rounds rounds;
-  private final Map<ByteString, Signer> logged = new HashMap<>();
+  private final Map<ByteString, Signer> logged = new LruMap<>(Signers.MOST_IN_MEMORY);
 
   public Admissions(Signers signers, Keyring keyring, Rounds rounds) {
     this.signers = signers;
@@ -55,9 +55,6 @@ public final class Admissions {
   /** Takes a signer that the keyring has admitted. */
   public void log(Signer signer) {
     if (!logged.containsKey(signer.id())) {
-      if (logged.size() >= Signers.MOST_IN_MEMORY) {
-        logged.clear();
-      }
       logged.put(signer.id(), signer);
       signers.keep(signer);
       rounds.add(Stored.write(Stored.put(Keys.SIGNER.of(signer.id()), signer.info())));

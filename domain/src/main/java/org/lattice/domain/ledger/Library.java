@@ -5,7 +5,6 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.BookRow;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
 
@@ -46,7 +46,7 @@ public final class Library {
   /** In the order that they became dirty. */
   private final LinkedHashSet<Book> dirty = new LinkedHashSet<>();
 
-  private final Map<ByteString, Members> memberLists = new HashMap<>();
+  private final Map<ByteString, Members> memberLists = new LruMap<>(SHARED_MEMBER_LISTS);
   private final Alarm tidy;
   private long weight;
   private long dirtyBytes;
@@ -130,9 +130,6 @@ public final class Library {
   }
 
   Members share(Members members) {
-    if (memberLists.size() >= SHARED_MEMBER_LISTS) {
-      memberLists.clear();
-    }
     return memberLists.computeIfAbsent(members.bytes(), _ -> members);
   }
 

@@ -2,10 +2,10 @@ package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
@@ -22,7 +22,7 @@ public final class Signers {
 
   private final Store store;
   private final Keyring keyring;
-  private final Map<ByteString, Signer> known = new HashMap<>();
+  private final Map<ByteString, Signer> known = new LruMap<>(MOST_IN_MEMORY);
   private final Signatures signatures;
 
   public Signers(Store store, Keyring keyring) {
@@ -47,7 +47,7 @@ public final class Signers {
       } catch (UntrustedException e) {
         throw new IllegalStateException(e);
       }
-      remember(signer);
+      known.put(signer.id(), signer);
     }
     return signer;
   }
@@ -55,16 +55,9 @@ public final class Signers {
   /** Stores a signer on this node alone. The leader logs it before any history that needs it. */
   public void keep(Signer signer) {
     if (!known.containsKey(signer.id())) {
-      remember(signer);
+      known.put(signer.id(), signer);
       store.write(new Store.Batch().put(Keys.SIGNER.of(signer.id()), signer.info().toByteArray()));
     }
-  }
-
-  private void remember(Signer signer) {
-    if (known.size() >= MOST_IN_MEMORY) {
-      known.clear();
-    }
-    known.put(signer.id(), signer);
   }
 
   /** One signature for all the leaves. */

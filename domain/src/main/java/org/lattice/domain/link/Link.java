@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.FederationProto.Measures;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
@@ -20,7 +21,6 @@ import org.lattice.protocol.proto.FederationProto.Packet;
  * quiet.
  */
 public final class Link {
-  static final int PROTOCOL = 1;
 
   private static final long ASK_AFTER_NANOS = 1500 * MILLI;
   private static final long ABSENT_AFTER_NANOS = 3 * SECOND;
@@ -310,7 +310,8 @@ public final class Link {
       measures.setWantsReport(true);
       reportOwed = true;
     }
-    byte[] frame = links.seal(peer, packet.setProtocol(PROTOCOL).setMeasures(measures).build());
+    byte[] frame =
+        links.seal(peer, packet.setProtocol(Protocols.FEDERATION).setMeasures(measures).build());
     if (frame == null) {
       return 0;
     }

@@ -14,8 +14,10 @@ import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
+import org.lattice.platform.LruMap;
 import org.lattice.platform.RelayPort;
 import org.lattice.protocol.Packets;
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Seals;
@@ -40,8 +42,8 @@ public final class Links implements RelayPort.Receiver {
   private final Batcher flusher;
   private final Allowance logLines;
   private final Map<String, Link> links = new LinkedHashMap<>();
-  private final Map<String, Long> greetedNanos = new LinkedHashMap<>();
-  private final Map<String, String> rejected = new LinkedHashMap<>();
+  private final Map<String, Long> greetedNanos = new LruMap<>(MOST_STRANGERS);
+  private final Map<String, String> rejected = new LruMap<>(MOST_STRANGERS);
   private List<Link> unflushed = new ArrayList<>();
 
   /** What happens on the links. */
@@ -119,7 +121,7 @@ public final class Links implements RelayPort.Receiver {
       case Opened.Rejected refusal -> {
         if (known != null) {
           known.blame(refusal.reason());
-        } else if (!refusal.reason().equals(bounded(rejected).put(from, refusal.reason()))) {
+        } else if (!refusal.reason().equals(rejected.put(from, refusal.reason()))) {
           log(from, refusal.reason());
         }
       }
@@ -149,7 +151,7 @@ public final class Links implements RelayPort.Receiver {
   void greet(String peer) {
     Long last = greetedNanos.get(peer);
     if (last == null || loop.nanos() - last >= GREETING_GAP_NANOS) {
-      bounded(greetedNanos).put(peer, loop.nanos());
+      greetedNanos.put(peer, loop.nanos());
       sendTwice(peer, seals.hello(true));
     }
   }
@@ -176,8 +178,8 @@ public final class Links implements RelayPort.Receiver {
       link.blame("sent a packet that cannot be read");
       return;
     }
-    if (packet.getProtocol() != Link.PROTOCOL) {
-      link.blame("speaks protocol " + packet.getProtocol() + ", not " + Link.PROTOCOL);
+    if (packet.getProtocol() != Protocols.FEDERATION) {
+      link.blame("speaks protocol " + packet.getProtocol() + ", not " + Protocols.FEDERATION);
       return;
     }
     if (Packets.isOversized(packet)) {
@@ -197,13 +199,5 @@ public final class Links implements RelayPort.Receiver {
     List<Link> due = unflushed;
     unflushed = new ArrayList<>();
     due.forEach(Link::flush);
-  }
-
-  /** Anyone on the relay can add to these maps. */
-  private static <V> Map<String, V> bounded(Map<String, V> map) {
-    if (map.size() >= MOST_STRANGERS) {
-      map.clear();
-    }
-    return map;
   }
 }

@@ -9,6 +9,7 @@ import org.lattice.domain.Connection;
 import org.lattice.domain.Domain;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
@@ -21,7 +22,6 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
  * limits and answers as editors do, and lose it when their token is revoked.
  */
 final class Line implements ClientLink {
-  private static final int PROTOCOL = 1;
 
   private final Loop loop;
   private final Listener listener;
@@ -46,7 +46,7 @@ final class Line implements ClientLink {
     connection = domain.connect(this);
     tell(
         ClientMessage.newBuilder()
-            .setHello(Hello.newBuilder().setProtocol(PROTOCOL).setToken(token)));
+            .setHello(Hello.newBuilder().setProtocol(Protocols.CLIENT).setToken(token)));
   }
 
   void tell(ClientMessage.Builder message) {

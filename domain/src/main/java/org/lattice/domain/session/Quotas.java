@@ -1,6 +1,5 @@
 package org.lattice.domain.session;
 
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
@@ -8,6 +7,7 @@ import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.platform.Loop;
+import org.lattice.platform.LruMap;
 
 /**
  * The limits on what clients may submit. Past one, the answer is "not now", and nothing is lost.
@@ -24,7 +24,7 @@ final class Quotas {
 
   private final Loop loop;
   private final Ledger ledger;
-  private final Map<String, Allowance> users = new HashMap<>();
+  private final Map<String, Allowance> users = new LruMap<>(MOST_USERS);
   private long bytes;
 
   Quotas(Loop loop, Ledger ledger) {
@@ -39,9 +39,6 @@ final class Quotas {
     if (session.laneBytes > CONNECTION_BYTES
         || (bytes > NODE_BYTES && session.laneBytes + weight > SMALL_BYTES)) {
       return "too many deltas are waiting for an answer";
-    }
-    if (users.size() >= MOST_USERS) {
-      users.clear();
     }
     long now = loop.nanos();
     Allowance allowance =

@@ -16,6 +16,7 @@ import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.schedule.Allowance;
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -28,7 +29,6 @@ import org.lattice.protocol.proto.ClientProto.Submit;
 
 /** One client's connection: reads its messages, and gathers those for it into one write. */
 final class Session implements Connection, Inboxes.Watcher {
-  private static final int PROTOCOL = 1;
   private static final int MOST_OPEN = 2000;
   private static final int STARTS_PER_SECOND = 10_000;
   private static final int MOST_EARLY_BYTES = 1 << 20;
@@ -223,8 +223,8 @@ final class Session implements Connection, Inboxes.Watcher {
 
   private void hello(Hello hello) {
     greeted = true;
-    if (hello.getProtocol() != PROTOCOL) {
-      goodbye(Goodbye.Cause.BAD_REQUEST, "this server speaks protocol " + PROTOCOL);
+    if (hello.getProtocol() != Protocols.CLIENT) {
+      goodbye(Goodbye.Cause.BAD_REQUEST, "this server speaks protocol " + Protocols.CLIENT);
     } else {
       early = new ArrayList<>(0);
       sessions.signIn(this, hello.getToken());
