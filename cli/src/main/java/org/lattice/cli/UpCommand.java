@@ -103,10 +103,10 @@ final class UpCommand implements Callable<Integer> {
   private void serve(LocalFederation federation) throws IOException, InterruptedException {
     String password = Secrets.readOrCreate(dir.resolve("demo.password"), 12);
     List<User> users = USERS.stream().map(name -> new User(name, password)).toList();
+    var accounts = USERS.stream().map(name -> new NewAccount(name, password, null)).toList();
     for (LocalDomain domain : federation.domains()) {
-      domain
-          .admin()
-          .putAccounts(USERS.stream().map(name -> new NewAccount(name, password, null)).toList());
+      // Browsers stay signed in from one run to the next.
+      domain.admin().putAccounts(accounts, /* keepTokens= */ true);
     }
     describe(federation, users);
 

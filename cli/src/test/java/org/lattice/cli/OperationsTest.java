@@ -136,15 +136,19 @@ class OperationsTest {
 
     token = tokenFrom(signIn("dana", first));
     String program = on(0, "accounts", "token", "dana", "--label", "pager").succeeds().strip();
+    on(0, "accounts", "password", "dana", "--keep-tokens").succeeds();
+    assertThat(signIn("dana", first).statusCode()).isEqualTo(401);
+    assertThat(http("GET", "/v1/tokens", token, "").body()).contains("pager");
+
     String second = passwordIn(on(0, "accounts", "password", "dana@alpha.test"));
     assertThat(signOut(token)).isEqualTo(401);
-    assertThat(signIn("dana", first).statusCode()).isEqualTo(401);
-    assertThat(on(0, "accounts", "tokens", "dana").succeeds()).contains("pager").hasLineCount(2);
-    tokenFrom(signIn("dana", second));
+    assertThat(signOut(program)).isEqualTo(401);
+    assertThat(on(0, "accounts", "tokens", "dana").succeeds()).hasLineCount(1);
+    token = tokenFrom(signIn("dana", second));
 
     on(0, "accounts", "disable", "dana").succeeds();
     assertThat(signIn("dana", second).statusCode()).isEqualTo(401);
-    assertThat(signOut(program)).isEqualTo(401);
+    assertThat(signOut(token)).isEqualTo(401);
     assertThat(on(2, "accounts", "list").succeeds()).contains("dana@alpha.test\tdisabled\n");
   }
 

@@ -12,11 +12,13 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Attributes;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.Span;
+import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Reads;
@@ -93,12 +95,40 @@ class ProgramTest {
   @Test
   void aTokenThatIsIssuedTooLateToBeRevokedIsUseless() {
     SimulatedDomain home = federation.domain("b.test");
-    home.call(domain -> domain.accounts().disable("bot"));
+    Accounts.Account checked = owner(token).orElseThrow();
+    home.call(domain -> domain.accounts().disable(checked));
 
-    String late = home.call(domain -> domain.accounts().issueToken("bot", "late"));
+    String late = home.call(domain -> domain.accounts().issueToken(checked, "late"));
 
-    Optional<String> owner = home.call(domain -> domain.accounts().authenticate(late));
-    assertThat(owner).isEmpty();
+    assertThat(owner(late)).isEmpty();
+    setPassword(null);
+    assertThat(owner(late)).as("once the account is enabled again").isEmpty();
+    assertThat(owner(token)).isEmpty();
+  }
+
+  @Test
+  void aTokenThatIsIssuedWhileThePasswordChangesIsUseless() {
+    SimulatedDomain home = federation.domain("b.test");
+    Accounts.Account checked = owner(token).orElseThrow();
+    setPassword("a hash");
+    Accounts.Account now = home.call(domain -> domain.accounts().find("bot")).orElseThrow();
+    String fresh = home.call(domain -> domain.accounts().issueToken(now, "fresh"));
+
+    String late = home.call(domain -> domain.accounts().issueToken(checked, "late"));
+
+    assertThat(owner(late)).isEmpty();
+    assertThat(owner(fresh)).contains(now);
+    List<Accounts.Token> listed = home.call(domain -> domain.accounts().tokens("bot"));
+    assertThat(listed).extracting(Accounts.Token::label).containsExactly("fresh");
+  }
+
+  private Optional<Accounts.Account> owner(String token) {
+    return federation.domain("b.test").call(domain -> domain.accounts().authenticate(token));
+  }
+
+  private void setPassword(@Nullable String hash) {
+    var account = new Accounts.NewAccount("bot", hash, null);
+    federation.domain("b.test").call(domain -> domain.accounts().put(List.of(account)));
   }
 
   private void typeMany(int keys) {

@@ -13,7 +13,6 @@ import org.lattice.node.NodeConfig;
 import org.lattice.node.Secrets;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;
-import org.lattice.node.session.SignIn;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,7 +48,8 @@ public final class AccountsCommand {
     }
 
     /** Never an argument, which other users of the machine could see. */
-    final void setPassword(AdminClient node, String name, boolean fromInput) throws IOException {
+    final void setPassword(AdminClient node, String name, boolean fromInput, boolean keepTokens)
+        throws IOException {
       String password =
           fromInput
               ? new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine()
@@ -57,7 +57,7 @@ public final class AccountsCommand {
       if (password == null) {
         throw new IOException("standard input is empty");
       }
-      node.putAccounts(List.of(new Admin.NewAccount(name, password, null)));
+      node.putAccounts(List.of(new Admin.NewAccount(name, password, null)), keepTokens);
       if (!fromInput) {
         out().println("Password: " + password);
       }
@@ -84,29 +84,34 @@ public final class AccountsCommand {
       if (choice.none) {
         node.putAccounts(List.of(new Admin.NewAccount(name, null, null)));
       } else {
-        setPassword(node, name, choice.fromInput);
+        setPassword(node, name, choice.fromInput, /* keepTokens= */ false);
       }
       out().println("Added " + address);
     }
   }
 
-  @Command(name = "password", description = "Give an account a new password, and enable it.")
+  @Command(
+      name = "password",
+      description = "Give an account a new password, end its sign-ins and tokens, and enable it.")
   static final class Password extends AboutOne {
     @Option(names = "--password-stdin", description = "Read the password from standard input.")
     private boolean fromInput;
+
+    @Option(
+        names = "--keep-tokens",
+        description = "Leave sign-ins and tokens valid: the password was only forgotten.")
+    private boolean keepTokens;
 
     @Override
     void run(AdminClient node, String name, String address) throws IOException {
       if (node.account(name).isEmpty()) {
         throw new IOException("there is no account " + address);
       }
-      setPassword(node, name, fromInput);
-      for (Accounts.Token token : node.tokens(name)) {
-        if (token.label().equals(SignIn.LABEL)) {
-          node.revokeToken(name, token.id());
-        }
-      }
-      out().println("Changed the password of " + address + ", and ended its sign-ins");
+      setPassword(node, name, fromInput, keepTokens);
+      out()
+          .printf(
+              "Changed the password of %s. Its sign-ins and tokens %s%n",
+              address, keepTokens ? "stay valid." : "have ended.");
     }
   }
 

@@ -2,13 +2,17 @@ package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterators;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
@@ -24,6 +28,7 @@ import org.lattice.domain.proto.LedgerProto.TokenRow;
 public final class Accounts {
   public static final int MOST_PER_CALL = 10_000;
 
+  private static final int ACCOUNTS_PER_STEP = 64;
   private static final int SECRET_BYTES = 24;
   private static final int LEAST_SECRET_LENGTH = 16;
   private static final int ID_BYTES = 8;
@@ -34,8 +39,14 @@ public final class Accounts {
   /** A token, if given, is {@code name.secret}, with no dot in the secret. */
   public record NewAccount(String name, @Nullable String passwordHash, @Nullable String token) {}
 
-  /** The hash is null for an account that signs in only by token. */
-  public record Account(String name, @Nullable String passwordHash, boolean disabled) {}
+  /**
+   * An account as it was at some moment.
+   *
+   * @param passwordHash null for an account that signs in only by token
+   * @param generation rises when its password changes or it is disabled, which ends every token
+   */
+  public record Account(
+      String name, @Nullable String passwordHash, boolean disabled, long generation) {}
 
   /** What can be told about a token without giving it away. */
   public record Token(String id, String label, long createdMillis) {}
@@ -44,26 +55,28 @@ public final class Accounts {
     this.domain = domain;
   }
 
-  /** Creates or replaces accounts. Their earlier tokens stay valid. */
+  /** Creates or replaces accounts. Replacing or removing a password ends the account's tokens. */
   public CompletableFuture<Void> put(List<NewAccount> accounts) {
+    return put(accounts, false);
+  }
+
+  public CompletableFuture<Void> put(List<NewAccount> accounts, boolean keepTokens) {
     checkArgument(
         accounts.size() <= MOST_PER_CALL, "at most %s accounts in one call", MOST_PER_CALL);
     accounts.forEach(this::check);
+    Iterator<NewAccount> left = accounts.iterator();
+    List<Row> rows = new ArrayList<>();
     return domain.call(
-        live -> {
-          List<Row> rows = new ArrayList<>();
-          for (NewAccount account : accounts) {
-            AccountRow.Builder row = AccountRow.newBuilder();
-            if (account.passwordHash() != null) {
-              row.setPasswordHash(account.passwordHash());
-            }
-            rows.add(Stored.put(Keys.ACCOUNT.of(account.name()), row.build().toByteString()));
-            if (account.token() != null) {
-              rows.add(tokenRow(live, account.token(), ""));
-            }
-          }
-          return live.leadership().request(Stored.write(rows));
-        });
+        live ->
+            live.<List<Row>>readInSteps(
+                    result -> {
+                      Iterators.limit(left, ACCOUNTS_PER_STEP)
+                          .forEachRemaining(account -> addRows(live, account, keepTokens, rows));
+                      if (!left.hasNext()) {
+                        result.complete(rows);
+                      }
+                    })
+                .thenCompose(all -> live.leadership().request(Stored.write(all))));
   }
 
   public CompletableFuture<Optional<Account>> find(String name) {
@@ -89,8 +102,11 @@ public final class Accounts {
                 }));
   }
 
-  /** Returns the token. It cannot be read again. */
-  public CompletableFuture<String> issueToken(String name, String label) {
+  /**
+   * Returns the token, which cannot be read again. Pass the account as it was when the caller's
+   * password or token was checked: if those have been ended since, the new token is useless too.
+   */
+  public CompletableFuture<String> issueToken(Account account, String label) {
     checkArgument(
         label.length() <= MOST_LABEL_LENGTH,
         "a label has at most %s characters",
@@ -99,10 +115,11 @@ public final class Accounts {
         live -> {
           byte[] secret = new byte[SECRET_BYTES];
           live.loop().random().nextBytes(secret);
+          String name = account.name();
           String token = name + "." + BaseEncoding.base64Url().encode(secret);
-          return live.leadership()
-              .request(Stored.write(tokenRow(live, token, label)))
-              .thenApply(_ -> token);
+          List<Row> rows = sweep(live, name);
+          rows.add(tokenRow(live, token, label, account.generation()));
+          return live.leadership().request(Stored.write(rows)).thenApply(_ -> token);
         });
   }
 
@@ -112,11 +129,15 @@ public final class Accounts {
             live.read(
                 () -> {
                   List<Token> tokens = new ArrayList<>();
+                  AccountRow account = Tokens.account(live.ledger().store(), name);
                   eachToken(
                       live,
                       name,
-                      (key, row) ->
-                          tokens.add(new Token(id(key), row.getLabel(), row.getCreatedMs())));
+                      (key, row) -> {
+                        if (Tokens.isValid(row, account)) {
+                          tokens.add(new Token(id(key), row.getLabel(), row.getCreatedMs()));
+                        }
+                      });
                   return tokens;
                 }));
   }
@@ -130,7 +151,7 @@ public final class Accounts {
   public CompletableFuture<Boolean> revokeToken(String name, String id) {
     return domain.call(
         live ->
-            live.read(() -> revocations(live, name, id))
+            live.read(() -> deletions(live, name, (key, _) -> id.equals(id(key))))
                 .thenCompose(
                     rows ->
                         live.leadership()
@@ -138,27 +159,23 @@ public final class Accounts {
                             .thenApply(_ -> !rows.isEmpty())));
   }
 
-  /** The name of the account that a valid token belongs to. */
-  public CompletableFuture<Optional<String>> authenticate(String token) {
+  /** The account that a valid token belongs to. */
+  public CompletableFuture<Optional<Account>> authenticate(String token) {
     ByteString key = Tokens.key(token);
     return domain.call(
-        live -> live.read(() -> Optional.ofNullable(Tokens.owner(live.ledger().store(), key))));
+        live ->
+            live.read(
+                () ->
+                    Optional.ofNullable(Tokens.owner(live.ledger().store(), key))
+                        .flatMap(name -> account(live, name))));
   }
 
-  /** Takes away the password and every token. Returns whether there was such an account. */
-  public CompletableFuture<Boolean> disable(String name) {
-    ByteString disabled = AccountRow.newBuilder().setDisabled(true).build().toByteString();
-    return find(name)
-        .thenCompose(
-            account ->
-                account.isEmpty()
-                    ? CompletableFuture.completedFuture(false)
-                    : domain.call(
-                        live -> {
-                          List<Row> rows = revocations(live, name, null);
-                          rows.add(Stored.put(Keys.ACCOUNT.of(name), disabled));
-                          return live.leadership().request(Stored.write(rows)).thenApply(_ -> true);
-                        }));
+  /** Takes away the password and every token. */
+  public CompletableFuture<Void> disable(Account account) {
+    AccountRow row =
+        AccountRow.newBuilder().setDisabled(true).setGeneration(account.generation() + 1).build();
+    Row write = Stored.put(Keys.ACCOUNT.of(account.name()), row.toByteString());
+    return domain.call(live -> live.leadership().request(Stored.write(write)));
   }
 
   private void check(NewAccount account) {
@@ -178,14 +195,34 @@ public final class Accounts {
         LEAST_SECRET_LENGTH);
   }
 
-  /** Rows that delete the token with this id, or all of them. */
-  private static List<Row> revocations(Live live, String name, @Nullable String id) {
+  private static void addRows(Live live, NewAccount account, boolean keepTokens, List<Row> rows) {
+    AccountRow old = Tokens.account(live.ledger().store(), account.name());
+    boolean endsTokens =
+        !keepTokens && (account.passwordHash() != null || !old.getPasswordHash().isEmpty());
+    AccountRow row =
+        AccountRow.newBuilder()
+            .setPasswordHash(Strings.nullToEmpty(account.passwordHash()))
+            .setGeneration(old.getGeneration() + (endsTokens ? 1 : 0))
+            .build();
+    rows.add(Stored.put(Keys.ACCOUNT.of(account.name()), row.toByteString()));
+    if (account.token() != null) {
+      rows.add(tokenRow(live, account.token(), "", row.getGeneration()));
+    }
+  }
+
+  /** Rows that delete the tokens of earlier generations, which are invalid already. */
+  private static List<Row> sweep(Live live, String name) {
+    long generation = Tokens.account(live.ledger().store(), name).getGeneration();
+    return deletions(live, name, (_, token) -> token.getGeneration() < generation);
+  }
+
+  private static List<Row> deletions(Live live, String name, BiPredicate<byte[], TokenRow> which) {
     List<Row> rows = new ArrayList<>();
     eachToken(
         live,
         name,
-        (key, _) -> {
-          if (id == null || id.equals(id(key))) {
+        (key, token) -> {
+          if (which.test(key, token)) {
             rows.add(Stored.delete(key));
           }
         });
@@ -213,12 +250,16 @@ public final class Accounts {
   private static Account account(String name, byte[] stored) {
     AccountRow row = Stored.parse(AccountRow.parser(), stored);
     return new Account(
-        name, row.getPasswordHash().isEmpty() ? null : row.getPasswordHash(), row.getDisabled());
+        name, Strings.emptyToNull(row.getPasswordHash()), row.getDisabled(), row.getGeneration());
   }
 
-  private static Row tokenRow(Live live, String token, String label) {
+  private static Row tokenRow(Live live, String token, String label, long generation) {
     TokenRow row =
-        TokenRow.newBuilder().setLabel(label).setCreatedMs(live.loop().wallMillis()).build();
+        TokenRow.newBuilder()
+            .setLabel(label)
+            .setCreatedMs(live.loop().wallMillis())
+            .setGeneration(generation)
+            .build();
     return Stored.put(Tokens.key(token).toByteArray(), row.toByteString());
   }
 

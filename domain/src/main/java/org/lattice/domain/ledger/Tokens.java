@@ -6,13 +6,16 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.platform.Store;
 
 /**
  * A token is {@code name.secret}. Only its hash is stored, so a copy of the store signs nobody in.
  */
 public final class Tokens {
-  private static final byte TABLE = Keys.TOKEN.of()[0];
+  private static final byte TOKENS = Keys.TOKEN.of()[0];
+  private static final byte ACCOUNTS = Keys.ACCOUNT.of()[0];
 
   private Tokens() {}
 
@@ -23,21 +26,32 @@ public final class Tokens {
         Keys.TOKEN.of(name, Stored.wrap(Hashing.sha256().hashString(token, UTF_8).asBytes())));
   }
 
-  public static boolean isKey(ByteString key) {
-    return key.byteAt(0) == TABLE;
+  /** The account whose tokens may be invalid once this row is written, if there is one. */
+  public static @Nullable String threatenedBy(Row row) {
+    byte table = row.getKey().byteAt(0);
+    return table == ACCOUNTS || (table == TOKENS && !row.hasValue())
+        ? Keys.name(row.getKey().toByteArray(), 1)
+        : null;
+  }
+
+  public static boolean isValid(TokenRow token, AccountRow account) {
+    return !account.getDisabled() && token.getGeneration() == account.getGeneration();
+  }
+
+  /** An account that does not exist has an empty row. */
+  public static AccountRow account(Store store, String name) {
+    byte[] row = store.get(Keys.ACCOUNT.of(name));
+    return row == null ? AccountRow.getDefaultInstance() : Stored.parse(AccountRow.parser(), row);
   }
 
   /** The account's name, if the token is valid. */
   public static @Nullable String owner(Store store, ByteString key) {
     byte[] bytes = key.toByteArray();
-    if (store.get(bytes) == null) {
+    byte[] token = store.get(bytes);
+    if (token == null) {
       return null;
     }
-    // An account can issue itself a token while it is being disabled.
     String name = Keys.name(bytes, 1);
-    byte[] account = store.get(Keys.ACCOUNT.of(name));
-    return account != null && Stored.parse(AccountRow.parser(), account).getDisabled()
-        ? null
-        : name;
+    return isValid(Stored.parse(TokenRow.parser(), token), account(store, name)) ? name : null;
   }
 }

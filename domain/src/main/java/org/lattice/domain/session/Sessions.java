@@ -83,18 +83,20 @@ public final class Sessions implements Ledger.Listener {
     return all.size();
   }
 
-  /** Ends the sessions whose token has been revoked. */
+  /** Ends the sessions whose token is no longer valid. */
   @Override
   public void applied(Command command) {
-    Set<ByteString> revoked = new HashSet<>();
+    Set<String> addresses = new HashSet<>();
     for (Row row : command.getRows().getRowsList()) {
-      if (!row.hasValue() && Tokens.isKey(row.getKey())) {
-        revoked.add(row.getKey());
+      String name = Tokens.threatenedBy(row);
+      if (name != null) {
+        addresses.add(name + "@" + settings.domain());
       }
     }
-    if (!revoked.isEmpty()) {
+    if (!addresses.isEmpty()) {
       all.stream()
-          .filter(session -> revoked.contains(session.tokenKey()))
+          .filter(session -> addresses.contains(session.address()))
+          .filter(session -> Tokens.owner(views.ledger().store(), session.tokenKey()) == null)
           .forEach(session -> session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token was revoked"));
     }
   }

@@ -26,6 +26,7 @@ final class AccountCalls {
 
   CompletableFuture<Response> put(Request request) {
     List<Admin.NewAccount> given = Batches.read(request, Admin.NewAccount[].class);
+    boolean keepTokens = request.number("keep_tokens", 0, 1, 0) == 1;
     List<Accounts.NewAccount> hashed = new ArrayList<>();
     for (Admin.NewAccount account : given) {
       if (account.password() != null && account.password().length() < LEAST_PASSWORD_LENGTH) {
@@ -44,7 +45,8 @@ final class AccountCalls {
                   hash ->
                       hashed.add(new Accounts.NewAccount(account.name(), hash, account.token())));
     }
-    return done.thenCompose(_ -> accounts.put(hashed)).thenApply(_ -> Response.empty(204));
+    return done.thenCompose(_ -> accounts.put(hashed, keepTokens))
+        .thenApply(_ -> Response.empty(204));
   }
 
   CompletableFuture<Response> list(Request request) {
@@ -59,9 +61,7 @@ final class AccountCalls {
   }
 
   CompletableFuture<Response> disable(Request request) {
-    return existing(request)
-        .thenCompose(account -> accounts.disable(account.name()))
-        .thenApply(_ -> Response.empty(204));
+    return existing(request).thenCompose(accounts::disable).thenApply(_ -> Response.empty(204));
   }
 
   CompletableFuture<Response> tokens(Request request) {
@@ -78,7 +78,7 @@ final class AccountCalls {
               if (account.disabled()) {
                 throw HttpException.conflict(account.name() + " is disabled.");
               }
-              return accounts.issueToken(account.name(), label);
+              return accounts.issueToken(account, label);
             })
         .thenApply(token -> Response.json(new Admin.IssuedToken(Accounts.tokenId(token), token)));
   }

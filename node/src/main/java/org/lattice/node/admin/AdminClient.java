@@ -89,9 +89,14 @@ public final class AdminClient {
     return read(request("/admin/status").timeout(QUICK), NodeStatus.class);
   }
 
+  /** Replacing or removing an account's password ends its sign-ins and tokens. */
   public void putAccounts(List<NewAccount> accounts) throws IOException {
+    putAccounts(accounts, false);
+  }
+
+  public void putAccounts(List<NewAccount> accounts, boolean keepTokens) throws IOException {
     for (List<NewAccount> batch : Lists.partition(accounts, Admin.MAX_BATCH)) {
-      send(post("/admin/accounts", batch)).close();
+      send(post("/admin/accounts?keep_tokens=" + (keepTokens ? 1 : 0), batch)).close();
     }
   }
 

@@ -7,24 +7,26 @@ import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
+import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Reads;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
+import org.lattice.node.session.SignIn;
 import org.lattice.platform.Loop;
 
-/** A request, and the name of the account whose token it bears. */
-record Call(Server server, Request request, String account) {
+/** A request, and the account whose token it bears. */
+record Call(Server server, Request request, Accounts.Account account) {
   /** What every call may use. */
-  record Server(Loop loop, Domain domain, Worker renderer) {}
+  record Server(Loop loop, Domain domain, SignIn signIn, Worker renderer) {}
 
   Domain domain() {
     return server.domain();
   }
 
   String address() {
-    return account + "@" + domain().settings().domain();
+    return account.name() + "@" + domain().settings().domain();
   }
 
   Reads reads() {

@@ -111,7 +111,14 @@ final class ReadCalls {
     if (call.version("version").isPresent()) {
       throw HttpException.badRequest("A history is exported whole, so it takes no version.");
     }
-    return HistoryExport.respond(conversation, after -> call.reads().export(conversation, after))
+    // A slow reader could otherwise follow the conversation for long after its token has ended.
+    HistoryExport.Pages pages =
+        after ->
+            call.server()
+                .signIn()
+                .authenticate(call.request())
+                .thenCompose(_ -> call.reads().export(conversation, after));
+    return HistoryExport.respond(conversation, pages)
         .thenApply(response -> attach(call, "lattice", response));
   }
 

@@ -28,7 +28,7 @@ final class TokenCalls {
     String own = Accounts.tokenId(call.request().bearer());
     return call.domain()
         .accounts()
-        .tokens(call.account())
+        .tokens(call.account().name())
         .thenApply(
             tokens ->
                 tokens.stream()
@@ -45,7 +45,7 @@ final class TokenCalls {
     }
     Accounts accounts = call.domain().accounts();
     return accounts
-        .tokens(call.account())
+        .tokens(call.account().name())
         .thenCompose(
             tokens -> {
               if (tokens.size() >= MOST_TOKENS) {
@@ -60,7 +60,7 @@ final class TokenCalls {
   static CompletableFuture<Response> revoke(Call call) {
     return call.domain()
         .accounts()
-        .revokeToken(call.account(), call.request().parameter("id"))
+        .revokeToken(call.account().name(), call.request().parameter("id"))
         .thenApply(
             found -> {
               if (!found) {

@@ -35,10 +35,10 @@ public final class UserApi {
 
   public static void addTo(Router router, Loop loop, Domain domain, SignIn signIn) {
     Call.Server server =
-        new Call.Server(loop, domain, new Worker(loop, "render", MOST_WAITING_TO_RENDER));
+        new Call.Server(loop, domain, signIn, new Worker(loop, "render", MOST_WAITING_TO_RENDER));
     router.add("GET", "/v1/openapi.yaml", _ -> description().now());
     for (Route route : routes()) {
-      router.add(route.method(), route.path(), request -> serve(server, signIn, route, request));
+      router.add(route.method(), route.path(), request -> serve(server, route, request));
     }
   }
 
@@ -67,10 +67,11 @@ public final class UserApi {
   }
 
   private static CompletableFuture<Response> serve(
-      Call.Server server, SignIn signIn, Route route, Request request) {
-    return signIn
+      Call.Server server, Route route, Request request) {
+    return server
+        .signIn()
         .authenticate(request)
-        .thenCompose(name -> route.handler().handle(new Call(server, request, name)))
+        .thenCompose(account -> route.handler().handle(new Call(server, request, account)))
         .exceptionally(
             failure -> {
               Throwable cause =

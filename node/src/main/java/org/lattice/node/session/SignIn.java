@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Names;
@@ -46,12 +45,13 @@ public final class SignIn {
     router.add("POST", "/v1/sign-in", this::signIn).add("POST", "/v1/sign-out", this::signOut);
   }
 
-  /** The name of the account whose token the request bears. Otherwise the answer is 401. */
-  public CompletableFuture<String> authenticate(Request request) {
+  /** The account whose token the request bears. Otherwise the answer is 401. */
+  public CompletableFuture<Accounts.Account> authenticate(Request request) {
     return accounts
         .authenticate(request.bearer())
         .thenApply(
-            name -> name.orElseThrow(() -> HttpException.unauthorized("The token is not valid.")));
+            account ->
+                account.orElseThrow(() -> HttpException.unauthorized("The token is not valid.")));
   }
 
   private CompletableFuture<Response> signIn(Request request) {
@@ -61,25 +61,21 @@ public final class SignIn {
     attempts.charge(name, source);
     return check(name, credentials.password())
         .whenComplete(
-            (right, _) -> {
-              if (!Objects.equals(right, false)) {
+            (account, failure) -> {
+              if (failure != null || account.isPresent()) {
                 attempts.refund(name, source);
               }
             })
+        .thenApply(account -> account.orElseThrow(SignIn::wrong))
         .thenCompose(
-            right -> {
-              if (!right) {
-                throw wrong();
-              }
-              return makeRoom(name).thenCompose(_ -> accounts.issueToken(name, LABEL));
-            })
+            account -> makeRoom(name).thenCompose(_ -> accounts.issueToken(account, LABEL)))
         .thenApply(token -> Response.json(new SignedIn(token, name + suffix)));
   }
 
   private CompletableFuture<Response> signOut(Request request) {
     String id = Accounts.tokenId(request.bearer());
     return authenticate(request)
-        .thenCompose(name -> accounts.revokeToken(name, id))
+        .thenCompose(account -> accounts.revokeToken(account.name(), id))
         .thenApply(_ -> Response.empty(204));
   }
 
@@ -97,20 +93,15 @@ public final class SignIn {
     return address.substring(0, address.length() - suffix.length());
   }
 
-  /** Looks twice, so that a password that is changed during the hashing does not get in. */
-  private CompletableFuture<Boolean> check(String name, String password) {
-    return hashOf(name)
+  /** The account, if the password is right. */
+  private CompletableFuture<Optional<Accounts.Account>> check(String name, String password) {
+    return accounts
+        .find(name)
         .thenCompose(
-            hash ->
+            account ->
                 passwords
-                    .matches(password, hash.orElse(null))
-                    .thenCompose(
-                        right ->
-                            right ? hashOf(name).thenApply(hash::equals) : completedFuture(false)));
-  }
-
-  private CompletableFuture<Optional<String>> hashOf(String name) {
-    return accounts.find(name).thenApply(account -> account.map(Accounts.Account::passwordHash));
+                    .matches(password, account.map(Accounts.Account::passwordHash).orElse(null))
+                    .thenApply(right -> account.filter(_ -> right)));
   }
 
   private CompletableFuture<Boolean> makeRoom(String name) {

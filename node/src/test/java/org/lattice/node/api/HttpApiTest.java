@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
@@ -261,6 +262,30 @@ class HttpApiTest {
       assertThat(probe(bot, route, id).status()).as(route.path()).isEqualTo(401);
     }
     carol.call("POST sign-out").ok();
+  }
+
+  @Test
+  void aNewPasswordEndsEveryTokenAndItsStreamsOnEveryNode() throws Exception {
+    Program dana = Program.signUp(a, "dana");
+    List<Events> streams = new ArrayList<>();
+    for (URI node : a.urls()) {
+      streams.add(dana.through(node).follow("events"));
+      assertThat(streams.getLast().next()).startsWith("event: ready");
+    }
+    a.admin()
+        .putAccounts(List.of(new Admin.NewAccount("dana", null, "dana.one-more-token-of-hers")));
+    assertThat(dana.call("GET tokens").all("id")).as("no password changed").hasSize(2);
+
+    a.admin().putAccounts(List.of(new Admin.NewAccount("dana", "a long password", null)));
+
+    for (Events events : streams) {
+      try (events) {
+        assertThat(events.next()).isEqualTo("event: end data: {'cause':'unauthorized'}");
+      }
+    }
+    for (URI node : a.urls()) {
+      assertThat(dana.through(node).call("GET tokens").status()).isEqualTo(401);
+    }
   }
 
   @Test
