@@ -49,7 +49,8 @@ public final class Anchor {
       return;
     }
     int at = 0;
-    for (Step step : edit.steps()) {
+    for (int i = 0; i < edit.steps().size(); i++) {
+      Step step = edit.steps().get(i);
       at += step.keep();
       if (at >= itemPosition) {
         return;

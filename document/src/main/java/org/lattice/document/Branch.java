@@ -2,6 +2,7 @@ package org.lattice.document;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Up to 32 subtrees. Their totals are repeated here, so a walk touches only those it enters. */
 final class Branch extends Node {
@@ -12,6 +13,7 @@ final class Branch extends Node {
   private Node[] children;
   private int[] totals;
   private Object identity = new Object();
+  private @Nullable RecentInserts recent;
 
   Branch(List<? extends Node> children, int generation) {
     this.generation = generation;
@@ -27,12 +29,21 @@ final class Branch extends Node {
     children = original.children.clone();
     totals = original.totals.clone();
     identity = original.identity;
+    recent = original.recent == null ? null : original.recent.copy();
     sumTotals();
   }
 
   /** Names this stretch of items in a {@link View}. It survives a copy, but not a split. */
   Object identity() {
     return identity;
+  }
+
+  @Nullable RecentInserts recent() {
+    return recent;
+  }
+
+  void startListingInserts() {
+    recent = new RecentInserts(newest);
   }
 
   int childCount() {
@@ -79,6 +90,9 @@ final class Branch extends Node {
     live += child.live - live(index);
     newest = Math.max(newest, child.newest);
     refresh(index);
+    if (recent != null && !recent.add(insertion.stamp, index, count, size)) {
+      recent = null;
+    }
     if (!insertion.stamp.isUnsaved()) {
       insertion.stamp.view().addSeen(this, count);
     }
@@ -103,6 +117,10 @@ final class Branch extends Node {
   Branch split(int position, Insertion insertion) {
     int half = children.length / 2;
     Branch right = new Branch(Arrays.asList(children).subList(half, children.length), generation);
+    if (recent != null) {
+      right.recent = recent.part(half, children.length);
+      recent = recent.part(0, half);
+    }
     resize(half);
     identity = new Object();
     sumTotals();
@@ -115,6 +133,9 @@ final class Branch extends Node {
   }
 
   private void splitChild(int index, int offset, Insertion insertion) {
+    if (recent != null) {
+      recent.childSplit(index, newest(index));
+    }
     Node right = children[index].split(offset, insertion);
     int moved = children.length - index;
     resize(children.length + 1);

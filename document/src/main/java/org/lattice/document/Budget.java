@@ -13,7 +13,8 @@ final class Budget {
     long inserted = 0;
     long mostGrowth = 0;
     int at = 0;
-    for (Step step : edit.steps()) {
+    for (int i = 0; i < edit.steps().size(); i++) {
+      Step step = edit.steps().get(i);
       int count = step.count();
       at += step.keep();
       leastEntryBytes += LEAST_STEP_BYTES;

@@ -113,7 +113,7 @@ public final class Conversation extends Document {
     if (entry.timeMillis() < head.timeMillis) {
       throw new Refusal(Refusal.BAD_ENTRY, "The entry's time is before the previous entry's.");
     }
-    if (!draft.rebased().equals(entry.ops())) {
+    if (!Ops.equal(draft.rebased(), entry.ops())) {
       throw new Refusal(Refusal.BAD_ENTRY, "The entry is not what its delta rebases to.");
     }
     commit(draft, entry);

@@ -3,7 +3,8 @@ package org.lattice.document;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.proto.DocumentProto;
@@ -12,58 +13,65 @@ import org.lattice.document.proto.DocumentProto;
 public final class Delta {
   static final int LINK_BYTES = 16;
 
-  /** Where a delta stands: in its writer's sequence, and in the history. */
-  record Header(
-      WriterId writer, long number, long baseVersion, ByteString baseHash, ByteString previous) {
-    Header {
-      Valid.address(writer.author());
-      Valid.integer("a writer id", writer.id(), 1);
-      Valid.integer("a delta number", number, 1);
-      Valid.integer("a base version", baseVersion, 0);
-      checkArgument(baseHash.size() == Sha256.BYTES, "a base hash must have 32 bytes");
-      checkArgument(
-          previous.size() == (number == 1 ? 0 : LINK_BYTES),
-          "previous must be empty in a writer's first delta and have 16 bytes in the others");
-    }
-  }
+  /** The encoding lies here from {@link #start} up to {@link #end}, perhaps within an entry's. */
+  private final byte[] array;
 
-  private final Header header;
+  private final int start;
+  private final int end;
+  private final int baseHashEnd;
+  private final int opsStart;
+
+  private final WriterId writer;
+  private final long number;
+  private final long baseVersion;
   private final List<Op> ops;
-  private final ByteString bytes;
-  private volatile @Nullable ByteString digest;
+  private volatile byte @Nullable [] digest;
 
-  private Delta(Header header, List<Op> ops, ByteString bytes) {
+  /** Reads the rest of the reader's current message. */
+  Delta(CanonicalReader in) {
+    array = in.array();
+    start = in.position();
+    end = in.limit();
+    checkArgument(
+        end - start <= Limits.DELTA_BYTES,
+        "a delta may have at most %s bytes, not %s",
+        Limits.DELTA_BYTES,
+        end - start);
+    writer =
+        new WriterId(
+            in.text(DocumentProto.Delta.AUTHOR_FIELD_NUMBER),
+            in.integer(DocumentProto.Delta.WRITER_FIELD_NUMBER));
+    number = in.integer(DocumentProto.Delta.NUMBER_FIELD_NUMBER);
+    baseVersion = in.integer(DocumentProto.Delta.BASE_VERSION_FIELD_NUMBER);
+    int baseHashBytes = in.skip(DocumentProto.Delta.BASE_HASH_FIELD_NUMBER);
+    baseHashEnd = in.position();
+    int previousBytes = in.skip(DocumentProto.Delta.PREVIOUS_FIELD_NUMBER);
+    opsStart = in.position();
+    ops = in.ops(DocumentProto.Delta.OPS_FIELD_NUMBER);
+    in.leave(end);
+    Valid.address(writer.author());
+    Valid.integer("a writer id", writer.id(), 1);
+    Valid.integer("a delta number", number, 1);
+    Valid.integer("a base version", baseVersion, 0);
+    checkArgument(baseHashBytes == Sha256.BYTES, "a base hash must have 32 bytes");
+    checkArgument(
+        previousBytes == previousBytes(),
+        "previous must be empty in a writer's first delta and have 16 bytes in the others");
     checkArgument(!ops.isEmpty(), "a delta must have an operation");
-    this.header = header;
-    this.ops = ops;
-    this.bytes = bytes;
   }
 
   /** Accepts only the one canonical encoding of a valid delta. */
   public static Delta parse(ByteString bytes) throws MalformedException {
-    Delta delta = parseAgain(bytes);
-    if (!encode(delta.header, delta.ops).equals(bytes)) {
-      throw new MalformedException("malformed delta: the encoding is not canonical");
-    }
-    return delta;
-  }
-
-  /** For bytes that {@link #parse} has accepted before. It skips encoding them again to compare. */
-  public static Delta parseAgain(ByteString bytes) throws MalformedException {
     try {
-      checkSize(bytes);
-      DocumentProto.Delta in = DocumentProto.Delta.parseFrom(bytes);
-      Header header =
-          new Header(
-              new WriterId(in.getAuthor(), in.getWriter()),
-              in.getNumber(),
-              in.getBaseVersion(),
-              in.getBaseHash(),
-              in.getPrevious());
-      return new Delta(header, List.copyOf(Ops.decodeAll(in.getOpsList())), bytes);
-    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      return new Delta(new CanonicalReader(bytes.toByteArray()));
+    } catch (IllegalArgumentException e) {
       throw new MalformedException("delta", e);
     }
+  }
+
+  /** The same as {@link #parse}. */
+  public static Delta parseAgain(ByteString bytes) throws MalformedException {
+    return parse(bytes);
   }
 
   /**
@@ -79,53 +87,48 @@ public final class Delta {
       ByteString baseHash,
       ByteString previous,
       List<Op> ops) {
-    Header header = new Header(writer, number, baseVersion, baseHash, previous);
-    ByteString bytes = encode(header, ops);
-    checkSize(bytes);
-    return new Delta(header, List.copyOf(ops), bytes);
-  }
-
-  private static ByteString encode(Header header, List<Op> ops) {
     DocumentProto.Delta.Builder out =
         DocumentProto.Delta.newBuilder()
-            .setAuthor(header.writer.author())
-            .setWriter(header.writer.id())
-            .setNumber(header.number)
-            .setBaseVersion(header.baseVersion)
-            .setBaseHash(header.baseHash)
-            .setPrevious(header.previous);
+            .setAuthor(writer.author())
+            .setWriter(writer.id())
+            .setNumber(number)
+            .setBaseVersion(baseVersion)
+            .setBaseHash(baseHash)
+            .setPrevious(previous);
     for (Op op : ops) {
       out.addOps(Ops.encode(op));
     }
-    return out.build().toByteString();
-  }
-
-  private static void checkSize(ByteString bytes) {
-    checkArgument(
-        bytes.size() <= Limits.DELTA_BYTES,
-        "a delta may have at most %s bytes, not %s",
-        Limits.DELTA_BYTES,
-        bytes.size());
+    return new Delta(new CanonicalReader(out.build().toByteArray()));
   }
 
   public WriterId writer() {
-    return header.writer;
+    return writer;
   }
 
   public long number() {
-    return header.number;
+    return number;
   }
 
   public long baseVersion() {
-    return header.baseVersion;
+    return baseVersion;
   }
 
   public ByteString baseHash() {
-    return header.baseHash;
+    return UnsafeByteOperations.unsafeWrap(array, baseHashEnd - Sha256.BYTES, Sha256.BYTES);
   }
 
   public ByteString previous() {
-    return header.previous;
+    return UnsafeByteOperations.unsafeWrap(array, opsStart - previousBytes(), previousBytes());
+  }
+
+  private int previousBytes() {
+    return number == 1 ? 0 : LINK_BYTES;
+  }
+
+  /** Whether this is a first delta, or its {@link #previous} is the link. */
+  boolean follows(byte[] link) {
+    return number == 1
+        || Arrays.equals(array, opsStart - LINK_BYTES, opsStart, link, 0, LINK_BYTES);
   }
 
   public List<Op> ops() {
@@ -133,32 +136,41 @@ public final class Delta {
   }
 
   public ByteString bytes() {
-    return bytes;
+    return UnsafeByteOperations.unsafeWrap(array, start, end - start);
   }
 
   /** SHA-256 of {@link #bytes}. */
   public ByteString digest() {
-    ByteString known = digest;
+    return UnsafeByteOperations.unsafeWrap(digestBytes());
+  }
+
+  /** What the writer's next delta holds as {@link #previous}. */
+  public ByteString link() {
+    return UnsafeByteOperations.unsafeWrap(digestBytes(), 0, LINK_BYTES);
+  }
+
+  void copyLinkTo(byte[] link) {
+    System.arraycopy(digestBytes(), 0, link, 0, LINK_BYTES);
+  }
+
+  private byte[] digestBytes() {
+    byte[] known = digest;
     if (known == null) {
-      known = Sha256.of(bytes);
+      known = Sha256.of(array, start, end);
       digest = known;
     }
     return known;
   }
 
-  /** What the writer's next delta holds as {@link #previous}. */
-  public ByteString link() {
-    return digest().substring(0, LINK_BYTES);
-  }
-
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Delta that && bytes.equals(that.bytes);
+    return other instanceof Delta that
+        && Arrays.equals(array, start, end, that.array, that.start, that.end);
   }
 
   @Override
   public int hashCode() {
-    return bytes.hashCode();
+    return bytes().hashCode();
   }
 
   /** Leaves out the operations, so that users' text cannot reach a log. */

@@ -18,6 +18,9 @@ public abstract sealed class Document permits Conversation, LocalConversation {
   private final List<Message> inOrder = new ArrayList<>(2);
   private final Map<Long, Message> byId = HashMap.newHashMap(2);
 
+  /** Spares a typist's next keystroke the look-up. */
+  private @Nullable Message lastFound;
+
   Document() {}
 
   /** Sorted by address. Unmodifiable; copy it to keep it across a change. */
@@ -139,7 +142,10 @@ public abstract sealed class Document permits Conversation, LocalConversation {
   }
 
   final @Nullable Message find(long id) {
-    return byId.get(id);
+    if (lastFound == null || lastFound.id != id) {
+      lastFound = byId.get(id);
+    }
+    return lastFound;
   }
 
   final Message get(long id) {

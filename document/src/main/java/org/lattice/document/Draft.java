@@ -2,7 +2,6 @@ package org.lattice.document;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +23,11 @@ final class Draft {
   private final Stamp stamp;
   private final List<Op> rebased;
 
-  private final RoleChanges roles;
-  private final Map<Long, Message> added = new HashMap<>();
-  private final Map<Long, ItemTree> forks = new HashMap<>();
+  // A keystroke needs none of these three.
+  private @Nullable RoleChanges roles;
+  private @Nullable Map<Long, Message> added;
+  private @Nullable Map<Long, ItemTree> forks;
+
   private final Budget budget = new Budget();
   private Attributes attributes;
   private Totals totals;
@@ -38,8 +39,8 @@ final class Draft {
     this.conversation = conversation;
     this.delta = delta;
     this.timeMillis = timeMillis;
-    this.authorRole = admit(conversation, delta);
     this.writer = conversation.writers.get(delta.writer());
+    this.authorRole = admit(conversation, delta, writer);
     checkSequence();
     int head = (int) conversation.version();
     View view = conversation.writers.takeView(writer, (int) delta.baseVersion(), head);
@@ -47,13 +48,9 @@ final class Draft {
       view.startRemembering();
     }
     this.stamp = new Stamp(head + 1, writer.index, view);
-    this.roles = new RoleChanges(conversation.participants);
     this.attributes = conversation.attributes;
     this.totals = conversation.totals;
-    this.rebased = new ArrayList<>(delta.ops().size());
-    for (Op op : delta.ops()) {
-      rebased.add(stage(op));
-    }
+    this.rebased = stageAll(delta.ops());
   }
 
   List<Op> rebased() {
@@ -61,9 +58,10 @@ final class Draft {
   }
 
   /** Comes first, and tells a stranger nothing: not even whether the conversation exists. */
-  private static Role admit(Conversation conversation, Delta delta) throws Refusal {
+  private static Role admit(Conversation conversation, Delta delta, Writers.Writer writer)
+      throws Refusal {
     String author = delta.writer().author();
-    Role role = conversation.role(author);
+    Role role = writer.role(author, conversation.participants);
     if (role != null) {
       return role;
     }
@@ -76,7 +74,7 @@ final class Draft {
   }
 
   private void checkSequence() throws Refusal {
-    if (delta.number() != writer.number + 1 || !delta.previous().equals(writer.link)) {
+    if (delta.number() != writer.number + 1 || !delta.follows(writer.link)) {
       throw new Refusal(
           Refusal.BAD_SEQUENCE,
           "Delta " + delta.number() + " does not follow its writer's delta " + writer.number + ".");
@@ -91,7 +89,18 @@ final class Draft {
     Budget.check(writer.index + 1L, Limits.WRITERS, "writers in a conversation");
   }
 
-  private Op stage(Op op) throws Refusal {
+  private List<Op> stageAll(List<Op> ops) throws Refusal {
+    if (ops.size() == 1) {
+      return List.of(stage(ops.getFirst(), true));
+    }
+    Op[] staged = new Op[ops.size()];
+    for (int i = 0; i < staged.length; i++) {
+      staged[i] = stage(ops.get(i), i + 1 == staged.length);
+    }
+    return List.of(staged);
+  }
+
+  private Op stage(Op op, boolean isLast) throws Refusal {
     if (authorRole == null) {
       throw notParticipant();
     }
@@ -101,7 +110,7 @@ final class Draft {
     }
     switch (op) {
       case Op.Edit edit -> {
-        return stageEdit(edit);
+        return stageEdit(edit, isLast);
       }
       case Op.AddMessage add -> stageMessage(add);
       case Op.DeleteMessage delete -> message(delete.id());
@@ -116,6 +125,9 @@ final class Draft {
   }
 
   private void stageRole(Role actor, String address, @Nullable Role role) throws Refusal {
+    if (roles == null) {
+      roles = new RoleChanges(conversation.participants);
+    }
     roles.set(actor, address, role);
     authorRole = roles.role(delta.writer().author());
   }
@@ -132,11 +144,14 @@ final class Draft {
     Budget.check(totals.messages() + 1L, Limits.MESSAGES, "messages in a conversation");
     Budget.checkGrowth(totals, Limits.MESSAGE_WEIGHT);
     totals = totals.plusMessage();
+    if (added == null) {
+      added = new HashMap<>();
+    }
     added.put(add.id(), message);
   }
 
-  private Op.Edit stageEdit(Op.Edit edit) throws Refusal {
-    ItemTree fork = forks.get(edit.message());
+  private Op.Edit stageEdit(Op.Edit edit, boolean isLast) throws Refusal {
+    ItemTree fork = forks == null ? null : forks.get(edit.message());
     ItemTree items = fork == null ? message(edit.message()).items : fork;
     Op.Edit result = items.rebase(edit, stamp.view(), ItemTree.Side.LEFT);
     if (result == null) {
@@ -144,40 +159,48 @@ final class Draft {
           Refusal.DOES_NOT_FIT, "An edit runs past the end of message " + edit.message() + ".");
     }
     budget.charge(result, items, totals);
-    boolean isLast = rebased.size() + 1 == delta.ops().size();
     if (!isLast) {
+      if (forks == null) {
+        forks = new HashMap<>();
+      }
       apply(result, forks.computeIfAbsent(edit.message(), _ -> items.fork()));
     }
     return result;
   }
 
   void commit() {
-    for (Op op : rebased) {
+    for (int i = 0; i < rebased.size(); i++) {
+      Op op = rebased.get(i);
       if (op instanceof Op.AddMessage add) {
-        conversation.place(conversation.messageCount(), requireNonNull(added.get(add.id())));
+        conversation.place(conversation.messageCount(), requireNonNull(find(add.id())));
       } else if (op instanceof Op.DeleteMessage delete) {
         conversation.get(delete.id()).markDeleted();
       }
     }
-    forks.forEach((id, fork) -> conversation.get(id).items = fork);
+    if (forks != null) {
+      forks.forEach((id, fork) -> conversation.get(id).items = fork);
+    }
     if (rebased.getLast() instanceof Op.Edit edit) {
       apply(edit, conversation.get(edit.message()).items);
     }
-    roles.commit();
+    if (roles != null) {
+      roles.commit();
+    }
     conversation.attributes = attributes;
     conversation.totals = totals;
     conversation.writers.advance(writer, delta, stamp);
   }
 
   private void apply(Op.Edit edit, ItemTree items) {
-    Totals others = totals.minus(items);
+    int size = items.size();
+    long weight = items.attributeWeight();
     items.apply(edit, stamp);
-    totals = others.plus(items);
+    totals = totals.plus(items.size() - size, items.attributeWeight() - weight);
   }
 
   private @Nullable Message find(long id) {
     Message message = conversation.find(id);
-    return message == null ? added.get(id) : message;
+    return message == null && added != null ? added.get(id) : message;
   }
 
   private Message message(long id) throws Refusal {

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,55 +15,61 @@ public final class Entry {
   private final Delta delta;
   private final List<Op> ops;
   private final long timeMillis;
+  private final byte[] array;
   private final ByteString bytes;
 
-  private Entry(Delta delta, List<Op> ops, long timeMillis, ByteString bytes) {
+  /** A follower chains each entry when it arrives, and again when it replays it. */
+  private @Nullable Chained chained;
+
+  private record Chained(ByteString before, ByteString after) {}
+
+  private Entry(Delta delta, List<Op> ops, long timeMillis, byte[] array) {
     Valid.integer("a time", timeMillis, 0);
     this.delta = delta;
     this.ops = ops;
     this.timeMillis = timeMillis;
-    this.bytes = bytes;
+    this.array = array;
+    this.bytes = UnsafeByteOperations.unsafeWrap(array);
   }
 
   /** Accepts only the one canonical encoding. {@link Conversation#replay} checks the rebase. */
   public static Entry parse(ByteString bytes) throws MalformedException {
-    return parse(bytes, false);
-  }
-
-  /** For bytes that {@link #parse} has accepted before. It skips encoding them again to compare. */
-  public static Entry parseAgain(ByteString bytes) throws MalformedException {
-    return parse(bytes, true);
-  }
-
-  private static Entry parse(ByteString bytes, boolean again) throws MalformedException {
     try {
       checkArgument(bytes.size() <= Limits.ENTRY_BYTES, "it is too large");
-      DocumentProto.Entry in = DocumentProto.Entry.parseFrom(bytes);
-      Delta delta = again ? Delta.parseAgain(in.getDelta()) : Delta.parse(in.getDelta());
-      List<Op> ops = in.getRebasedCount() == 0 ? delta.ops() : Ops.decodeAll(in.getRebasedList());
-      if (again) {
-        return new Entry(delta, List.copyOf(ops), in.getTimeMs(), bytes);
+      CanonicalReader in = new CanonicalReader(bytes.toByteArray());
+      checkArgument(in.has(DocumentProto.Entry.DELTA_FIELD_NUMBER), "it must start with a delta");
+      int end = in.enter();
+      Delta delta = new Delta(in);
+      in.leave(end);
+      List<Op> rebased = in.ops(DocumentProto.Entry.REBASED_FIELD_NUMBER);
+      long timeMillis = in.integer(DocumentProto.Entry.TIME_MS_FIELD_NUMBER);
+      in.leave(end);
+      if (Ops.equal(rebased, delta.ops())) {
+        throw CanonicalReader.notCanonical();
       }
-      Entry entry = of(delta, ops, in.getTimeMs());
-      checkArgument(entry.bytes.equals(bytes), "the encoding is not canonical");
-      return entry;
-    } catch (InvalidProtocolBufferException | IllegalArgumentException | Refusal e) {
+      return new Entry(delta, rebased.isEmpty() ? delta.ops() : rebased, timeMillis, in.array());
+    } catch (IllegalArgumentException e) {
       throw new MalformedException("entry", e);
     }
+  }
+
+  /** The same as {@link #parse}. */
+  public static Entry parseAgain(ByteString bytes) throws MalformedException {
+    return parse(bytes);
   }
 
   /** Encodes an entry without checking its rebase. Hosts call {@link Conversation#order}. */
   public static Entry of(Delta delta, List<Op> rebased, long timeMillis) throws Refusal {
     DocumentProto.Entry.Builder out =
         DocumentProto.Entry.newBuilder().setDelta(delta.bytes()).setTimeMs(timeMillis);
-    if (!rebased.equals(delta.ops())) {
+    if (!Ops.equal(rebased, delta.ops())) {
       for (Op op : rebased) {
         out.addRebased(Ops.encode(op));
       }
     }
     DocumentProto.Entry entry = out.build();
     checkSize(entry.getSerializedSize());
-    return new Entry(delta, List.copyOf(rebased), timeMillis, entry.toByteString());
+    return new Entry(delta, List.copyOf(rebased), timeMillis, entry.toByteArray());
   }
 
   /**
@@ -108,7 +114,12 @@ public final class Entry {
 
   /** The history hash at this entry's version. */
   public ByteString hashAfter(ByteString previousHash) {
-    return Sha256.of(previousHash, bytes);
+    Chained known = chained;
+    if (known == null || !known.before.equals(previousHash)) {
+      known = new Chained(previousHash, Sha256.chain(previousHash, array));
+      chained = known;
+    }
+    return known.after;
   }
 
   @Override

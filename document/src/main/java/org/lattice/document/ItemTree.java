@@ -20,6 +20,11 @@ final class ItemTree {
   private int generation;
   private long attributeWeight;
 
+  /** Who inserted last, and the largest stamp from before they began. */
+  private int lastWriter = Integer.MIN_VALUE;
+
+  private int beforeLastWriter;
+
   ItemTree() {
     root = new Leaf();
   }
@@ -40,6 +45,8 @@ final class ItemTree {
     root = original.root;
     generation = original.generation + 1;
     attributeWeight = original.attributeWeight;
+    lastWriter = original.lastWriter;
+    beforeLastWriter = original.beforeLastWriter;
   }
 
   /** A copy that shares nodes until it changes them. Change this tree only after dropping it. */
@@ -94,19 +101,22 @@ final class ItemTree {
    * Returns null if it runs past the view's end.
    */
   Op.@Nullable Edit rebase(Op.Edit edit, View view, Side side) {
+    List<Step> original = edit.steps();
     long span = 0;
-    for (Step step : edit.steps()) {
+    for (int i = 0; i < original.size(); i++) {
+      Step step = original.get(i);
       span += (long) step.keep() + (step instanceof Step.Insert ? 0 : step.count());
     }
     if (span > root.size) {
       return null;
     }
-    if (root.newest <= view.base()) {
+    if (root.newest <= view.base() || hasOnlyOwnInserts(view)) {
       return edit;
     }
-    List<Step> steps = new ArrayList<>(edit.steps().size());
+    List<Step> steps = new ArrayList<>(original.size());
     int at = 0;
-    for (Step step : edit.steps()) {
+    for (int i = 0; i < original.size(); i++) {
+      Step step = original.get(i);
       at =
           step instanceof Step.Insert
               ? rebaseInsert(step, at, view, side, steps)
@@ -115,7 +125,12 @@ final class ItemTree {
         return null;
       }
     }
-    return steps.equals(edit.steps()) ? edit : new Op.Edit(edit.message(), steps);
+    return new Op.Edit(edit.message(), steps.size() == 1 ? List.of(steps.getFirst()) : steps);
+  }
+
+  /** Whether all that is newer than the base is the view's own, as when one person types ahead. */
+  private boolean hasOnlyOwnInserts(View view) {
+    return view.writer() == lastWriter && view.base() >= beforeLastWriter;
   }
 
   private int rebaseInsert(Step step, int from, View view, Side side, List<Step> out) {
@@ -156,22 +171,23 @@ final class ItemTree {
 
   /** Applies an edit that counts all items and fits. */
   void apply(Op.Edit edit, Stamp stamp) {
-    root = root.writableBy(generation);
+    if (root.generation != generation) {
+      root = root.writableBy(generation);
+    }
     int at = 0;
-    for (Step step : edit.steps()) {
+    for (int i = 0; i < edit.steps().size(); i++) {
+      Step step = edit.steps().get(i);
       at += step.keep();
       int end = at + step.count();
-      switch (step) {
-        case Step.Insert insert ->
-            insert(at, new Insertion(insert.text(), insert.attributes(), stamp));
-        case Step.Delete _ ->
-            attributeWeight +=
-                root.update(at, end, (leaf, from, to) -> leaf.delete(from, to, stamp.version()));
-        case Step.Format format -> {
-          Formatting formatting = new Formatting(format.attributes(), stamp);
-          attributeWeight +=
-              root.update(at, end, (leaf, from, to) -> leaf.format(from, to, formatting));
-        }
+      if (step instanceof Step.Insert insert) {
+        insert(at, new Insertion(insert.text(), insert.attributes(), stamp));
+      } else if (step instanceof Step.Format format) {
+        Formatting formatting = new Formatting(format.attributes(), stamp);
+        attributeWeight +=
+            root.update(at, end, (leaf, from, to) -> leaf.format(from, to, formatting));
+      } else {
+        attributeWeight +=
+            root.update(at, end, (leaf, from, to) -> leaf.delete(from, to, stamp.version()));
       }
       at = end;
     }
@@ -184,6 +200,10 @@ final class ItemTree {
 
   private void insert(int position, Insertion insertion) {
     attributeWeight += (long) insertion.remaining() * insertion.attributes.weight();
+    if (insertion.stamp.writer() != lastWriter) {
+      lastWriter = insertion.stamp.writer();
+      beforeLastWriter = root.newest;
+    }
     int at = position;
     while (insertion.remaining() > 0) {
       if (root.isFull()) {

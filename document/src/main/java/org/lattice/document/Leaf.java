@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * so plain Latin-1 text from one delta, or from a snapshot, costs a byte an item.
  */
 final class Leaf extends Node {
-  private static final int MAX_ITEMS = 128;
+  static final int MAX_ITEMS = 128;
   private static final int GROWTH = 16;
 
   /** An insertion this large splits a leaf where it lands, so that a paste fills whole leaves. */
@@ -75,15 +75,30 @@ final class Leaf extends Node {
     if (isUniform()) {
       return view.sees(newest, onlyWriter) ? size - from : 0;
     }
-    // The inner loop of a rebase: View.sees without branches, which would be unpredictable.
     int base = view.base();
     int writer = view.writer();
     int unseen = 0;
     for (int i = from; i < size; i++) {
-      int other = writers[i] ^ writer;
-      unseen += ((base - versions[i]) & (other | -other)) >>> 31;
+      unseen += unseen(i, base, writer);
     }
     return size - from - unseen;
+  }
+
+  /** The position directly after the view's {@code count}th item, where it misses only some. */
+  int afterSeen(int from, int count, View view) {
+    int base = view.base();
+    int writer = view.writer();
+    int end = from + count;
+    for (int i = from; i < end; i++) {
+      end += unseen(i, base, writer);
+    }
+    return end;
+  }
+
+  /** 1 or 0: the opposite of {@link View#sees} without branches, which would be unpredictable. */
+  private int unseen(int index, int base, int writer) {
+    int other = writers[index] ^ writer;
+    return ((base - versions[index]) & (other | -other)) >>> 31;
   }
 
   /** The position directly after the {@code count}th live item, which must be here. */
@@ -126,7 +141,9 @@ final class Leaf extends Node {
     } else if (isUniform() && (stamp.version() != newest || stamp.writer() != onlyWriter)) {
       addStampColumns();
     }
-    shift(position, count);
+    if (position < size) {
+      shift(position, count);
+    }
     size += count;
     newest = Math.max(newest, stamp.version());
     for (int i = position; i < position + count; i++) {
@@ -248,18 +265,22 @@ final class Leaf extends Node {
   }
 
   private void shift(int position, int count) {
-    shift(wide == null ? latin : wide, position, count);
-    if (!isUniform()) {
-      shift(versions, position, count);
-      shift(writers, position, count);
+    int to = position + count;
+    int moved = size - position;
+    if (wide == null) {
+      System.arraycopy(latin, position, latin, to, moved);
+    } else {
+      System.arraycopy(wide, position, wide, to, moved);
     }
-    shift(attributes, position, count);
-    shift(marks, position, count);
-  }
-
-  private void shift(@Nullable Object column, int position, int count) {
-    if (column != null) {
-      System.arraycopy(column, position, column, position + count, size - position);
+    if (!isUniform()) {
+      System.arraycopy(versions, position, versions, to, moved);
+      System.arraycopy(writers, position, writers, to, moved);
+    }
+    if (attributes != null) {
+      System.arraycopy(attributes, position, attributes, to, moved);
+    }
+    if (marks != null) {
+      System.arraycopy(marks, position, marks, to, moved);
     }
   }
 

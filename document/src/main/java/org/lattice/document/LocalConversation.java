@@ -172,7 +172,8 @@ public final class LocalConversation extends Document {
     if (unsaved.size() >= BACKLOG_OPS) {
       remote.view().startRemembering();
     }
-    for (Op op : ops) {
+    for (int i = 0; i < ops.size(); i++) {
+      Op op = ops.get(i);
       if (op instanceof Op.Edit edit) {
         applyEdit(edit, remote.view(), remote);
       } else {
@@ -208,8 +209,8 @@ public final class LocalConversation extends Document {
       throw new IllegalArgumentException("an edit runs past the end of message " + edit.message());
     }
     message.items.apply(local, stamp);
-    for (Anchor anchor : anchors) {
-      anchor.follow(message, local);
+    for (int i = 0; i < anchors.size(); i++) {
+      anchors.get(i).follow(message, local);
     }
   }
 

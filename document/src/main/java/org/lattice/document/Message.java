@@ -2,6 +2,7 @@ package org.lattice.document;
 
 /** A message in a {@link Document}. */
 final class Message {
+  final long id;
   MessageInfo info;
   ItemTree items = new ItemTree();
 
@@ -9,6 +10,7 @@ final class Message {
   int depth;
 
   Message(MessageInfo info) {
+    this.id = info.id();
     this.info = info;
   }
 

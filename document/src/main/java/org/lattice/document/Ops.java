@@ -2,11 +2,25 @@ package org.lattice.document;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.lattice.document.proto.DocumentProto;
 
 /** Converts operations to and from their protobuf messages. */
 public final class Ops {
   private Ops() {}
+
+  /** As {@link List#equals}, without an iterator. */
+  static boolean equal(List<Op> some, List<Op> others) {
+    if (some.size() != others.size()) {
+      return false;
+    }
+    for (int i = 0; i < some.size(); i++) {
+      if (!Objects.equals(some.get(i), others.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
 
   public static DocumentProto.Op encode(Op op) {
     DocumentProto.Op.Builder out = DocumentProto.Op.newBuilder();

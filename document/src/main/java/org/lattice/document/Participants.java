@@ -13,6 +13,7 @@ final class Participants {
   private final Map<String, Integer> countByDomain = new TreeMap<>();
   private @Nullable ImmutableSet<String> domains;
   private int owners;
+  private long revision = 1;
 
   @Nullable Role role(String address) {
     return roles.get(address);
@@ -20,6 +21,11 @@ final class Participants {
 
   Map<String, Role> roles() {
     return Collections.unmodifiableMap(roles);
+  }
+
+  /** Above 0, and higher after each change. */
+  long revision() {
+    return revision;
   }
 
   int count() {
@@ -39,6 +45,7 @@ final class Participants {
 
   /** A null role removes the participant. */
   void set(String address, @Nullable Role role) {
+    revision++;
     Role before = role == null ? roles.remove(address) : roles.put(address, role);
     owners += (role == Role.OWNER ? 1 : 0) - (before == Role.OWNER ? 1 : 0);
     if ((before == null) != (role == null)) {

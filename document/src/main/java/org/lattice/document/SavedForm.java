@@ -108,7 +108,7 @@ final class SavedForm {
       out.writeUInt64NoTag(entry.getKey().id());
       out.writeUInt64NoTag(entry.getValue().number);
       out.writeUInt32NoTag(entry.getValue().base);
-      out.writeBytesNoTag(entry.getValue().link);
+      out.writeByteArrayNoTag(entry.getValue().link);
       out.writeUInt32NoTag(entry.getValue().version);
     }
   }
@@ -120,7 +120,7 @@ final class SavedForm {
       Writers.Writer writer = writers.get(id);
       writer.number = in.readUInt64();
       writer.base = in.readUInt32();
-      writer.link = in.readBytes();
+      in.readBytes().copyTo(writer.link, 0);
       writer.version = format == 1 ? 0 : in.readUInt32();
       writers.add(id, writer);
     }

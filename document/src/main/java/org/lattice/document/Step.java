@@ -42,11 +42,12 @@ public sealed interface Step {
     if (keep == keep() && count == count()) {
       return this;
     }
-    return switch (this) {
-      case Insert insert -> new Insert(keep, insert.text, insert.attributes);
-      case Delete _ -> new Delete(keep, count);
-      case Format format -> new Format(keep, count, format.attributes);
-    };
+    if (this instanceof Insert insert) {
+      return new Insert(keep, insert.text, insert.attributes);
+    }
+    return this instanceof Format format
+        ? new Format(keep, count, format.attributes)
+        : new Delete(keep, count);
   }
 
   private static void check(int keep, int size, Attributes attributes) {

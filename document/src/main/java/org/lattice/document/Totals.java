@@ -9,11 +9,11 @@ record Totals(int messages, long items, long attributeWeight) {
   }
 
   Totals plus(ItemTree tree) {
-    return new Totals(messages, items + tree.size(), attributeWeight + tree.attributeWeight());
+    return plus(tree.size(), tree.attributeWeight());
   }
 
-  Totals minus(ItemTree tree) {
-    return new Totals(messages, items - tree.size(), attributeWeight - tree.attributeWeight());
+  Totals plus(int moreItems, long moreWeight) {
+    return new Totals(messages, items + moreItems, attributeWeight + moreWeight);
   }
 
   /** As {@link Limits#CONVERSATION_BYTES} counts. */

@@ -9,8 +9,9 @@ final class Valid {
   private Valid() {}
 
   static void integer(String what, long value, long least) {
-    checkArgument(
-        value >= least && value <= Limits.MAX_INTEGER, "%s must be %s to 2^53 - 1", what, least);
+    if (value < least || value > Limits.MAX_INTEGER) {
+      throw new IllegalArgumentException(what + " must be " + least + " to 2^53 - 1");
+    }
   }
 
   static void address(String address) {

@@ -16,9 +16,16 @@ final class View {
 
   static final int NOT_FOUND = -1;
 
+  /** A walk that enters this many children of a branch makes it list its inserts. */
+  private static final int BUSY_CHILDREN = 4;
+
+  /** A view that has read this many listed inserts serves many edits, and had better remember. */
+  private static final int MOST_LISTED_READS = 32_768;
+
   private final int base;
   private final int writer;
   private boolean remembers;
+  private int listedReads;
   private @Nullable IdentityHashMap<Object, Integer> seenByBranch;
 
   /** During a walk: the seen items still to pass. */
@@ -63,10 +70,10 @@ final class View {
   }
 
   private int walk(Node node, int from) {
-    return switch (node) {
-      case Leaf leaf -> walkLeaf(leaf, from);
-      case Branch branch -> remembers && from == 0 ? walkWhole(branch) : walkBranch(branch, from);
-    };
+    if (node instanceof Branch branch) {
+      return remembers && from == 0 ? walkWhole(branch) : walkBranch(branch, from);
+    }
+    return walkLeaf((Leaf) node, from);
   }
 
   private int walkWhole(Branch branch) {
@@ -87,24 +94,42 @@ final class View {
   }
 
   private int walkBranch(Branch branch, int from) {
+    RecentInserts recent = from == 0 ? countRecent(branch) : null;
+    int entered = 0;
     for (int i = 0, start = 0; i < branch.childCount(); start += branch.size(i++)) {
       int skipped = Math.max(from - start, 0);
       int items = branch.size(i) - skipped;
       if (items <= 0) {
         continue;
       }
-      if (branch.newest(i) > base) {
+      if (branch.newest(i) <= base) {
+        if (items >= remaining) {
+          return start + skipped + remaining;
+        }
+        remaining -= items;
+      } else if (recent != null && recent.knows(i, base) && items - recent.unseen(i) < remaining) {
+        remaining -= items - recent.unseen(i);
+      } else {
+        if (++entered == BUSY_CHILDREN && !remembers && branch.recent() == null) {
+          branch.startListingInserts();
+        }
         int found = walk(branch.child(i), skipped);
         if (found != NOT_FOUND) {
           return start + found;
         }
-      } else if (items >= remaining) {
-        return start + skipped + remaining;
-      } else {
-        remaining -= items;
       }
     }
     return NOT_FOUND;
+  }
+
+  /** The branch's list, counted for this view, or null if it is of no use. */
+  private @Nullable RecentInserts countRecent(Branch branch) {
+    RecentInserts recent = branch.recent();
+    if (recent == null || listedReads > MOST_LISTED_READS || !recent.reaches(base)) {
+      return null;
+    }
+    listedReads += recent.count(this);
+    return recent;
   }
 
   private int walkLeaf(Leaf leaf, int from) {
@@ -113,11 +138,7 @@ final class View {
       remaining -= seen;
       return NOT_FOUND;
     }
-    int position = from;
-    for (int left = remaining; left > 0; position++) {
-      left -= sees(leaf.version(position), leaf.writer(position)) ? 1 : 0;
-    }
-    return position;
+    return seen == leaf.size - from ? from + remaining : leaf.afterSeen(from, remaining, this);
   }
 
   /** The first unseen item from {@code from} up to {@code to}, or else {@code to}. */

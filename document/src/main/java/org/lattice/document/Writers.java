@@ -1,6 +1,5 @@
 package org.lattice.document;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -25,10 +24,23 @@ final class Writers {
     long number;
     int base;
     int version;
-    ByteString link = ByteString.EMPTY;
+    final byte[] link = new byte[Delta.LINK_BYTES];
+
+    /** The author's role as of one {@link Participants#revision}. */
+    private @Nullable Role role;
+
+    private long revision;
 
     private Writer(int index) {
       this.index = index;
+    }
+
+    @Nullable Role role(String author, Participants participants) {
+      if (revision != participants.revision()) {
+        revision = participants.revision();
+        role = participants.role(author);
+      }
+      return role;
     }
   }
 
@@ -62,8 +74,10 @@ final class Writers {
 
   long weight() {
     long weight = (long) WRITER_BYTES * byId.size();
-    for (View view : keptViews.values()) {
-      weight += (long) REMEMBERED_BRANCH_BYTES * view.rememberedBranches();
+    if (!keptViews.isEmpty()) {
+      for (View view : keptViews.values()) {
+        weight += (long) REMEMBERED_BRANCH_BYTES * view.rememberedBranches();
+      }
     }
     return weight;
   }
@@ -101,6 +115,6 @@ final class Writers {
     writer.number = delta.number();
     writer.base = view.base();
     writer.version = stamp.version();
-    writer.link = delta.link();
+    delta.copyLinkTo(writer.link);
   }
 }

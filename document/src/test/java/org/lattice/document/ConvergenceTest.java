@@ -45,6 +45,12 @@ final class ConvergenceTest {
     run(3, new Shape(6, 3, 4_000, 20_000, 200, 1_000));
   }
 
+  /** Enough is in flight for branches to list their inserts, and to split while they do. */
+  @Test
+  void aCrowdInOneGrowingMessage() {
+    run(3, new Shape(40, 0, 4_000, 2_000, 100, 2_000));
+  }
+
   private static void run(int seeds, Shape shape) {
     LongStream.range(0, (long) seeds * SCALE)
         .forEach(

@@ -11,8 +11,10 @@ import static org.lattice.document.Host.insert;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.proto.DocumentProto;
 
@@ -34,6 +36,25 @@ final class EncodingTest {
       editor.sync();
     }
     return host;
+  }
+
+  /** Every kind of operation, and rebases that changed something. */
+  private static List<Entry> concurrentHistory() throws Exception {
+    Host host = randomHistory();
+    RandomEdits edits = new RandomEdits(new Random(2), 10);
+    Editor alice = host.open(ALICE);
+    Editor bob = host.open(BOB);
+    for (int i = 0; i < 20; i++) {
+      alice.send(edits.act(alice.local));
+      bob.send(edits.act(bob.local));
+      alice.sync();
+      bob.sync();
+    }
+    alice.send(
+        List.of(alice.local.setAttribute("title", "Plan"), alice.local.removeParticipant(BOB)));
+    alice.send(alice.local.deleteMessage(1));
+    alice.sync();
+    return host.history;
   }
 
   @Test
@@ -116,6 +137,47 @@ final class EncodingTest {
       follower.replay(entry);
     }
     assertThat(List.of(malformed, refused, applied)).allMatch(count -> count > 1_000);
+  }
+
+  /** The definition: bytes are canonical if the generated classes encode them back as they were. */
+  @Test
+  void theReaderAcceptsExactlyWhatTheGeneratedClassesWouldWrite() throws Exception {
+    Random random = new Random(4);
+    int accepted = 0;
+    for (Entry entry : concurrentHistory()) {
+      for (int i = 0; i < 1_000; i++) {
+        ByteString bytes = mutate(entry.bytes(), random);
+        Entry rebuilt = rebuild(bytes);
+        if (rebuilt != null && rebuilt.bytes().equals(bytes)) {
+          assertThat(Entry.parse(bytes).ops()).isEqualTo(rebuilt.ops());
+          accepted++;
+        } else {
+          assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> Entry.parse(bytes));
+        }
+      }
+    }
+    assertThat(accepted).isGreaterThan(5_000);
+  }
+
+  private static @Nullable Entry rebuild(ByteString bytes) throws Refusal {
+    try {
+      DocumentProto.Entry entry = DocumentProto.Entry.parseFrom(bytes);
+      DocumentProto.Delta in = DocumentProto.Delta.parseFrom(entry.getDelta());
+      List<Op> ops = Ops.decodeAll(in.getOpsList());
+      Delta delta =
+          Delta.of(
+              new WriterId(in.getAuthor(), in.getWriter()),
+              in.getNumber(),
+              in.getBaseVersion(),
+              in.getBaseHash(),
+              in.getPrevious(),
+              ops);
+      assertThat(delta.ops()).isEqualTo(ops);
+      List<Op> rebased = Ops.decodeAll(entry.getRebasedList());
+      return Entry.of(delta, rebased.isEmpty() ? ops : rebased, entry.getTimeMs());
+    } catch (InvalidProtocolBufferException | MalformedException | IllegalArgumentException _) {
+      return null;
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.lattice.document.benchmark.Typing.AUTHOR;
 import static org.lattice.document.benchmark.Typing.MESSAGE;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,44 +59,72 @@ public final class DocumentBenchmark {
     }
   }
 
-  /** Many small conversations, each with a typist a few versions ahead of its acknowledgements. */
+  /** What a node or a client does for each keystroke of everyday traffic. */
   private static void keystrokes() throws Exception {
-    Typing typing = new Typing();
-    Typing.Writer writer = typing.new Writer();
-    for (int i = 0; i < 500; i++) {
-      typing.order(writer.keystroke(Math.max(1, typing.version() - 2), 500 + i));
-    }
-    List<ByteString> bytes = typing.history.stream().map(Entry::bytes).toList();
-    List<ByteString> all = Collections.nCopies(200, bytes).stream().flatMap(List::stream).toList();
-    time("Entry.parse", all.size(), () -> () -> parse(all));
+    Everyday traffic = new Everyday();
+    List<ByteString> entries = traffic.entries;
+    List<ByteString> deltas = parse(entries).stream().map(entry -> entry.delta().bytes()).toList();
+    time("Entry.parse", entries.size(), () -> each(entries, (_, entry) -> Entry.parse(entry)));
     time(
-        "Entry.hashAfter",
-        all.size(),
+        "host: parse and order",
+        deltas.size(),
         () -> {
-          List<Entry> entries = parse(all);
-          return () -> {
-            ByteString hash = Conversation.firstHash(Typing.ID);
-            for (Entry entry : entries) {
-              hash = entry.hashAfter(hash);
-            }
-            return hash;
-          };
+          List<Conversation> all = traffic.savedBefore.stream().map(Conversation::load).toList();
+          return each(deltas, (turn, delta) -> all.get(turn).order(Delta.parse(delta), 1L << 40));
         });
-    for (boolean asHost : new boolean[] {false, true}) {
-      time(
-          asHost ? "order, small conversation" : "replay, small conversation",
-          all.size(),
-          () -> {
-            List<Entry> entries = parse(all);
-            return () -> {
-              for (int i = 0; i < entries.size(); i += bytes.size()) {
-                Conversation empty = Conversation.empty(Typing.ID);
-                sink = apply(empty, entries.subList(i, i + bytes.size()), asHost);
-              }
-              return entries;
-            };
-          });
-    }
+    time(
+        "follower: parse, chain and replay",
+        entries.size(),
+        () -> {
+          List<Conversation> all = traffic.savedBefore.stream().map(Conversation::load).toList();
+          return each(
+              entries,
+              (turn, bytes) -> {
+                Entry entry = Entry.parse(bytes);
+                ByteString hash = entry.hashAfter(all.get(turn).hash());
+                all.get(turn).replay(entry);
+                return hash;
+              });
+        });
+    List<Entry> parsed = parse(entries);
+    time(
+        "client: applyRemote",
+        entries.size(),
+        () -> {
+          List<LocalConversation> all = new ArrayList<>();
+          for (ByteString content : traffic.contentBefore) {
+            all.add(LocalConversation.load(AUTHOR, content));
+          }
+          return each(
+              parsed,
+              (turn, entry) -> {
+                all.get(turn).applyRemote(AUTHOR, 0, entry.ops());
+                return all;
+              });
+        });
+    List<Conversation> after =
+        Collections.nCopies(10, traffic.after).stream().flatMap(List::stream).toList();
+    List<ByteString> saved = after.stream().map(Conversation::save).toList();
+    time("save after 200 keystrokes", after.size(), () -> each(after, (_, one) -> one.save()));
+    time("load", saved.size(), () -> each(saved, (_, one) -> Conversation.load(one)));
+    time(
+        "load and content",
+        saved.size(),
+        () -> each(saved, (_, one) -> Conversation.load(one).content()));
+  }
+
+  private interface Turn<T> {
+    Object take(int conversation, T input) throws Exception;
+  }
+
+  private static <T> Callable<?> each(List<T> inputs, Turn<T> turn) {
+    return () -> {
+      Object last = inputs;
+      for (int i = 0; i < inputs.size(); i++) {
+        last = turn.take(i % Everyday.CONVERSATIONS, inputs.get(i));
+      }
+      return last;
+    };
   }
 
   /** 300 writers, each at its own place in one message. */
@@ -140,7 +169,7 @@ public final class DocumentBenchmark {
         () -> {
           Conversation conversation = Conversation.load(saved);
           List<Entry> entries = parse(bytes);
-          return () -> apply(conversation, entries, false);
+          return () -> replay(conversation, entries);
         });
   }
 
@@ -226,30 +255,32 @@ public final class DocumentBenchmark {
     return entries;
   }
 
-  private static Conversation apply(Conversation conversation, List<Entry> entries, boolean asHost)
+  private static Conversation replay(Conversation conversation, List<Entry> entries)
       throws Exception {
     for (Entry entry : entries) {
-      if (asHost) {
-        conversation.order(entry.delta(), entry.timeMillis());
-      } else {
-        conversation.replay(entry);
-      }
+      conversation.replay(entry);
     }
     return conversation;
   }
 
-  /** Times the work that {@code prepare} returns. */
+  /** Times the work that {@code prepare} returns, and counts what its last run allocates. */
   private static void time(String name, int operations, Callable<Callable<?>> prepare)
       throws Exception {
+    ThreadMXBean thread = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long[] nanos = new long[RUNS];
+    long bytes = 0;
     for (int run = 0; run < RUNS; run++) {
       Callable<?> work = prepare.call();
-      long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      long startBytes = thread.getCurrentThreadAllocatedBytes();
+      long start = thread.getCurrentThreadCpuTime();
       sink = work.call();
-      nanos[run] = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+      nanos[run] = thread.getCurrentThreadCpuTime() - start;
+      bytes = thread.getCurrentThreadAllocatedBytes() - startBytes;
     }
     Arrays.sort(nanos);
-    System.out.printf("%-62s %,14.2f us%n", name, nanos[RUNS / 2] / 1e3 / operations);
+    System.out.printf(
+        "%-62s %,14.2f us %,12d B allocated%n",
+        name, nanos[RUNS / 2] / 1e3 / operations, bytes / operations);
   }
 
   private static void heapOf(String name, int copies, Callable<?> create, long weight)
