@@ -33,8 +33,13 @@ final class CanonicalReader {
   private int limit;
 
   CanonicalReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  CanonicalReader(byte[] bytes, int from, int to) {
     this.bytes = bytes;
-    this.limit = bytes.length;
+    this.at = from;
+    this.limit = to;
   }
 
   byte[] array() {

@@ -20,6 +20,7 @@ public final class Delta {
   private final int end;
   private final int baseHashEnd;
   private final int opsStart;
+  private final int numberEnd;
 
   private final WriterId writer;
   private final long number;
@@ -42,6 +43,7 @@ public final class Delta {
             in.text(DocumentProto.Delta.AUTHOR_FIELD_NUMBER),
             in.integer(DocumentProto.Delta.WRITER_FIELD_NUMBER));
     number = in.integer(DocumentProto.Delta.NUMBER_FIELD_NUMBER);
+    numberEnd = in.position();
     baseVersion = in.integer(DocumentProto.Delta.BASE_VERSION_FIELD_NUMBER);
     int baseHashBytes = in.skip(DocumentProto.Delta.BASE_HASH_FIELD_NUMBER);
     baseHashEnd = in.position();
@@ -67,11 +69,6 @@ public final class Delta {
     } catch (IllegalArgumentException e) {
       throw new MalformedException("delta", e);
     }
-  }
-
-  /** The same as {@link #parse}. */
-  public static Delta parseAgain(ByteString bytes) throws MalformedException {
-    return parse(bytes);
   }
 
   /**
@@ -129,6 +126,19 @@ public final class Delta {
   boolean follows(byte[] link) {
     return number == 1
         || Arrays.equals(array, opsStart - LINK_BYTES, opsStart, link, 0, LINK_BYTES);
+  }
+
+  /** The size of the author, writer and number, which come first. */
+  int nameBytes() {
+    return numberEnd - start;
+  }
+
+  int opsBytes() {
+    return end - opsStart;
+  }
+
+  int size() {
+    return end - start;
   }
 
   public List<Op> ops() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +13,9 @@ import org.lattice.document.proto.DocumentProto;
 
 /** One version of a history: a delta as submitted, what it became, and when. Immutable. */
 public final class Entry {
+  private static final int CHANGE_TIME_FIELD = 4;
+  private static final int CHANGE_OPS_FIELD = 5;
+
   private final Delta delta;
   private final List<Op> ops;
   private final long timeMillis;
@@ -51,11 +55,6 @@ public final class Entry {
     } catch (IllegalArgumentException e) {
       throw new MalformedException("entry", e);
     }
-  }
-
-  /** The same as {@link #parse}. */
-  public static Entry parseAgain(ByteString bytes) throws MalformedException {
-    return parse(bytes);
   }
 
   /** Encodes an entry without checking its rebase. Hosts call {@link Conversation#order}. */
@@ -110,6 +109,50 @@ public final class Entry {
 
   public ByteString bytes() {
     return bytes;
+  }
+
+  /** How many bytes {@link #writeChange} writes. */
+  public int changeBytes() {
+    return delta.nameBytes() + timeBytes() + opsEnd() - opsStart();
+  }
+
+  /**
+   * Writes the entry as clients need it, in the fields of {@code lattice.client.Change}. They are
+   * copied from the entry's bytes, so nothing is encoded again.
+   */
+  public void writeChange(CodedOutputStream out) throws IOException {
+    out.writeRawBytes(array, deltaStart(), delta.nameBytes());
+    if (timeMillis != 0) {
+      out.writeUInt64(CHANGE_TIME_FIELD, timeMillis);
+    }
+    CanonicalReader in = new CanonicalReader(array, opsStart(), opsEnd());
+    int field =
+        isRebased()
+            ? DocumentProto.Entry.REBASED_FIELD_NUMBER
+            : DocumentProto.Delta.OPS_FIELD_NUMBER;
+    for (int length; (length = in.skip(field)) > 0; ) {
+      out.writeByteArray(CHANGE_OPS_FIELD, array, in.position() - length, length);
+    }
+  }
+
+  private int deltaStart() {
+    return 1 + CodedOutputStream.computeUInt32SizeNoTag(delta.size());
+  }
+
+  private boolean isRebased() {
+    return deltaStart() + delta.size() < opsEnd();
+  }
+
+  private int opsStart() {
+    return deltaStart() + delta.size() - (isRebased() ? 0 : delta.opsBytes());
+  }
+
+  private int opsEnd() {
+    return array.length - timeBytes();
+  }
+
+  private int timeBytes() {
+    return timeMillis == 0 ? 0 : 1 + CodedOutputStream.computeUInt64SizeNoTag(timeMillis);
   }
 
   /** The history hash at this entry's version. */

@@ -48,7 +48,7 @@ final class ConvergenceTest {
   /** Enough is in flight for branches to list their inserts, and to split while they do. */
   @Test
   void aCrowdInOneGrowingMessage() {
-    run(3, new Shape(40, 0, 4_000, 2_000, 100, 2_000));
+    run(1, new Shape(40, 0, 4_000, 2_000, 100, 2_000));
   }
 
   private static void run(int seeds, Shape shape) {

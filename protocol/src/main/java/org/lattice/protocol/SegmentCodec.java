@@ -93,18 +93,10 @@ final class SegmentCodec {
   }
 
   static Segment decodeAgain(ByteString bytes) {
-    return again(() -> decode(bytes, Entry::parseAgain));
+    return again(() -> decode(bytes));
   }
 
   static Segment decode(ByteString bytes) throws BadHistoryException {
-    return decode(bytes, Entry::parse);
-  }
-
-  private interface EntryParser {
-    Entry parse(ByteString bytes) throws MalformedException;
-  }
-
-  private static Segment decode(ByteString bytes, EntryParser parser) throws BadHistoryException {
     try {
       FederationProto.Segment in = FederationProto.Segment.parseFrom(bytes);
       ByteString body = in.hasZstdRun() ? in.getZstdRun() : in.getRun();
@@ -128,7 +120,7 @@ final class SegmentCodec {
         if (!signed.getUnknownFields().isEmpty()) {
           throw new BadHistoryException("a segment's entry has unknown fields");
         }
-        Entry entry = parser.parse(signed.getEntry());
+        Entry entry = Entry.parse(signed.getEntry());
         hash = entry.hashAfter(hash);
         versions.add(
             new Version(

@@ -41,7 +41,7 @@ public final class Stored {
 
   public static Delta delta(ByteString bytes) {
     try {
-      return Delta.parseAgain(bytes);
+      return Delta.parse(bytes);
     } catch (MalformedException e) {
       throw new IllegalStateException(e);
     }

@@ -1,12 +1,20 @@
 package org.lattice.domain.session;
 
+import static com.google.protobuf.CodedOutputStream.computeBytesSize;
+import static com.google.protobuf.CodedOutputStream.computeStringSize;
+import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
+import static com.google.protobuf.CodedOutputStream.computeUInt64Size;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
-import org.lattice.document.Delta;
-import org.lattice.document.Op;
-import org.lattice.document.Ops;
+import org.lattice.document.Entry;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Version;
-import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Update;
@@ -22,30 +30,51 @@ public final class Messages {
     return ServerFrame.newBuilder().addMessages(message).build().toByteString();
   }
 
+  /** Written by hand, since each change is mostly a copy of its entry's bytes. */
   static ByteString encodeUpdate(String conversation, List<Version> versions) {
-    return encode(ServerMessage.newBuilder().setUpdate(update(conversation, versions)));
+    Version last = versions.getLast();
+    int updateBytes =
+        computeStringSize(Update.CONVERSATION_FIELD_NUMBER, conversation)
+            + computeUInt64Size(Update.VERSION_FIELD_NUMBER, last.number())
+            + computeBytesSize(Update.HASH_FIELD_NUMBER, last.hash());
+    for (int i = 0; i < versions.size(); i++) {
+      updateBytes += fieldBytes(versions.get(i).entry().changeBytes());
+    }
+    byte[] frame = new byte[fieldBytes(fieldBytes(updateBytes))];
+    CodedOutputStream out = CodedOutputStream.newInstance(frame);
+    try {
+      startField(out, ServerFrame.MESSAGES_FIELD_NUMBER, fieldBytes(updateBytes));
+      startField(out, ServerMessage.UPDATE_FIELD_NUMBER, updateBytes);
+      out.writeString(Update.CONVERSATION_FIELD_NUMBER, conversation);
+      out.writeUInt64(Update.VERSION_FIELD_NUMBER, last.number());
+      out.writeBytes(Update.HASH_FIELD_NUMBER, last.hash());
+      for (int i = 0; i < versions.size(); i++) {
+        Entry entry = versions.get(i).entry();
+        startField(out, Update.CHANGES_FIELD_NUMBER, entry.changeBytes());
+        entry.writeChange(out);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("an update's size was miscounted", e);
+    }
+    out.checkNoSpaceLeft();
+    return UnsafeByteOperations.unsafeWrap(frame);
+  }
+
+  /** With its one-byte tag and its length. */
+  private static int fieldBytes(int contentBytes) {
+    return 1 + computeUInt32SizeNoTag(contentBytes) + contentBytes;
+  }
+
+  private static void startField(CodedOutputStream out, int field, int contentBytes)
+      throws IOException {
+    out.writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    out.writeUInt32NoTag(contentBytes);
   }
 
   /** Consecutive versions, as clients need them. */
   public static Update update(String conversation, List<Version> versions) {
-    Update.Builder update =
-        Update.newBuilder()
-            .setConversation(conversation)
-            .setVersion(versions.getLast().number())
-            .setHash(versions.getLast().hash());
-    for (Version version : versions) {
-      Delta delta = version.entry().delta();
-      Change.Builder change =
-          Change.newBuilder()
-              .setAuthor(delta.writer().author())
-              .setWriter(delta.writer().id())
-              .setNumber(delta.number())
-              .setTimeMs(version.entry().timeMillis());
-      for (Op op : version.entry().ops()) {
-        change.addOps(Ops.encode(op));
-      }
-      update.addChanges(change);
-    }
-    return update.build();
+    return Stored.parse(ServerFrame.parser(), encodeUpdate(conversation, versions).toByteArray())
+        .getMessages(0)
+        .getUpdate();
   }
 }
