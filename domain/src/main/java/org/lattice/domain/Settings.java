@@ -23,7 +23,7 @@ public record Settings(
     long cacheBytes) {
 
   public static Settings of(String domain, int node, List<String> nodeUrls) {
-    return new Settings(domain, node, List.copyOf(nodeUrls), 6 * MILLI, 5 * SECOND, 256 << 20);
+    return new Settings(domain, node, List.copyOf(nodeUrls), 5 * MILLI, 5 * SECOND, 256 << 20);
   }
 
   public Settings withRoundNanos(long nanos) {

@@ -44,7 +44,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tasksAnnounced = new AtomicBoolean();
   private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Runnable endTurn = this::endTurn;
   private volatile boolean stopped;
+  private boolean inTurn;
+  private long turnStartNanos;
+  private long busyNanos;
 
   public NettyLoop(String threadName, Consumer<Throwable> fatal) {
     this.group = Transport.newGroup(threadName, 1);
@@ -77,6 +81,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long busyNanos() {
+    return busyNanos;
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }
@@ -106,6 +115,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     if (stopped) {
       return;
     }
+    startTurn();
     try {
       logic.run();
     } catch (StorageException abandoned) {
@@ -122,9 +132,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     if (stopped) {
       return;
     }
-    if (endOfTurn.isEmpty()) {
-      eventLoop.executeAfterEventLoopIteration(this::endTurn);
-    }
+    startTurn();
     endOfTurn.add(flush);
   }
 
@@ -166,9 +174,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
+  private void startTurn() {
+    if (!inTurn) {
+      inTurn = true;
+      turnStartNanos = nanos();
+      eventLoop.executeAfterEventLoopIteration(endTurn);
+    }
+  }
+
   private void endTurn() {
     for (Runnable flush = endOfTurn.poll(); flush != null; flush = endOfTurn.poll()) {
       guard(flush);
     }
+    inTurn = false;
+    busyNanos += nanos() - turnStartNanos;
   }
 }

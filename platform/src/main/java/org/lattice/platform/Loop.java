@@ -15,6 +15,11 @@ public interface Loop {
   /** The wall clock, which may jump. */
   long wallMillis();
 
+  /** How long the thread has had work, in all. Simulated work takes no time. */
+  default long busyNanos() {
+    return 0;
+  }
+
   /** Runs a task after the input that is already being handled. */
   void execute(Runnable task);
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lattice.protocol.proto.FederationProto.SignedEntry;
+import org.lattice.protocol.SegmentParts.Signed;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -70,13 +70,13 @@ public final class Segment {
       parts.forEach(part -> all.addAll(part.versions()));
       return new Segment(first.conversation, first.outline.afterHash(), all, head);
     }
-    List<SignedEntry> entries = new ArrayList<>();
+    List<Signed> entries = new ArrayList<>();
     parts.forEach(part -> entries.addAll(SegmentCodec.entries(part.bytes())));
     Outline outline = parts.stream().map(Segment::outline).reduce(Outline::then).orElseThrow();
     return new Segment(
         first.conversation,
         outline,
-        SegmentCodec.encode(first.conversation, outline, entries, head));
+        SegmentCodec.encode(first.conversation, outline, entries, SegmentCodec.bytes(head)));
   }
 
   /** Whether a segment this large should end. It keeps every step of work near a millisecond. */
@@ -113,7 +113,10 @@ public final class Segment {
 
   /** The history hash at a version from {@link #after} to {@link #end}. */
   public ByteString hashAt(long version) {
-    return version == after() ? outline.afterHash() : versions().get(offset(version) - 1).hash();
+    if (version == after()) {
+      return outline.afterHash();
+    }
+    return version == end() ? endHash() : versions().get(offset(version) - 1).hash();
   }
 
   public List<Version> versions() {
@@ -149,7 +152,16 @@ public final class Segment {
   }
 
   public Segment signed(Proof proof) {
-    return new Segment(conversation, outline.afterHash(), versions(), proof);
+    return versions == null
+        ? new Segment(conversation, outline, SegmentCodec.withHead(bytes(), proof))
+        : new Segment(conversation, outline.afterHash(), versions, proof);
+  }
+
+  /** Keeps only the bytes. A decoded entry is some thirty objects for the collector to move. */
+  public void forgetDecoded() {
+    encoded = bytes();
+    versions = null;
+    head = null;
   }
 
   /** The part after a version that lies before the end. */
@@ -182,7 +194,9 @@ public final class Segment {
 
   public ByteString bytes() {
     if (encoded == null) {
-      encoded = SegmentCodec.encode(conversation, outline, SegmentCodec.entries(versions()), head);
+      encoded =
+          SegmentCodec.encode(
+              conversation, outline, SegmentCodec.entries(versions()), SegmentCodec.bytes(head));
     }
     return encoded;
   }

@@ -5,21 +5,19 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Entry;
 import org.lattice.document.Limits;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
-import org.lattice.protocol.proto.FederationProto;
-import org.lattice.protocol.proto.FederationProto.Run;
-import org.lattice.protocol.proto.FederationProto.SignedEntry;
+import org.lattice.protocol.SegmentParts.Signed;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /** A segment's bytes. */
@@ -43,53 +41,57 @@ final class SegmentCodec {
 
   private SegmentCodec() {}
 
-  /** Keeps only the last proof of each writer, which covers the others. */
+  /** Keeps only the last proof of each writer, which covers the others. It changes the list. */
   static ByteString encode(
-      String conversation, Outline outline, List<SignedEntry> entries, @Nullable Proof head) {
-    SignedEntry[] kept = entries.toArray(SignedEntry[]::new);
-    Set<ByteString> vouched = new HashSet<>();
-    for (int i = kept.length - 1; i >= 0 && kept.length > 1; i--) {
-      if (kept[i].hasProof() && !vouched.add(Entry.writerBytes(kept[i].getEntry()))) {
-        kept[i] = SignedEntry.newBuilder().setEntry(kept[i].getEntry()).build();
-      }
+      String conversation, Outline outline, List<Signed> entries, ByteString head) {
+    if (entries.size() > 1) {
+      dropCoveredProofs(entries);
     }
-    byte[] run = Run.newBuilder().addAllEntries(Arrays.asList(kept)).build().toByteArray();
-    FederationProto.Segment.Builder out =
-        FederationProto.Segment.newBuilder()
-            .setConversation(conversation)
-            .setAfter(outline.after())
-            .setAfterHash(outline.afterHash());
-    byte[] compressed = run.length >= COMPRESS_FROM_BYTES ? COMPRESSOR.get().compress(run) : run;
-    if (compressed.length < run.length && run.length <= (long) MAX_EXPANSION * compressed.length) {
-      out.setZstdRun(UnsafeByteOperations.unsafeWrap(compressed));
-    } else {
-      out.setRun(UnsafeByteOperations.unsafeWrap(run));
-    }
-    if (head != null) {
-      out.setHead(head);
-    }
-    return out.build().toByteString();
+    byte[] run = SegmentParts.writeRun(entries);
+    byte[] packed = run.length >= COMPRESS_FROM_BYTES ? COMPRESSOR.get().compress(run) : run;
+    boolean compressed =
+        packed.length < run.length && run.length <= (long) MAX_EXPANSION * packed.length;
+    ByteString body = UnsafeByteOperations.unsafeWrap(compressed ? packed : run);
+    return new SegmentParts(
+            conversation, outline.after(), outline.afterHash(), body, compressed, head)
+        .write();
   }
 
-  static List<SignedEntry> entries(List<Version> versions) {
-    List<SignedEntry> entries = new ArrayList<>(versions.size());
+  private static void dropCoveredProofs(List<Signed> entries) {
+    Set<ByteString> vouched = new HashSet<>();
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      Signed signed = entries.get(i);
+      if (!signed.proof().isEmpty() && !vouched.add(Entry.writerBytes(signed.entry()))) {
+        entries.set(i, new Signed(signed.entry(), ByteString.EMPTY));
+      }
+    }
+  }
+
+  static List<Signed> entries(List<Version> versions) {
+    List<Signed> entries = new ArrayList<>(versions.size());
     for (Version version : versions) {
-      SignedEntry.Builder entry = SignedEntry.newBuilder().setEntry(version.entry().bytes());
-      Proof proof = version.proof();
-      entries.add((proof == null ? entry : entry.setProof(proof)).build());
+      entries.add(new Signed(version.entry().bytes(), bytes(version.proof())));
     }
     return entries;
   }
 
   /** Of bytes that were decoded before. */
-  static List<SignedEntry> entries(ByteString bytes) {
-    return again(() -> run(FederationProto.Segment.parseFrom(bytes)).getEntriesList());
+  static List<Signed> entries(ByteString bytes) {
+    return again(() -> run(SegmentParts.read(bytes)));
   }
 
   /** Of bytes that were decoded before. */
   static @Nullable Proof head(ByteString bytes) {
-    FederationProto.Segment in = again(() -> FederationProto.Segment.parseFrom(bytes));
-    return in.hasHead() ? in.getHead() : null;
+    return again(() -> Optional.ofNullable(proof(SegmentParts.read(bytes).head()))).orElse(null);
+  }
+
+  /** Of bytes that were decoded before. */
+  static ByteString withHead(ByteString bytes, Proof head) {
+    return again(() -> SegmentParts.read(bytes)).withHead(head.toByteString()).write();
+  }
+
+  static ByteString bytes(@Nullable Proof proof) {
+    return proof == null ? ByteString.EMPTY : proof.toByteString();
   }
 
   static Segment decodeAgain(ByteString bytes) {
@@ -98,67 +100,57 @@ final class SegmentCodec {
 
   static Segment decode(ByteString bytes) throws BadHistoryException {
     try {
-      FederationProto.Segment in = FederationProto.Segment.parseFrom(bytes);
-      ByteString body = in.hasZstdRun() ? in.getZstdRun() : in.getRun();
-      if (!Names.isConversation(in.getConversation())
-          || in.getAfter() < 0
-          || in.getAfter() > Limits.VERSIONS
-          || in.getAfterHash().size() != HASH_BYTES
-          || body.size() > MAX_RUN_BYTES
-          || bytes.size() - body.size() > MAX_HEADER_BYTES) {
+      SegmentParts in = SegmentParts.read(bytes);
+      if (!Names.isConversation(in.conversation())
+          || in.after() < 0
+          || in.after() > Limits.VERSIONS
+          || in.afterHash().size() != HASH_BYTES
+          || in.body().size() > MAX_RUN_BYTES
+          || bytes.size() - in.body().size() > MAX_HEADER_BYTES) {
         throw new BadHistoryException("a segment has a bad name, version or size");
       }
-      Run run = run(in);
-      int count = run.getEntriesCount();
-      if (count == 0 || count > MAX_ENTRIES) {
-        throw new BadHistoryException("a segment has " + count + " entries");
+      List<Signed> run = run(in);
+      if (run.isEmpty()) {
+        throw new BadHistoryException("a segment has 0 entries");
       }
-      List<Version> versions = new ArrayList<>(count);
-      long number = in.getAfter();
-      ByteString hash = in.getAfterHash();
-      for (SignedEntry signed : run.getEntriesList()) {
-        if (!signed.getUnknownFields().isEmpty()) {
-          throw new BadHistoryException("a segment's entry has unknown fields");
-        }
-        Entry entry = Entry.parse(signed.getEntry());
+      List<Version> versions = new ArrayList<>(run.size());
+      long number = in.after();
+      ByteString hash = in.afterHash();
+      for (Signed signed : run) {
+        Entry entry = Entry.parse(signed.entry());
         hash = entry.hashAfter(hash);
-        versions.add(
-            new Version(
-                ++number, entry, hash, signed.hasProof() ? bounded(signed.getProof()) : null));
+        versions.add(new Version(++number, entry, hash, proof(signed.proof())));
       }
-      return new Segment(
-          in.getConversation(),
-          in.getAfterHash(),
-          versions,
-          in.hasHead() ? bounded(in.getHead()) : null);
-    } catch (InvalidProtocolBufferException | MalformedException | ZstdException e) {
+      return new Segment(in.conversation(), in.afterHash(), versions, proof(in.head()));
+    } catch (IOException | MalformedException | ZstdException e) {
       throw new BadHistoryException("a segment cannot be read: " + e.getMessage());
     }
   }
 
   private interface Reading<T> {
-    T read() throws BadHistoryException, InvalidProtocolBufferException;
+    T read() throws BadHistoryException, IOException;
   }
 
   private static <T> T again(Reading<T> reading) {
     try {
       return reading.read();
-    } catch (BadHistoryException | InvalidProtocolBufferException e) {
+    } catch (BadHistoryException | IOException e) {
       throw new IllegalStateException("a segment that was read before cannot be read again", e);
     }
   }
 
-  private static Run run(FederationProto.Segment in)
-      throws BadHistoryException, InvalidProtocolBufferException {
-    return in.hasZstdRun() ? Run.parseFrom(inflate(in.getZstdRun())) : Run.parseFrom(in.getRun());
+  private static List<Signed> run(SegmentParts in) throws BadHistoryException, IOException {
+    ByteString run =
+        in.compressed() ? UnsafeByteOperations.unsafeWrap(inflate(in.body())) : in.body();
+    return SegmentParts.readRun(run, MAX_ENTRIES);
   }
 
   /** Segments are joined before their proofs are checked, and the result must still be readable. */
-  private static Proof bounded(Proof proof) throws BadHistoryException {
-    if (proof.getSerializedSize() > MAX_PROOF_BYTES) {
+  private static @Nullable Proof proof(ByteString bytes) throws BadHistoryException, IOException {
+    if (bytes.size() > MAX_PROOF_BYTES) {
       throw new BadHistoryException("a segment has an oversized signature");
     }
-    return proof;
+    return bytes.isEmpty() ? null : Proof.parseFrom(bytes);
   }
 
   private static byte[] inflate(ByteString compressed) throws BadHistoryException {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.crypto.Hashes;
@@ -26,7 +27,8 @@ public final class MerkleTree {
   /** From the hashed leaves up to the root. */
   private final List<byte[][]> levels = new ArrayList<>();
 
-  MerkleTree(List<ByteString> leaves) {
+  /** Of one or more 32-byte leaves. */
+  public MerkleTree(List<ByteString> leaves) {
     MessageDigest digest = Hashes.sha256();
     byte[][] level = new byte[leaves.size()][];
     int next = 0;
@@ -34,6 +36,18 @@ public final class MerkleTree {
       checkArgument(leaf.size() == Hashes.BYTES, "a leaf has %s bytes, not 32", leaf.size());
       level[next++] = hashLeaf(digest, leaf);
     }
+    grow(digest, level);
+  }
+
+  /** A tree whose lowest nodes are the roots of others. */
+  MerkleTree(MerkleTree... subtrees) {
+    byte[][] level = new byte[subtrees.length][];
+    Arrays.setAll(level, i -> subtrees[i].root());
+    grow(Hashes.sha256(), level);
+  }
+
+  private void grow(MessageDigest digest, byte[][] lowest) {
+    byte[][] level = lowest;
     levels.add(level);
     while (level.length > 1) {
       byte[][] above = new byte[(level.length + 1) / 2][];
@@ -45,23 +59,19 @@ public final class MerkleTree {
     }
   }
 
-  /** Rebuilds what {@link Keyring#sign} returned for these leaves. */
-  public static List<Proof> proofs(
-      List<ByteString> leaves, ByteString signerId, ByteString signature) {
-    return new MerkleTree(leaves).proofs(signerId, signature);
-  }
-
-  List<Proof> proofs(ByteString signerId, ByteString signature) {
+  /** A proof for each leaf, given the stem: the signature, and the way to it from this root. */
+  public List<Proof> proofs(Proof stem) {
     int count = levels.getFirst().length;
     List<Proof> proofs = new ArrayList<>(count);
     for (int leaf = 0; leaf < count; leaf++) {
-      proofs.add(path(leaf).setSigner(signerId).setSignature(signature).build());
+      proofs.add(proof(leaf, stem));
     }
     return proofs;
   }
 
-  private Proof.Builder path(int leaf) {
-    byte[] siblings = new byte[(levels.size() - 1) * Hashes.BYTES];
+  private Proof proof(int leaf, Proof stem) {
+    ByteString above = stem.getSiblings();
+    byte[] siblings = new byte[(levels.size() - 1) * Hashes.BYTES + above.size()];
     int depth = 0;
     int turns = 0;
     int index = leaf;
@@ -73,9 +83,17 @@ public final class MerkleTree {
       }
       index /= 2;
     }
+    above.copyTo(siblings, depth * Hashes.BYTES);
+    // Stray high bits would drop out of a deep leaf's proof, and spoil only a shallow one's.
+    int turnsAbove =
+        stem.getTurns() & ((1 << Math.min(MAX_DEPTH, above.size() / Hashes.BYTES)) - 1);
     return Proof.newBuilder()
-        .setTurns(turns)
-        .setSiblings(UnsafeByteOperations.unsafeWrap(siblings, 0, depth * Hashes.BYTES));
+        .setSigner(stem.getSigner())
+        .setSignature(stem.getSignature())
+        .setTurns(turns | turnsAbove << depth)
+        .setSiblings(
+            UnsafeByteOperations.unsafeWrap(siblings, 0, depth * Hashes.BYTES + above.size()))
+        .build();
   }
 
   byte[] root() {
@@ -83,7 +101,7 @@ public final class MerkleTree {
   }
 
   /** The root that the proof leads to from the leaf; null if either is malformed. */
-  static byte @Nullable [] climb(MessageDigest digest, ByteString leaf, Proof proof) {
+  static byte @Nullable [] climb(ByteString leaf, Proof proof) {
     ByteString siblings = proof.getSiblings();
     int depth = siblings.size() / Hashes.BYTES;
     if (leaf.size() != Hashes.BYTES
@@ -92,6 +110,7 @@ public final class MerkleTree {
         || proof.getTurns() >>> depth != 0) {
       return null;
     }
+    MessageDigest digest = Hashes.sha256();
     byte[] hash = hashLeaf(digest, leaf);
     for (int i = 0; i < depth; i++) {
       byte[] sibling = siblings.substring(i * Hashes.BYTES, (i + 1) * Hashes.BYTES).toByteArray();

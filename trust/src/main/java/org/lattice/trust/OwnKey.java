@@ -58,8 +58,21 @@ public final class OwnKey {
       return List.of();
     }
     var tree = new MerkleTree(leaves);
+    return tree.proofs(signRoot(tree));
+  }
+
+  /** One signature, and for each tree the stem that {@link MerkleTree#proofs} takes. */
+  public List<Proof> signTogether(List<MerkleTree> trees) {
+    var top = new MerkleTree(trees.toArray(MerkleTree[]::new));
+    return top.proofs(signRoot(top));
+  }
+
+  private Proof signRoot(MerkleTree tree) {
     byte[] signature = signing.sign(MerkleTree.signedMessage(signer.id(), tree.root()));
-    return tree.proofs(signer.id(), ByteString.copyFrom(signature));
+    return Proof.newBuilder()
+        .setSigner(signer.id())
+        .setSignature(ByteString.copyFrom(signature))
+        .build();
   }
 
   byte[] sharedSecret(Signer peer) throws GeneralSecurityException {

@@ -1,10 +1,8 @@
 package org.lattice.trust;
 
 import com.google.protobuf.ByteString;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -13,8 +11,6 @@ import org.lattice.trust.proto.TrustProto.Proof;
  */
 public final class Verifier {
   private static final int REMEMBERED_ROOTS = 4096;
-
-  private final MessageDigest digest = Hashes.sha256();
 
   /** Indexed by the root's first bytes; a collision only costs another check. */
   private final @Nullable Verified[] verified = new Verified[REMEMBERED_ROOTS];
@@ -25,7 +21,7 @@ public final class Verifier {
     if (!proof.getSigner().equals(signer.id())) {
       return false;
     }
-    byte[] root = MerkleTree.climb(digest, leaf, proof);
+    byte[] root = MerkleTree.climb(leaf, proof);
     if (root == null) {
       return false;
     }

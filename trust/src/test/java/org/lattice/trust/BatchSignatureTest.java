@@ -61,10 +61,31 @@ class BatchSignatureTest {
   }
 
   @Test
-  void proofsCanBeRebuiltFromTheLeavesAndTheSignature() {
-    List<Proof> proofs = keyring.sign(leaves(11));
-    assertThat(MerkleTree.proofs(leaves(11), signer.id(), proofs.getFirst().getSignature()))
-        .isEqualTo(proofs);
+  void treesShareOneSignature() {
+    List<List<ByteString>> batches = List.of(leaves(11), leaves(1), leaves(4));
+    List<MerkleTree> trees = batches.stream().map(MerkleTree::new).toList();
+    List<Proof> stems = keyring.currentKey().signTogether(trees);
+
+    var checker = new Verifier();
+    for (int tree = 0; tree < trees.size(); tree++) {
+      List<Proof> proofs = trees.get(tree).proofs(stems.get(tree));
+      for (int leaf = 0; leaf < proofs.size(); leaf++) {
+        assertThat(checker.verify(signer, batches.get(tree).get(leaf), proofs.get(leaf))).isTrue();
+      }
+    }
+    assertThat(checker.signatureChecks()).isEqualTo(1);
+    Proof misplaced = trees.getFirst().proofs(stems.getLast()).getFirst();
+    assertThat(checker.verify(signer, leaves(1).getFirst(), misplaced)).isFalse();
+  }
+
+  /** A host checks a submission's first proof, and stores them all. */
+  @Test
+  void strayTurnsInAStemCannotSpoilOnlyTheShallowLeaves() {
+    var tree = new MerkleTree(leaves(5));
+    Proof stem = keyring.currentKey().signTogether(List.of(tree)).getFirst();
+    List<Proof> proofs = tree.proofs(stem.toBuilder().setTurns(1 << 30).build());
+
+    assertThat(proofs).isEqualTo(tree.proofs(stem));
   }
 
   @Test

@@ -1,8 +1,9 @@
 package org.lattice.domain.follow;
 
-import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,10 +16,10 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
@@ -28,6 +29,7 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Receipt;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.trust.MerkleTree;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -35,9 +37,6 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * leaves at once, while its outbox entry is still committing. A backlog leaves as paced bulk.
  */
 public final class Courier {
-  /** Every signature costs each member domain a check, so a busy link shares them. */
-  private static final long SIGNING_GAP_NANOS = 4 * MILLI;
-
   private static final int LIVE_BYTES = 16 << 10;
   private static final int KEYSTROKE_BYTES = 256;
   private static final int LIVE_RUN = 16;
@@ -50,8 +49,11 @@ public final class Courier {
   private final Office office;
   private final Link link;
   private final Map<Key, Lane> lanes = new LinkedHashMap<>();
+
+  /** The lanes' conversations. */
+  private final Multiset<String> conversations = HashMultiset.create();
+
   private final LinkedHashSet<Lane> backlog = new LinkedHashSet<>();
-  private final Batcher liveSender;
   private final Alarm retry;
   private Parcel live = new Parcel();
   private boolean bulkQueued;
@@ -76,7 +78,7 @@ public final class Courier {
   }
 
   /** Deltas that will share a signature. */
-  private final class Parcel {
+  private final class Parcel implements Signing.Batch {
     final Submission.Builder submission = Submission.newBuilder();
     final List<ByteString> leaves = new ArrayList<>();
     int bytes;
@@ -89,17 +91,34 @@ public final class Courier {
       lane.sent = delta.number();
     }
 
-    Submission.Builder signed() {
-      Proof proof = office.ledger().signers().sign(leaves).getFirst();
+    Submission.Builder submission(Proof stem) {
       link.expectReply();
-      return submission.setSigner(proof.getSigner()).setSignature(proof.getSignature());
+      return submission
+          .setSigner(stem.getSigner())
+          .setSignature(stem.getSignature())
+          .setTurns(stem.getTurns())
+          .setSiblings(stem.getSiblings());
+    }
+
+    @Override
+    public List<ByteString> leaves() {
+      return leaves;
+    }
+
+    /** The live parcel leaves, in one frame with the round's push if there is one. */
+    @Override
+    public void signed(MerkleTree tree, Proof stem) {
+      if (link.out().hasSubmission()) {
+        link.flush();
+      }
+      link.out().setSubmission(submission(stem));
+      live = new Parcel();
     }
   }
 
   public Courier(Office office, Link link) {
     this.office = office;
     this.link = link;
-    this.liveSender = new Batcher(office.loop(), SIGNING_GAP_NANOS, this::sendLive);
     this.retry = new Alarm(office.loop(), this::retry);
   }
 
@@ -113,8 +132,7 @@ public final class Courier {
     if (!link.reachable()) {
       link.expectReply();
     } else if (next && live.bytes + delta.bytes().size() <= LIVE_BYTES) {
-      live.add(lane, delta);
-      liveSender.request();
+      sendLive(lane, delta);
     } else {
       // It joins a backlog, which must shrink faster than it grows, however low the pace falls.
       link.earn(3 * Math.min(delta.bytes().size(), KEYSTROKE_BYTES));
@@ -129,8 +147,8 @@ public final class Courier {
   }
 
   public void appended(Book book, Segment segment) {
-    if (lanes.isEmpty()) {
-      return;
+    if (!conversations.contains(book.id())) {
+      return; // Most history answers nobody here, and need not be decoded.
     }
     for (Version version : segment.versions()) {
       Key key = new Key(book.id(), version.writer());
@@ -142,7 +160,7 @@ public final class Courier {
       long last = book.outbox().lastNumber(key.writer());
       progress(lane, number);
       if (last == 0 && lane.sent == number) {
-        lanes.remove(key);
+        remove(lane);
       } else if (last > lane.sent) {
         send(lane);
       }
@@ -217,7 +235,17 @@ public final class Courier {
   private Lane lane(String conversation, WriterId writer) {
     retry.within(link.timeoutNanos());
     return lanes.computeIfAbsent(
-        new Key(conversation, writer), key -> new Lane(key, office.loop().nanos()));
+        new Key(conversation, writer),
+        key -> {
+          conversations.add(conversation);
+          return new Lane(key, office.loop().nanos());
+        });
+  }
+
+  private void remove(Lane lane) {
+    if (lanes.remove(lane.key, lane)) {
+      conversations.remove(lane.key.conversation());
+    }
   }
 
   private void progress(Lane lane, long number) {
@@ -239,8 +267,7 @@ public final class Courier {
     List<Delta> unsent = unsent(lane, LIVE_RUN + 1);
     int bytes = unsent.stream().mapToInt(delta -> delta.bytes().size()).sum();
     if (unsent.size() <= LIVE_RUN && live.bytes + bytes <= LIVE_BYTES) {
-      unsent.forEach(delta -> live.add(lane, delta));
-      liveSender.request();
+      unsent.forEach(delta -> sendLive(lane, delta));
     } else {
       backlog.add(lane);
       if (!bulkQueued) {
@@ -266,12 +293,11 @@ public final class Courier {
     return unsent;
   }
 
-  private void sendLive() {
-    if (!live.leaves.isEmpty()) {
-      link.out().setSubmission(live.signed());
-      link.flush();
-      live = new Parcel();
+  private void sendLive(Lane lane, Delta delta) {
+    if (live.leaves.isEmpty()) {
+      office.signing().soon(live);
     }
+    live.add(lane, delta);
   }
 
   private boolean sendSlice(int frameBytes) {
@@ -291,7 +317,8 @@ public final class Courier {
       lane.waitingSinceNanos = office.loop().nanos();
     }
     if (!parcel.leaves.isEmpty()) {
-      link.sendBulk(Packet.newBuilder().setSubmission(parcel.signed()));
+      Proof stem = office.ledger().signers().signAlone(new MerkleTree(parcel.leaves));
+      link.sendBulk(Packet.newBuilder().setSubmission(parcel.submission(stem)));
     }
     return !backlog.isEmpty();
   }
@@ -316,7 +343,7 @@ public final class Courier {
 
   private void rewind(Lane lane) {
     if (outbox(lane).isEmpty()) {
-      lanes.remove(lane.key);
+      remove(lane);
       return;
     }
     lane.sent = 0;

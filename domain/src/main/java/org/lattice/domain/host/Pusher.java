@@ -3,6 +3,7 @@ package org.lattice.domain.host;
 import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,14 +15,17 @@ import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
 import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.protocol.proto.FederationProto.Push;
+import org.lattice.trust.MerkleTree;
+import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Sends committed entries to their conversations' members: one signature for each round, and one
@@ -30,7 +34,7 @@ import org.lattice.protocol.proto.FederationProto.Push;
  * <p>Nothing is queued or sent again. Each push says which stretch of the log it covers, and the
  * last position is repeated until the peer confirms it. A peer that sees a hole asks what changed.
  */
-public final class Pusher implements Ledger.Listener {
+public final class Pusher implements Ledger.Listener, Signing.Batch {
   /** Past these sizes a change is only announced, and its members pull it at a safe pace. */
   private static final int ROUND_BYTES = 768 << 10;
 
@@ -41,7 +45,6 @@ public final class Pusher implements Ledger.Listener {
   private final Office office;
   private final Links links;
 
-  private final Batcher batcher;
   private final Map<String, Feed> feeds = new HashMap<>();
   private final List<Segment> segments = new ArrayList<>();
   private final List<Members> audiences = new ArrayList<>();
@@ -101,7 +104,6 @@ public final class Pusher implements Ledger.Listener {
     this.office = office;
     this.links = links;
     this.startIndex = office.ledger().appliedIndex();
-    this.batcher = new Batcher(office.loop(), 0, this::push);
   }
 
   @Override
@@ -109,9 +111,11 @@ public final class Pusher implements Ledger.Listener {
     // The host itself need not be a member: a creator may leave in the very first delta.
     Set<String> members = book.members().domains();
     if (book.hosted() && members.size() > (members.contains(book.host()) ? 1 : 0)) {
+      if (segments.isEmpty()) {
+        office.signing().now(this);
+      }
       segments.add(segment);
       audiences.add(book.members());
-      batcher.request();
     }
   }
 
@@ -141,13 +145,19 @@ public final class Pusher implements Ledger.Listener {
     feeds.remove(peer);
   }
 
-  private void push() {
-    List<Segment> signed = office.ledger().signers().signHeads(segments);
+  @Override
+  public List<ByteString> leaves() {
+    return Lists.transform(segments, Leaves::head);
+  }
+
+  @Override
+  public void signed(MerkleTree tree, Proof stem) {
+    List<Proof> proofs = tree.proofs(stem);
     List<Feed> due = new ArrayList<>();
     List<Feed> readers = new ArrayList<>();
     long budget = ROUND_BYTES;
-    for (int i = 0; i < signed.size(); i++) {
-      Segment segment = signed.get(i);
+    for (int i = 0; i < segments.size(); i++) {
+      Segment segment = segments.get(i).signed(proofs.get(i));
       findReaders(audiences.get(i), segment.end(), readers);
       long cost = 0;
       for (Feed feed : readers) {

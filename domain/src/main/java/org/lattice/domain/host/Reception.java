@@ -37,6 +37,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  */
 public final class Reception implements Ledger.Listener {
   private static final int SUBMISSION_DELTAS = 1024;
+  private static final int MOST_STEM_BYTES = 20 * 32;
   private static final int OUTSIDER_FAVOURS = 4;
   private static final int DOMAIN_DELTAS_PER_SECOND = 100_000;
 
@@ -149,6 +150,9 @@ public final class Reception implements Ledger.Listener {
     if (!office.admissions().vouches(signer, office.loop().wallMillis())) {
       return reject(link, "signed deltas with an expired or revoked key");
     }
+    if (submission.getSiblings().size() > MOST_STEM_BYTES) {
+      return reject(link, "submitted deltas with an oversized signature");
+    }
     List<ByteString> leaves = new ArrayList<>();
     for (SubmittedDelta submitted : submission.getDeltasList()) {
       String conversation = submitted.getConversation();
@@ -168,7 +172,15 @@ public final class Reception implements Ledger.Listener {
       deltas.add(delta);
       leaves.add(Leaves.delta(conversation, delta));
     }
-    List<Proof> proofs = MerkleTree.proofs(leaves, signer.id(), submission.getSignature());
+    Proof stem =
+        Proof.newBuilder()
+            .setSigner(signer.id())
+            .setSignature(submission.getSignature())
+            .setTurns(submission.getTurns())
+            .setSiblings(submission.getSiblings())
+            .build();
+    List<Proof> proofs = new MerkleTree(leaves).proofs(stem);
+    // The first leaf lies deepest, so if its proof holds they all do.
     if (!office
         .ledger()
         .signers()

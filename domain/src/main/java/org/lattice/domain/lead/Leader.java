@@ -28,6 +28,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
@@ -85,7 +86,8 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     Rounds rounds = new Rounds(scope, parts.log(), settings.roundNanos());
     Admissions admissions = new Admissions(ledger.signers(), parts.keyring(), rounds);
     Chores chores = new Chores(scope, CHORE_SHARE);
-    this.office = new Office(scope, ledger, rounds, admissions, chores, epoch(rounds));
+    Signing signing = new Signing(scope, ledger.signers(), rounds);
+    this.office = new Office(scope, ledger, rounds, signing, admissions, chores, epoch(rounds));
     this.links = new Links(scope, relay, parts.keyring(), chores, this);
     this.holding = new Holding(office);
     this.recovery = new Recovery(office, links, holding);

@@ -82,6 +82,16 @@ public final class Histories {
     book.timeMillis = segment.outline().timeMillis();
   }
 
+  /**
+   * Shrinks the newest segment, once it has been shown, if it is a lone entry. Its outline then has
+   * all its hashes. Longer ones belong to busy conversations, whose tails are soon flushed.
+   */
+  void compact(Book book) {
+    if (!book.tail.isEmpty() && book.tail.getLast().size() == 1) {
+      book.tail.getLast().forgetDecoded();
+    }
+  }
+
   /** Moves the tail into blocks. */
   void flush(Book book, Store.Batch batch) {
     for (int next = 0; next < book.tail.size(); ) {
@@ -132,9 +142,7 @@ public final class Histories {
 
   private Segment sealed(Book book, List<Segment> parts) {
     Segment block = Segment.join(parts);
-    return book.hosted() && block.head() == null
-        ? signers.signHeads(List.of(block)).getFirst()
-        : block;
+    return book.hosted() && block.head() == null ? signers.signHead(block) : block;
   }
 
   /** The segments from an index on that make one block. */

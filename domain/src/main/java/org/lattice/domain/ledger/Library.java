@@ -156,6 +156,8 @@ public final class Library {
       weigh(book);
       if (Segment.isFull(book.tailEntries, book.tailBytes)) {
         flush(book);
+      } else {
+        histories.compact(book);
       }
     }
     // Keeps step with the log when it brings more than the timer clears.

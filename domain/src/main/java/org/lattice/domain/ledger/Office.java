@@ -9,7 +9,13 @@ import org.lattice.platform.Loop;
  * @param epoch of this domain's log; it changes with each restore from backup
  */
 public record Office(
-    Loop loop, Ledger ledger, Rounds rounds, Admissions admissions, Chores chores, long epoch) {
+    Loop loop,
+    Ledger ledger,
+    Rounds rounds,
+    Signing signing,
+    Admissions admissions,
+    Chores chores,
+    long epoch) {
 
   public Book book(String conversation) {
     return ledger.library().get(conversation);

@@ -8,6 +8,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Batcher;
+import org.lattice.domain.schedule.Load;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
 
@@ -20,13 +21,18 @@ public final class Rounds {
   private static final int MOST_UNAPPLIED = 2;
 
   private static final int LONGEST_GAP_FACTOR = 4;
+
+  /** With less idle time than this, the gap grows in inverse proportion to it. */
+  private static final double EASY_IDLE_SHARE = 0.5;
+
   private static final int ROUND_BYTES = 2 << 20;
   private static final int BUSY_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
 
   private final Loop loop;
   private final ReplicatedLog log;
-  private final long gapNanos;
+  private final long leastGapNanos;
+  private final Load load;
   private final Batcher batcher;
   private final Alarm unhurried;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -34,6 +40,7 @@ public final class Rounds {
   private final List<Source> sources = new ArrayList<>();
   private long waitingBytes;
   private long commitNanos;
+  private long gapNanos;
   private boolean wanted;
 
   private record Proposed(long nanos, List<Runnable> callbacks) {}
@@ -46,10 +53,12 @@ public final class Rounds {
     boolean addSlice();
   }
 
-  public Rounds(Loop loop, ReplicatedLog log, long gapNanos) {
+  public Rounds(Loop loop, ReplicatedLog log, long leastGapNanos) {
     this.loop = loop;
     this.log = log;
-    this.gapNanos = gapNanos;
+    this.leastGapNanos = leastGapNanos;
+    this.gapNanos = leastGapNanos;
+    this.load = new Load(loop);
     this.unhurried = new Alarm(loop, this::request);
     this.batcher = new Batcher(loop, gapNanos, this::propose);
   }
@@ -71,7 +80,7 @@ public final class Rounds {
   public void addUnhurried(Command command, @Nullable Runnable applied) {
     enqueue(command, applied);
     if (!wanted) {
-      unhurried.within(LONGEST_GAP_FACTOR * gapNanos);
+      unhurried.within(LONGEST_GAP_FACTOR * leastGapNanos);
     }
   }
 
@@ -81,6 +90,11 @@ public final class Rounds {
     if (unapplied.size() < MOST_UNAPPLIED) {
       batcher.request();
     }
+  }
+
+  /** The time from one round to the next, while there is work. */
+  long gapNanos() {
+    return gapNanos;
   }
 
   /** The next round has all the bulk that it should carry. */
@@ -96,10 +110,12 @@ public final class Rounds {
   /** The ledger has applied the oldest round. */
   public void applied() {
     Proposed round = unapplied.remove();
-    // Much of a round's cost is fixed, so a machine that is slow to commit gets fewer.
-    long longest = LONGEST_GAP_FACTOR * gapNanos;
+    // Much of a round's cost is fixed, so a machine that is busy or slow to commit gets fewer.
+    long longest = LONGEST_GAP_FACTOR * leastGapNanos;
     commitNanos += (Math.min(loop.nanos() - round.nanos(), longest) - commitNanos) / 16;
-    batcher.setGapNanos(Math.clamp(commitNanos, gapNanos, longest));
+    double stretch = Math.min(LONGEST_GAP_FACTOR, EASY_IDLE_SHARE / (1 - load.share()));
+    gapNanos = Math.max(commitNanos, (long) (Math.max(1, stretch) * leastGapNanos));
+    batcher.setGapNanos(gapNanos);
     round.callbacks().forEach(Runnable::run);
     if (wanted) {
       request();

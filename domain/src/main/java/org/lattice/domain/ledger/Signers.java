@@ -1,7 +1,6 @@
 package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.trust.Keyring;
+import org.lattice.trust.MerkleTree;
 import org.lattice.trust.Signer;
 import org.lattice.trust.UntrustedException;
 import org.lattice.trust.proto.TrustProto.Proof;
@@ -67,17 +67,20 @@ public final class Signers {
     return proofs;
   }
 
-  /** Signs the heads of committed, hosted segments. */
-  public List<Segment> signHeads(List<Segment> segments) {
-    List<ByteString> leaves = new ArrayList<>(segments.size());
-    for (Segment segment : segments) {
-      leaves.add(Leaves.head(segment.conversation(), segment.end(), segment.endHash()));
-    }
-    List<Proof> proofs = sign(leaves);
-    List<Segment> signed = new ArrayList<>(segments.size());
-    for (int i = 0; i < segments.size(); i++) {
-      signed.add(segments.get(i).signed(proofs.get(i)));
-    }
-    return signed;
+  /** One signature, and a stem for each tree. */
+  List<Proof> signTogether(List<MerkleTree> trees) {
+    List<Proof> stems = keyring.currentKey().signTogether(trees);
+    keep(keyring.own());
+    return stems;
+  }
+
+  /** The stem of a tree with a signature of its own. */
+  public Proof signAlone(MerkleTree tree) {
+    return signTogether(List.of(tree)).getFirst();
+  }
+
+  /** Signs the head of a committed, hosted segment. */
+  Segment signHead(Segment segment) {
+    return segment.signed(sign(List.of(Leaves.head(segment))).getFirst());
   }
 }

@@ -36,6 +36,11 @@ public final class Scope implements Loop {
   }
 
   @Override
+  public long busyNanos() {
+    return loop.busyNanos();
+  }
+
+  @Override
   public void execute(Runnable task) {
     loop.execute(guard(task));
   }

@@ -12,9 +12,16 @@ import javax.crypto.spec.HKDFParameterSpec;
 public final class Hashes {
   public static final int BYTES = 32;
 
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Hashes::create);
+
   private Hashes() {}
 
+  /** This thread's own, so each hash must be finished before another is begun. */
   public static MessageDigest sha256() {
+    return SHA_256.get();
+  }
+
+  private static MessageDigest create() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

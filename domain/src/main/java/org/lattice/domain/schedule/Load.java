@@ -1,0 +1,34 @@
+package org.lattice.domain.schedule;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import org.lattice.platform.Loop;
+
+/** How busy the loop has been in about the last half second. It needs no timer. */
+public final class Load {
+  private static final long SAMPLE_NANOS = 100 * MILLI;
+  private static final long MEMORY_NANOS = 400 * MILLI;
+
+  private final Loop loop;
+  private long sampledNanos;
+  private long sampledBusyNanos;
+  private double share;
+
+  public Load(Loop loop) {
+    this.loop = loop;
+    this.sampledNanos = loop.nanos();
+    this.sampledBusyNanos = loop.busyNanos();
+  }
+
+  /** From 0 for idle to 1 for never idle. */
+  public double share() {
+    long elapsed = loop.nanos() - sampledNanos;
+    if (elapsed >= SAMPLE_NANOS) {
+      long busy = loop.busyNanos() - sampledBusyNanos;
+      share = Math.min(1, (share * MEMORY_NANOS + busy) / (MEMORY_NANOS + elapsed));
+      sampledNanos += elapsed;
+      sampledBusyNanos += busy;
+    }
+    return share;
+  }
+}
