@@ -13,13 +13,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.client.Unsaved;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
@@ -72,15 +75,91 @@ class ClientLimitsTest extends Story {
     }
     federation.runFor(ofSeconds(5));
 
-    long outboxBytes =
-        federation.domain(B).leader().domain().inspector().status().counters().outboxBytes();
-    assertThat(outboxBytes).isBetween(24L * MIB, 29L * MIB);
+    assertThat(outboxBytes()).isBetween(24L * MIB, 29L * MIB);
     type(bea, "room");
     federation.await("it is held", ofSeconds(1), () -> bea.saveState() == SaveState.HELD);
 
     federation.heal(A);
     federation.await("all are saved", () -> told.saved == 120);
     awaitText(other, ">room");
+  }
+
+  @Test
+  void outboxesThatAreFullTogetherDeferAtOnceAndLoseNothing() {
+    List<OpenConversation> pads =
+        Stream.of("p", "q", "r", "quiet")
+            .map(name -> federation.user(ALICE).create(name, ">", List.of(BOB)))
+            .toList();
+    converge();
+    OpenConversation quiet = federation.user(BOB).open(pads.getLast().id());
+    List<Deferred> deferrals = new ArrayList<>();
+    OpenConversation late = onLeader(BOB, deferrals).open(pads.getFirst().id());
+    federation.linkDown(A);
+    Told told = new Told();
+    // 22 MiB for each of three conversations, which is within a conversation's own limit.
+    for (OpenConversation pad : pads.subList(0, 3)) {
+      for (int tab = 0; tab < 2; tab++) {
+        federation.user(BOB).client().resend(new Unsaved(pad.id(), deltas(pad, BOB, 44)), told);
+      }
+      federation.runFor(ofSeconds(2));
+    }
+    // What is already on its way still gets in: up to 4 MiB from each of two tabs.
+    assertThat(outboxBytes()).isBetween(48L * MIB, 56L * MIB);
+
+    type(late, "kept");
+    federation.await("it is deferred", ofMillis(50), () -> !deferrals.isEmpty());
+    assertThat(deferrals.getFirst().getReason())
+        .isEqualTo("the outbox is full until a.test answers");
+    type(quiet, "room");
+    federation.await("it is held", ofSeconds(1), () -> quiet.saveState() == SaveState.HELD);
+    assertThat(late.saveState()).isEqualTo(SaveState.ON_DEVICE);
+
+    federation.heal(A);
+    federation.await("all are saved", () -> told.saved == 6 * 44);
+    awaitText(pads.getFirst(), ">kept");
+    awaitText(pads.getLast(), ">room");
+    federation.await("the outbox is empty", () -> outboxBytes() == 0);
+  }
+
+  @Test
+  void aNodeFullOfUnansweredDeltasDefersAPasteButNotTyping() {
+    List<String> hoarders = List.of(ALICE, "ann@a.test", "art@a.test");
+    alice.edit(
+        editor -> hoarders.stream().skip(1).forEach(a -> editor.setParticipant(a, Role.EDITOR)));
+    awaitSaved(alice);
+    hoarders.forEach(federation::account);
+    List<Deferred> deferrals = new ArrayList<>();
+    OpenConversation amy = onLeader("amy@a.test", deferrals).open(PAD);
+
+    // Each connection and each account keeps within its own limit. No first delta ever comes.
+    List<RawClient> clients = new ArrayList<>();
+    for (String hoarder : hoarders) {
+      List<Delta> orphans = deltas(hoarder, 61).subList(1, 61);
+      for (int tab = 0; tab < 3; tab++) {
+        RawClient client = new RawClient(federation, hoarder);
+        orphans.forEach(delta -> client.submit(PAD, delta));
+        clients.add(client);
+        federation.runFor(ofMillis(10));
+      }
+    }
+    assertThat(clients.subList(0, 8))
+        .allMatch(client -> client.received(ServerMessage::hasDeferred).isEmpty());
+    Deferred first =
+        clients.getLast().received(ServerMessage::hasDeferred).getFirst().getDeferred();
+    assertThat(first.getReason()).contains("too many deltas");
+    long deltaBytes = deltas(ALICE, 1).getFirst().bytes().size();
+    assertThat((8 * 60 + first.getNumber()) * deltaBytes).isBetween(128L * MIB, 129L * MIB);
+
+    type(amy, "typed ");
+    awaitText(alice, ">typed ", ofMillis(100));
+    assertThat(deferrals).isEmpty();
+    String paste = "x".repeat(20_000);
+    type(amy, paste);
+    federation.await("it is deferred", ofMillis(50), () -> !deferrals.isEmpty());
+    assertThat(deferrals.getFirst().getReason()).contains("too many deltas");
+    assertThat(amy.saveState()).isEqualTo(SaveState.ON_DEVICE);
+
+    awaitText(alice, ">typed " + paste, ofSeconds(6));
   }
 
   @Test
@@ -188,19 +267,49 @@ class ClientLimitsTest extends Story {
         .containsExactly(Goodbye.Cause.BAD_REQUEST);
   }
 
+  /** A client of the domain's leader, where raw clients connect too. */
+  private User onLeader(String address, List<Deferred> deferrals) {
+    ClientListener watch = federation.observer().client(address);
+    return federation.user(
+        address,
+        federation.domain(Names.domainOf(address)).leader().number(),
+        new ClientListener() {
+          @Override
+          public void sent(ClientMessage message) {
+            watch.sent(message);
+          }
+
+          @Override
+          public void received(ServerMessage message) {
+            watch.received(message);
+            if (message.hasDeferred()) {
+              deferrals.add(message.getDeferred());
+            }
+          }
+        });
+  }
+
+  private long outboxBytes() {
+    return federation.domain(B).leader().domain().inspector().status().counters().outboxBytes();
+  }
+
   private long clients() {
     return federation.domain(A).nodes().stream()
         .mapToLong(node -> node.domain().inspector().status().counters().clients())
         .sum();
   }
 
-  /** A new writer's first deltas, of a quarter of a MiB each. */
   private List<Delta> deltas(String author, int count) {
+    return deltas(alice, author, count);
+  }
+
+  /** A new writer's first deltas, of a quarter of a MiB each. */
+  private List<Delta> deltas(OpenConversation base, String author, int count) {
     WriterId writer = new WriterId(author, federation.scheduler().random().nextLong(1, 1 << 30));
     List<Delta> deltas = new ArrayList<>();
     ByteString previous = ByteString.EMPTY;
     for (int number = 1; number <= count; number++) {
-      deltas.add(Delta.of(writer, number, alice.version(), alice.hash(), previous, QUARTER_MIB));
+      deltas.add(Delta.of(writer, number, base.version(), base.hash(), previous, QUARTER_MIB));
       previous = deltas.getLast().link();
     }
     return deltas;

@@ -95,6 +95,10 @@ final class ScriptedDomain implements RelayPort.Receiver {
     signerInfos.put(id, ByteString.EMPTY);
   }
 
+  void supplySigner(Signer signer) {
+    signerInfos.put(signer.id(), signer.info());
+  }
+
   /** Shows the peer its present key, and runs until the peer has answered. */
   void greet(String peer) {
     var _ = federation.domain(peer).leader();
