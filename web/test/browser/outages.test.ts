@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
 import { Status_State } from "../../src/client/generated/lattice/client_pb";
+import { crash, newProfile } from "../support/browser";
 import { ALICE, BOB, CAROL, freeze, homeOf, saved, startConversation } from "../support/federation";
 import { Person } from "../support/person";
 
@@ -46,6 +47,78 @@ test("unsent typing survives a reload, and is saved once", async () => {
     .toBe("Start. Typed offline. More.");
 });
 
+test("what is on this device was synced to its disk, and survives a crash", async () => {
+  const conversation = await startWith(BOB);
+  const profile = newProfile();
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true, profile });
+  const durabilities = await bob.page.evaluateHandle(() => {
+    const seen = new Set<string>();
+    IDBObjectStore.prototype.put = new Proxy(Reflect.get(IDBObjectStore.prototype, "put"), {
+      apply(put, store: IDBObjectStore, values: [unknown]) {
+        seen.add(store.transaction.durability);
+        return put.apply(store, values);
+      },
+    });
+    return seen;
+  });
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" Then the lights went out.");
+  await bob.hasStatus("On this device");
+  expect(await durabilities.evaluate((seen) => [...seen])).toEqual(["strict"]);
+  await crash(bob.context);
+
+  await Person.arrive(BOB, "", { profile });
+  await expect
+    .poll(() => conversation.document?.messages[0]?.text)
+    .toBe("Start. Then the lights went out.");
+});
+
+test("while the disk is busy, typing goes on and is not said to be on this device", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  // Other transactions wait for as long as this one keeps making requests.
+  const disk = await bob.page.evaluateHandle(async (name) => {
+    const opening = indexedDB.open(name);
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const store = opening.result.transaction("unsaved", "readwrite").objectStore("unsaved");
+    const disk = { busy: true };
+    const hold = () => disk.busy && (store.count().onsuccess = hold);
+    hold();
+    return disk;
+  }, `lattice/${BOB}`);
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" Slow disk.");
+  await bob.sees("Start. Slow disk.");
+  await bob.reads("Your server is unreachable");
+  await bob.hasStatus("Saving…");
+
+  await disk.evaluate((disk) => (disk.busy = false));
+  await bob.hasStatus("On this device");
+  await bob.page.reload();
+  bob.linked = true;
+  await bob.sees("Start. Slow disk.");
+});
+
+test("when the browser cannot store typing, the page says so and still sends it", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  await bob.page.evaluate(() => {
+    IDBObjectStore.prototype.put = () => {
+      throw new DOMException("The disk is full.", "QuotaExceededError");
+    };
+  });
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" No room.");
+  await bob.hasStatus("Only in this tab");
+
+  bob.linked = true;
+  await bob.hasStatus("Saved");
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. No room.");
+});
+
 test("another tab sends the typing of one that was closed", async () => {
   const conversation = await startWith(BOB);
   const bob = await Person.arrive(BOB, "", { cuttable: true });
@@ -54,6 +127,7 @@ test("another tab sends the typing of one that was closed", async () => {
   await bob.point(0, "Start.");
   bob.linked = false;
   await bob.type(" Last words.");
+  await bob.hasStatus("On this device");
   await bob.page.close();
 
   bob.linked = true;

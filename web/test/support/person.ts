@@ -1,31 +1,21 @@
-import { execFileSync } from "node:child_process";
 import {
-  type Browser,
   type BrowserContext,
   type BrowserContextOptions,
-  chromium,
   type Locator,
   type Page,
   type WebSocketRoute,
 } from "playwright-core";
-import { afterAll, expect, onTestFinished } from "vitest";
+import { expect, onTestFinished } from "vitest";
+import { openContext } from "./browser";
 import { frameOf, type ServerKind } from "./fake-node";
 import { credentialsOf, homeOf, passwordOf } from "./federation";
-
-let browser: Promise<Browser> | undefined;
-afterAll(async () => (await browser)?.close());
-
-function launch(): Promise<Browser> {
-  const executablePath = execFileSync("sh", ["-c", "command -v chromium"], {
-    encoding: "utf8",
-  }).trim();
-  return (browser ??= chromium.launch({ executablePath }));
-}
 
 export interface Options extends BrowserContextOptions {
   /** Lets the test cut this person's sockets. */
   readonly cuttable?: boolean;
   readonly signedOut?: boolean;
+  /** A folder from `newProfile`. Without one, the browser stores everything in memory. */
+  readonly profile?: string;
 }
 
 /** Someone with a browser profile of their own. An error on any of their pages fails the test. */
@@ -42,14 +32,9 @@ export class Person {
 
   static async arrive(address: string, conversation = "", options: Options = {}): Promise<Person> {
     const [origin = ""] = homeOf(address).urls;
-    const accounts = options.signedOut ? [] : [await credentialsOf(address)];
-    const localStorage = [{ name: "lattice.1.accounts", value: JSON.stringify(accounts) }];
-    const context = await (
-      await launch()
-    ).newContext({
+    const context = await openContext(options.profile, {
       baseURL: origin,
       viewport: { width: 1280, height: 800 },
-      storageState: { cookies: [], origins: [{ origin, localStorage }] },
       permissions: ["clipboard-read", "clipboard-write"],
       ...options,
     });
@@ -62,6 +47,7 @@ export class Person {
       await context.close();
       expect(errors).toEqual([]);
     });
+    if (!options.signedOut) await person.restoreSignIn();
     if (options.cuttable) await person.interceptSockets();
     await person.page.goto(`/#/${conversation}`);
     if (conversation) await person.page.locator("article").first().waitFor();
@@ -195,6 +181,15 @@ export class Person {
       path: `test-output/${name}.png`,
       caret: "initial",
     });
+  }
+
+  private async restoreSignIn(): Promise<void> {
+    const accounts = JSON.stringify([await credentialsOf(this.address)]);
+    await this.page.goto("/favicon.svg");
+    await this.page.evaluate(
+      (value) => localStorage.setItem("lattice.1.accounts", value),
+      accounts,
+    );
   }
 
   private async interceptSockets(): Promise<void> {

@@ -1,5 +1,5 @@
 import { signal } from "@preact/signals";
-import { type DBSchema, type IDBPDatabase, openDB } from "idb";
+import { type DBSchema, type IDBPDatabase, type IDBPTransaction, openDB } from "idb";
 import type { Refusal, Submission, SubmissionStore } from "../../client";
 
 const SCHEMA_VERSION = 1;
@@ -15,27 +15,37 @@ interface Schema extends DBSchema {
   refused: { key: number; value: KeptRefusal };
 }
 
+type Transaction = IDBPTransaction<Schema, ["unsaved", "refused"], "readwrite">;
+
 /**
  * One account's unsaved deltas and refused text, in IndexedDB.
  *
  * Each delta belongs to the tab that wrote it, and each tab holds a Web Lock for as long as it
  * lives. The account's other tabs wait on that lock, so exactly one of them takes over the deltas of
  * a tab that was closed, reloaded or crashed.
+ *
+ * Text is written through to the disk. What is typed during one write goes into the next, so a slow
+ * disk makes the writes larger, and never builds up a queue.
  */
 export class DeviceStore implements SubmissionStore {
   /** Set once a write has failed, as when the disk is full. */
   readonly failed = signal(false);
+  /** Whether some text is not on the disk yet. */
+  readonly writing = signal(false);
   private readonly prefix: string;
   private readonly tab: string;
   private readonly channel: BroadcastChannel;
   private readonly watched = new Set<string>();
   private readonly closing = new AbortController();
+  private readonly waiting: ((tx: Transaction) => Promise<unknown>)[] = [];
+  private waitingHasText = false;
   private writesUnderWay = 0;
 
   private constructor(private readonly db: IDBPDatabase<Schema>) {
     this.prefix = `${db.name}/`;
     this.tab = this.prefix + crypto.randomUUID();
     this.channel = new BroadcastChannel(db.name);
+    addEventListener("pagehide", () => void this.flush(), { signal: this.closing.signal });
   }
 
   static async open(address: string): Promise<DeviceStore> {
@@ -60,7 +70,7 @@ export class DeviceStore implements SubmissionStore {
 
   /** Whether closing the tab now could lose a delta that the server lacks. */
   get atRisk(): boolean {
-    return this.writesUnderWay > 0 || this.failed.value;
+    return this.writing.value || this.failed.value;
   }
 
   /** Hands over the deltas of every tab that has gone, now and from now on. */
@@ -75,32 +85,21 @@ export class DeviceStore implements SubmissionStore {
   }
 
   add(submission: Submission): void {
-    this.write(() => {
-      const tx = this.db.transaction("unsaved", "readwrite");
-      const put = tx.store.put({ ...submission, tab: this.tab });
-      // Otherwise the commit waits for a reply to reach this tab, which may be closing.
-      tx.commit();
-      return [put, tx.done];
-    });
+    this.keep((tx) => tx.objectStore("unsaved").put({ ...submission, tab: this.tab }));
   }
 
   saved(writer: number, number: number): void {
-    // A delta left behind is only sent again, which changes nothing.
-    this.db
-      .delete("unsaved", IDBKeyRange.bound([writer, 0], [writer, number]))
-      .catch(() => undefined);
+    this.write((tx) => tx.objectStore("unsaved").delete(deltasOf(writer, number)));
   }
 
   refused(refusal: Refusal): void {
-    const { writer, text } = refusal;
-    this.write(() => {
-      const tx = this.db.transaction(["unsaved", "refused"], "readwrite");
-      return [
-        tx.objectStore("unsaved").delete(IDBKeyRange.bound([writer, 0], [writer, Infinity])),
-        text && tx.objectStore("refused").put({ ...refusal, timeMs: Date.now() }),
-        tx.done,
-      ];
-    });
+    const kept = { ...refusal, timeMs: Date.now() };
+    this.keep((tx) =>
+      Promise.all([
+        tx.objectStore("unsaved").delete(deltasOf(kept.writer, Infinity)),
+        kept.text && tx.objectStore("refused").put(kept),
+      ]),
+    );
   }
 
   refusals(): Promise<KeptRefusal[]> {
@@ -112,17 +111,41 @@ export class DeviceStore implements SubmissionStore {
   }
 
   close(): void {
+    void this.flush();
     this.closing.abort();
     this.channel.close();
     this.db.close();
   }
 
-  private write(requests: () => unknown[]): void {
+  private keep(request: (tx: Transaction) => Promise<unknown>): void {
+    this.writing.value = this.waitingHasText = true;
+    this.write(request);
+  }
+
+  private write(request: (tx: Transaction) => Promise<unknown>): void {
+    if (this.waiting.push(request) === 1 && this.writesUnderWay === 0)
+      queueMicrotask(() => void this.flush());
+  }
+
+  private async flush(): Promise<void> {
+    if (this.waiting.length === 0) return;
+    const requests = this.waiting.splice(0);
+    // A saved delta that a power cut leaves behind is only sent again, which changes nothing.
+    const durability = this.waitingHasText ? "strict" : "relaxed";
+    this.waitingHasText = false;
     this.writesUnderWay++;
-    // A promise's executor runs at once, which keeps the writes in order, and catches what it throws.
-    void new Promise((resolve) => resolve(Promise.all(requests())))
-      .catch(() => (this.failed.value = true))
-      .finally(() => this.writesUnderWay--);
+    try {
+      const tx = this.db.transaction(["unsaved", "refused"], "readwrite", { durability });
+      const results = requests.map((request) => request(tx));
+      // Otherwise the commit waits for a reply to reach this tab, which may be closing.
+      tx.commit();
+      await Promise.all([...results, tx.done]);
+    } catch {
+      this.failed.value ||= durability === "strict";
+    }
+    if (--this.writesUnderWay > 0) return;
+    this.writing.value = this.waitingHasText;
+    void this.flush();
   }
 
   private watch(tab: string, adopt: (submissions: Submission[]) => void): void {
@@ -142,4 +165,8 @@ export class DeviceStore implements SubmissionStore {
   private closed(): Promise<unknown> {
     return new Promise((resolve) => this.closing.signal.addEventListener("abort", resolve));
   }
+}
+
+function deltasOf(writer: number, lastNumber: number): IDBKeyRange {
+  return IDBKeyRange.bound([writer, 0], [writer, lastNumber]);
 }

@@ -1,6 +1,6 @@
 import { CloudCheck, CloudUpload, Laptop, Server, TriangleAlert } from "lucide-preact";
 import type { ComponentChildren } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { type Conversation, domainOf, hostOf } from "../../client";
 import { useSession } from "../account/session";
 import { RefusedItem } from "../shell/refused-dialog";
@@ -12,7 +12,7 @@ const PATIENCE_MS = 900;
 /** Whether a condition has held for a while. */
 function useLasting(condition: boolean): boolean {
   const [lasting, setLasting] = useState(false);
-  useEffect(() => {
+  useLayoutEffect(() => {
     setLasting(false);
     const timer = condition ? setTimeout(() => setLasting(true), PATIENCE_MS) : undefined;
     return () => clearTimeout(timer);
@@ -24,12 +24,14 @@ export function SaveStatus({ conversation }: { conversation: Conversation }) {
   const session = useSession();
   useLive(conversation);
   const state = conversation.saveState;
-  const slow = useLasting(state !== "saved");
+  const { failed, writing } = session.store;
+  const held = useLasting(state === "held");
+  const stored = useLasting(state === "device" && (failed.value || !writing.value));
   const refused = session.refused.all.value.some((kept) => kept.conversation === conversation.id);
   const [host, own] = [hostOf(conversation.id), domainOf(session.address)];
   const labels = {
     saved: [CloudCheck, "Saved", `${host} has saved all your edits.`],
-    saving: [CloudUpload, "Saving…", `Your edits are on their way to ${host}.`],
+    saving: [CloudUpload, "Saving…", "Your latest edits are not saved yet."],
     held: [
       Server,
       "Held by your server",
@@ -38,7 +40,7 @@ export function SaveStatus({ conversation }: { conversation: Conversation }) {
     device: [
       Laptop,
       "On this device",
-      "Your edits are stored in this browser and will be sent as soon as possible.",
+      "Your edits are on this device’s disk, and will be sent as soon as possible.",
     ],
     tab: [
       TriangleAlert,
@@ -47,9 +49,10 @@ export function SaveStatus({ conversation }: { conversation: Conversation }) {
     ],
     refused: [TriangleAlert, "Not all saved", `${host} refused some of your text.`],
   } as const;
-  let shown: keyof typeof labels = state === "saved" || slow ? state : "saving";
-  if (shown === "device" && session.store.failed.value) shown = "tab";
-  if (shown === "saved" && refused) shown = "refused";
+  let shown: keyof typeof labels = "saving";
+  if (state === "saved") shown = refused ? "refused" : "saved";
+  if (held) shown = "held";
+  if (stored) shown = failed.value ? "tab" : "device";
   if (shown === "saved" && conversation.access !== "open") return null;
   const [Icon, label, detail] = labels[shown];
   return (

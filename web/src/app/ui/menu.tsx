@@ -22,8 +22,9 @@ export function Menu({ label, items }: { label: string; items: () => (MenuItem |
 
   useLayoutEffect(() => {
     const menu = ref.current;
-    const button = menu?.previousElementSibling?.getBoundingClientRect();
-    if (!open || !menu || !button) return;
+    // Every row has a closed menu, and measuring it would lay the page out once for each.
+    if (!open || !menu?.previousElementSibling) return;
+    const button = menu.previousElementSibling.getBoundingClientRect();
     const fitsBelow = button.bottom + menu.offsetHeight + MARGIN_PX < innerHeight;
     menu.style.top = `${fitsBelow ? button.bottom + 4 : button.top - menu.offsetHeight - 4}px`;
     menu.style.left = `${Math.max(MARGIN_PX, button.right - menu.offsetWidth)}px`;

@@ -2,6 +2,7 @@
 const SHORT_LIST_ROWS = 100;
 const OVERSCAN_PX = 600;
 const END_PX = 4;
+const MAX_DRIFT_PX = 600;
 
 export interface RowRenderer<Row> {
   key(row: Row): number;
@@ -19,19 +20,29 @@ interface Anchor {
   readonly topPx: number;
 }
 
+interface Mounted {
+  readonly element: HTMLElement;
+  /** -1 once its row has gone. */
+  index: number;
+}
+
 /**
  * Keeps only the rows near the viewport in the page, with spacers for the rest. A row's element is
  * never moved or rebuilt while it is needed, because that would end a selection or a composition.
  */
 export class VirtualList<Row> {
   private rows: readonly Row[] = [];
-  private readonly heights = new Map<number, number>();
-  private readonly mounted = new Map<number, HTMLElement>();
+  /** By key: as last measured, or else as estimated. */
+  private readonly knownHeightsPx = new Map<number, number>();
+  /** The same by index, because scrolling adds them all up. */
+  private heightsPx: number[] = [];
+  private readonly mounted = new Map<number, Mounted>();
   private readonly resizes = new ResizeObserver(() => this.resized());
   private readonly onScroll = () => this.schedule();
   private viewportTopPx: number | undefined;
-  private spacers: HTMLElement[] = [];
-  private range = [0, 0];
+  /** By the index of the row that follows. */
+  private readonly spacers = new Map<number, HTMLElement>();
+  private range: [from: number, to: number] = [0, 0];
   private frame = 0;
 
   constructor(
@@ -55,18 +66,34 @@ export class VirtualList<Row> {
   }
 
   setRows(rows: readonly Row[]): void {
+    const { renderer, mounted, knownHeightsPx } = this;
     this.rows = rows;
-    this.layOut(this.visibleAnchor(), true);
+    for (const entry of mounted.values()) entry.index = -1;
+    this.heightsPx = rows.map((row, index) => {
+      const key = renderer.key(row);
+      const entry = mounted.get(key);
+      if (entry) entry.index = index;
+      const knownPx = knownHeightsPx.get(key);
+      const heightPx = knownPx ?? renderer.estimateHeightPx(row);
+      if (knownPx === undefined) knownHeightsPx.set(key, heightPx);
+      return heightPx;
+    });
+    this.layOut(this.measure()[0], true);
+  }
+
+  /** The indexes of the rows in view, in order. */
+  inView(): number[] {
+    return this.measure().map(({ index }) => index);
   }
 
   /** Scrolls to a row, unless its start is in view already. Returns its element. */
   reveal(key: number): HTMLElement | undefined {
-    const index = this.indexOf(key);
+    const index = this.rows.findIndex((row) => this.renderer.key(row) === key);
     const { top, bottom, height } = this.scroller.getBoundingClientRect();
-    const rowTop = this.mounted.get(key)?.getBoundingClientRect().top ?? -Infinity;
+    const rowTop = this.mounted.get(key)?.element.getBoundingClientRect().top ?? -Infinity;
     if (index >= 0 && (rowTop < top || rowTop > bottom - 64))
       this.layOut({ index, topPx: height / 4 });
-    return this.mounted.get(key);
+    return this.mounted.get(key)?.element;
   }
 
   scrollToEnd(): void {
@@ -80,8 +107,7 @@ export class VirtualList<Row> {
     cancelAnimationFrame(this.frame);
     this.resizes.disconnect();
     this.scroller.removeEventListener("scroll", this.onScroll);
-    this.rows = [];
-    this.layOut(undefined, true);
+    this.setRows([]);
   }
 
   /** A notice that appears above the list covers its top, instead of pushing its rows down. */
@@ -97,38 +123,23 @@ export class VirtualList<Row> {
     this.frame ||= requestAnimationFrame(() => {
       this.frame = 0;
       if (this.rows.length > SHORT_LIST_ROWS)
-        this.layOut(this.visibleAnchor() ?? this.estimatedAnchor());
+        this.layOut(this.measure()[0] ?? this.estimatedAnchor());
     });
   }
 
-  private indexOf(key: number): number {
-    return this.rows.findIndex((row) => this.renderer.key(row) === key);
-  }
-
-  private heightOf(row: Row | undefined): number {
-    if (!row) return 0;
-    const key = this.renderer.key(row);
-    const known = this.heights.get(key);
-    const heightPx = known ?? this.renderer.estimateHeightPx(row);
-    if (known === undefined) this.heights.set(key, heightPx);
-    return heightPx;
-  }
-
-  /** Measures the mounted rows, and picks the first one in view. */
-  private visibleAnchor(): Anchor | undefined {
+  /** Notes the mounted rows' heights. Returns those in view, in order. */
+  private measure(): Anchor[] {
     const viewport = this.scroller.getBoundingClientRect();
-    const visible: { key: number; topPx: number }[] = [];
-    for (const [key, element] of this.mounted) {
+    const visible: Anchor[] = [];
+    for (const [key, { element, index }] of this.mounted) {
+      if (index < 0) continue;
       const { top, bottom, height } = element.getBoundingClientRect();
-      this.heights.set(key, height);
+      this.knownHeightsPx.set(key, height);
+      this.heightsPx[index] = height;
       if (bottom > viewport.top && top < viewport.bottom)
-        visible.push({ key, topPx: top - viewport.top });
+        visible.push({ index, topPx: top - viewport.top });
     }
-    for (const { key, topPx } of visible.sort((a, b) => a.topPx - b.topPx)) {
-      const index = this.indexOf(key);
-      if (index >= 0) return { index, topPx };
-    }
-    return undefined;
+    return visible.sort((a, b) => a.index - b.index);
   }
 
   /** After a jump into a spacer. */
@@ -137,7 +148,7 @@ export class VirtualList<Row> {
     let topPx =
       this.content.getBoundingClientRect().top - this.scroller.getBoundingClientRect().top;
     let index = 0;
-    while (topPx < 0 && index < this.rows.length - 1) topPx += this.heightOf(this.rows[index++]);
+    while (topPx < 0 && index < this.rows.length - 1) topPx += this.heightsPx[index++] ?? 0;
     return { index, topPx };
   }
 
@@ -148,10 +159,10 @@ export class VirtualList<Row> {
     let [from, to] = [index, index];
     let bottomPx = topPx;
     while (to < rows.length && bottomPx < viewportPx + OVERSCAN_PX)
-      bottomPx += this.heightOf(rows[to++]);
+      bottomPx += this.heightsPx[to++] ?? 0;
     // Near the end of the list, the anchor will stand lower than was asked.
     let y = topPx + Math.max(0, viewportPx - bottomPx);
-    while (from > 0 && y > -OVERSCAN_PX) y -= this.heightOf(rows[--from]);
+    while (from > 0 && y > -OVERSCAN_PX) y -= this.heightsPx[--from] ?? 0;
     return [from, to];
   }
 
@@ -159,63 +170,74 @@ export class VirtualList<Row> {
   private layOut(anchor: Anchor | undefined, rowsChanged = false): void {
     const { renderer, mounted } = this;
     const [from, to] = this.rangeAround(anchor ?? this.estimatedAnchor());
+    const row = anchor && this.rows[anchor.index];
+    const anchorElement = () => row && mounted.get(renderer.key(row))?.element;
     if (rowsChanged || from !== this.range[0] || to !== this.range[1]) {
       this.range = [from, to];
-      const pinned = renderer.pinnedKey();
-      const wanted = new Map<number, { row: Row; gapPx: number }>();
-      let gapPx = 0;
-      this.rows.forEach((row, i) => {
-        if ((i >= from && i < to) || renderer.key(row) === pinned) {
-          wanted.set(renderer.key(row), { row, gapPx });
-          gapPx = 0;
-        } else {
-          gapPx += this.heightOf(row);
-        }
-      });
-      this.mount(wanted, gapPx, rowsChanged);
+      const pinnedKey = renderer.pinnedKey();
+      const pinned = pinnedKey === undefined ? -1 : (mounted.get(pinnedKey)?.index ?? -1);
+      const wanted = new Set(Array.from({ length: to - from }, (_, i) => from + i));
+      if (pinned >= 0) wanted.add(pinned);
+      this.keepingOffset(anchorElement(), () => this.mount(wanted, rowsChanged));
     }
-    const row = anchor && this.rows[anchor.index];
-    const element = row && mounted.get(renderer.key(row));
-    if (!element) return;
+    const element = anchorElement();
+    if (!element || !anchor) return;
     const topPx = element.getBoundingClientRect().top - this.scroller.getBoundingClientRect().top;
     if (Math.abs(topPx - anchor.topPx) >= 1) this.scroller.scrollTop += topPx - anchor.topPx;
   }
 
-  private mount(
-    wanted: Map<number, { row: Row; gapPx: number }>,
-    lastGapPx: number,
-    renderAll: boolean,
-  ): void {
-    const { renderer, mounted, content } = this;
+  /**
+   * A row is rarely as tall as was estimated. The spacer above takes up the difference while that is
+   * small: moving the other rows instead would paint them all again, and interrupt a smooth scroll.
+   */
+  private keepingOffset(element: HTMLElement | undefined, mount: () => void): void {
+    const beforePx = element?.offsetTop ?? 0;
+    mount();
+    const spacer = this.spacers.get(this.range[0]);
+    if (!element || !spacer) return;
+    const [heightPx, driftPx] = [spacer.offsetHeight, beforePx - element.offsetTop];
+    if (Math.abs(driftPx) < Math.min(MAX_DRIFT_PX, heightPx / 4))
+      spacer.style.height = `${heightPx + driftPx}px`;
+  }
+
+  private mount(wanted: ReadonlySet<number>, renderAll: boolean): void {
+    const { renderer, mounted, content, rows } = this;
     // The list must not shrink on the way, or a layout in between would clamp the scroll position.
     content.style.minHeight = `${content.offsetHeight}px`;
-    for (const spacer of this.spacers) spacer.remove();
-    this.spacers = [];
-    for (const [key, element] of mounted) {
-      if (wanted.has(key)) continue;
+    for (const spacer of this.spacers.values()) spacer.remove();
+    this.spacers.clear();
+    for (const [key, { element, index }] of mounted) {
+      if (wanted.has(index)) continue;
       mounted.delete(key);
       renderer.remove(element);
       element.remove();
     }
     let next = content.firstElementChild;
-    for (const [key, { row, gapPx }] of wanted) {
-      const known = mounted.get(key);
+    let placed = 0;
+    for (const index of [...wanted].sort((a, b) => a - b)) {
+      const row = rows[index];
+      if (!row) continue;
+      const known = mounted.get(renderer.key(row))?.element;
       const element = known ?? document.createElement("div");
-      mounted.set(key, element);
+      mounted.set(renderer.key(row), { element, index });
       if (element === next) next = element.nextElementSibling;
       else content.insertBefore(element, next);
-      if (gapPx > 0) element.before(this.spacer(gapPx));
+      if (placed < index) element.before(this.spacer(placed, index));
+      placed = index + 1;
       if (!known || renderAll) renderer.render(row, element);
     }
-    if (lastGapPx > 0) content.append(this.spacer(lastGapPx));
+    if (placed < rows.length) content.append(this.spacer(placed, rows.length));
     content.style.minHeight = "";
   }
 
-  private spacer(heightPx: number): HTMLElement {
+  /** Stands in for the rows from one index up to another. */
+  private spacer(from: number, to: number): HTMLElement {
+    let heightPx = 0;
+    for (let index = from; index < to; index++) heightPx += this.heightsPx[index] ?? 0;
     const spacer = document.createElement("div");
     spacer.className = "spacer";
     spacer.style.height = `${heightPx}px`;
-    this.spacers.push(spacer);
+    this.spacers.set(to, spacer);
     return spacer;
   }
 }
