@@ -1,6 +1,7 @@
 import { decodeChange } from "../document/codec";
 import { Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
+import type { Message } from "../document/message";
 import type { Change } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
@@ -35,6 +36,8 @@ export interface ConversationParts {
 export class Conversation {
   /** Fires after anything here has changed. */
   readonly changes = new Listeners();
+  /** Fires with each message that someone else edits. */
+  readonly othersEdits = new Listeners<Message>();
   readonly presence = new Presence(() => this.changes.notify());
   access: Access = "loading";
   host: HostStatus = { state: "live" };
@@ -195,7 +198,9 @@ export class Conversation {
       document.confirm(this.writer.confirm(change.number), change.timeMs);
     } else {
       const end = document.applyRemote(change);
-      if (end && !mine) this.presence.edited(change, end);
+      if (!end || mine) return;
+      this.presence.edited(change, end);
+      this.othersEdits.notify(end.message);
     }
   }
 
