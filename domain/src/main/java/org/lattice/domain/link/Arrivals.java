@@ -22,7 +22,7 @@ final class Arrivals {
   private boolean scheduled;
 
   @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
-  private record Frame(String from, byte[] bytes) {
+  private record Frame(String from, byte[] bytes, long nanos) {
     int weight() {
       return bytes.length + FRAME_OVERHEAD_BYTES;
     }
@@ -36,11 +36,16 @@ final class Arrivals {
   /** Past the bound a frame is dropped, as the relay might have dropped it. */
   void add(String from, byte[] content) {
     if (bytes < MOST_BYTES) {
-      Frame frame = new Frame(from, content);
+      Frame frame = new Frame(from, content, loop.nanos());
       frames.add(frame);
       bytes += frame.weight();
       schedule();
     }
+  }
+
+  /** Every frame that arrived before this time has been handled. */
+  long readUpToNanos() {
+    return frames.isEmpty() ? loop.nanos() : frames.getFirst().nanos();
   }
 
   private void schedule() {

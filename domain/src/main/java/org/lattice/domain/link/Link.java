@@ -91,9 +91,12 @@ public final class Link {
     return !reachable && loop.nanos() - silentSinceNanos >= ABSENT_AFTER_NANOS;
   }
 
-  /** So much has gone unanswered that more should not be sent unasked. */
+  /**
+   * So much has gone unanswered, for so long, that more should not be sent unasked. Bytes alone
+   * would not do: a busy link sends them within any hiccup, and what is held back must be pulled.
+   */
   public boolean doubtful() {
-    return unansweredBytes >= DOUBTFUL_BYTES;
+    return unansweredBytes >= DOUBTFUL_BYTES && unansweredFor(1);
   }
 
   /** Whether the peer has been away, or has had a new leader, since that time. */
@@ -275,14 +278,19 @@ public final class Link {
     }
     askedAtBytes = unansweredBytes;
     packet.setWantsReply(true);
-    if (unansweredBytes >= ABSENT_AFTER_BYTES && loop.nanos() - askedNanos > timeoutNanos()) {
+    if (unansweredBytes >= ABSENT_AFTER_BYTES && unansweredFor(4)) {
       reachable = false;
       silence.after(0);
     }
   }
 
+  /** The answer may be among the frames that this node has yet to read. */
+  private boolean unansweredFor(int timeouts) {
+    return askedAtBytes > 0 && links.readUpToNanos() - askedNanos > timeouts * timeoutNanos();
+  }
+
   private void stillSilent() {
-    long silent = loop.nanos() - silentSinceNanos;
+    long silent = links.readUpToNanos() - silentSinceNanos;
     if (reachable && silent >= Math.max(ABSENT_AFTER_NANOS, 6 * timeoutNanos())) {
       reachable = false;
     }

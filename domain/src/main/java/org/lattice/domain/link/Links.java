@@ -139,6 +139,10 @@ public final class Links implements RelayPort.Receiver {
     return bulk;
   }
 
+  long readUpToNanos() {
+    return arrivals.readUpToNanos();
+  }
+
   void back(Link link) {
     handler.back(link);
   }

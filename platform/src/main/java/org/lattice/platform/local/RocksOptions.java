@@ -2,6 +2,7 @@ package org.lattice.platform.local;
 
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
@@ -30,6 +31,10 @@ final class RocksOptions implements AutoCloseable {
       new Options()
           .setCreateIfMissing(true)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          // Writes spread over all conversations, so each levelled compaction rewrote a whole
+          // level.
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setLevel0FileNumCompactionTrigger(8)
           .setWriteBufferSize(24 << 20)
           .setMaxWriteBufferNumber(3)
           .setMemtablePrefixBloomSizeRatio(0.02)
