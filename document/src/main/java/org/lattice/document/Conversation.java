@@ -64,6 +64,10 @@ public final class Conversation extends Document {
     return SavedForm.write(this);
   }
 
+  public FrozenConversation freeze() {
+    return new FrozenConversation(this);
+  }
+
   public String id() {
     return id;
   }
@@ -182,9 +186,7 @@ public final class Conversation extends Document {
     Message found = find(message);
     int length = 0;
     for (Leaf leaf : found == null ? List.<Leaf>of() : found.items.leaves()) {
-      for (int i = 0; i < leaf.size; i++) {
-        length += leaf.wasLiveAt(i, Math.toIntExact(version)) ? 1 : 0;
-      }
+      length += leaf.liveAt(Math.toIntExact(version));
     }
     return length;
   }

@@ -14,7 +14,8 @@ import org.lattice.document.proto.DocumentProto;
  * code points. Methods that take a message's id throw {@link IllegalArgumentException} if there is
  * none, unless they say otherwise. Not thread-safe, even for reading.
  */
-public abstract sealed class Document permits Conversation, LocalConversation {
+public abstract sealed class Document
+    permits Conversation, FrozenConversation.Reading, LocalConversation {
   private final List<Message> inOrder = new ArrayList<>(2);
   private final Map<Long, Message> byId = HashMap.newHashMap(2);
 
@@ -61,18 +62,22 @@ public abstract sealed class Document permits Conversation, LocalConversation {
   }
 
   public final String text(long message) {
-    return text(message, Integer.MAX_VALUE);
+    return text(message, 0, Integer.MAX_VALUE);
   }
 
-  /** The start of the text: at most this many code points. */
-  public final String text(long message, int most) {
+  /** At most this many code points of the text, from a position on. */
+  public final String text(long message, int from, int most) {
     StringBuilder text = new StringBuilder();
-    int left = most;
+    long end = (long) from + most;
+    int position = 0;
     for (Leaf leaf : get(message).items.leaves()) {
-      for (int i = 0; i < leaf.size && left > 0; i++) {
-        if (leaf.item(i) >= 0) {
+      if (position + leaf.live <= from) {
+        position += leaf.live;
+        continue;
+      }
+      for (int i = 0; i < leaf.size && position < end; i++) {
+        if (leaf.item(i) >= 0 && position++ >= from) {
           text.appendCodePoint(leaf.item(i));
-          left--;
         }
       }
     }

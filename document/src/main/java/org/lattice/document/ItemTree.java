@@ -41,6 +41,11 @@ final class ItemTree {
     this.attributeWeight = attributeWeight;
   }
 
+  /** Only for reading, from what {@link #freeze} gave. */
+  ItemTree(Node frozen) {
+    root = frozen;
+  }
+
   private ItemTree(ItemTree original) {
     root = original.root;
     generation = original.generation + 1;
@@ -52,6 +57,12 @@ final class ItemTree {
   /** A copy that shares nodes until it changes them. Change this tree only after dropping it. */
   ItemTree fork() {
     return new ItemTree(this);
+  }
+
+  /** Returns a root that never changes: from now on this tree copies a node before changing it. */
+  Node freeze() {
+    generation++;
+    return root;
   }
 
   /** Items, deleted ones included. */

@@ -53,6 +53,22 @@ final class Leaf extends Node {
     return version(index) <= version && (item >= 0 || ~item > version);
   }
 
+  /** Whether the items are the same as at a version, and all live. */
+  boolean isIntactSince(int version) {
+    return newest <= version && live == size;
+  }
+
+  int liveAt(int version) {
+    if (isIntactSince(version)) {
+      return size;
+    }
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      count += wasLiveAt(i, version) ? 1 : 0;
+    }
+    return count;
+  }
+
   int version(int index) {
     return isUniform() ? newest : versions[index];
   }

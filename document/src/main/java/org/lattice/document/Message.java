@@ -4,14 +4,19 @@ package org.lattice.document;
 final class Message {
   final long id;
   MessageInfo info;
-  ItemTree items = new ItemTree();
+  ItemTree items;
 
   /** 1 at the top level. Only servers keep it. */
   int depth;
 
   Message(MessageInfo info) {
+    this(info, new ItemTree());
+  }
+
+  Message(MessageInfo info, ItemTree items) {
     this.id = info.id();
     this.info = info;
+    this.items = items;
   }
 
   void markDeleted() {

@@ -51,6 +51,11 @@ final class VisibleEdits {
       public int applyAsInt(int count) {
         while (visible < count && leafIndex < leaves.size()) {
           Leaf leaf = leaves.get(leafIndex);
+          if (index == 0 && visible + leaf.size <= count && leaf.isIntactSince(version)) {
+            index = leaf.size;
+            existing += leaf.size;
+            visible += leaf.size;
+          }
           for (; visible < count && index < leaf.size; index++) {
             existing += leaf.version(index) <= version ? 1 : 0;
             visible += leaf.wasLiveAt(index, version) ? 1 : 0;

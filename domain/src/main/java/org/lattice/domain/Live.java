@@ -32,13 +32,14 @@ public final class Live {
   private final Inboxes inboxes;
   private final Rewinds rewinds;
   private final Map<Object, CompletableFuture<?>> calls = new LinkedHashMap<>();
+  private boolean closed;
 
   Live(Settings settings, Domain.Parts parts) {
     scope = new Scope(parts.loop());
     ledger = new Ledger(settings, scope, parts.store(), parts.keyring(), parts.log()::settled);
     leadership = new Leadership(settings, parts.on(scope), ledger);
     views = new Views(scope, ledger, leadership, parts.log());
-    inboxes = new Inboxes(scope, views.chores());
+    inboxes = new Inboxes(scope, views.chores(), ledger, leadership::send);
     sessions = new Sessions(settings, scope, views, inboxes);
     rewinds = new Rewinds(this, scope);
     leadership.listen(views);
@@ -116,6 +117,9 @@ public final class Live {
     Object key = new Object();
     calls.put(key, result);
     var _ = result.whenComplete((_, _) -> calls.remove(key));
+    if (closed) {
+      fail(result);
+    }
     return result;
   }
 
@@ -133,13 +137,14 @@ public final class Live {
   }
 
   void close() {
+    closed = true;
     scope.close();
     sessions.setServing(false);
     leadership.close();
-    List.copyOf(calls.values())
-        .forEach(
-            call ->
-                call.completeExceptionally(
-                    new UnavailableException("the node is repairing itself")));
+    List.copyOf(calls.values()).forEach(Live::fail);
+  }
+
+  private static void fail(CompletableFuture<?> call) {
+    call.completeExceptionally(new UnavailableException("the node is repairing itself"));
   }
 }

@@ -15,6 +15,8 @@ import org.lattice.document.Role;
 import org.lattice.domain.inbox.Inbox;
 import org.lattice.domain.inbox.RefusedTexts;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 
 class InboxTest extends Story {
   private final User alicesClient = federation.user(ALICE);
@@ -85,6 +87,32 @@ class InboxTest extends Story {
   }
 
   @Test
+  void aWordIsFoundWhereverALongMessageIsCut() {
+    String filler = ".".repeat(39_995);
+    alice.edit(edit -> edit.addMessage(2, 0).insert(2, 0, filler + "straddling" + filler + "last"));
+
+    assertThat(ids("absent")).isEmpty();
+    assertThat(ids("straddling")).containsExactly(PAD);
+    assertThat(ids("last")).containsExactly(PAD);
+  }
+
+  @Test
+  void lookingAtALargeInboxPreparesItForSearching() {
+    for (int i = 0; i < 600; i++) {
+      alicesClient.create("n" + i, "word" + i + ".", List.of(BOB)).close();
+      federation.runFor(ofMillis(5));
+    }
+    converge();
+    assertThat(filters()).isZero();
+
+    first("");
+    federation.runFor(ofSeconds(5));
+
+    assertThat(filters()).isEqualTo(1 + 600);
+    assertThat(ids("word123.")).containsExactly(A + "/n123");
+  }
+
+  @Test
   void privateRepliesAreListedOnlyForThoseInThem() {
     for (String name : List.of("ours", "theirs", "moved")) {
       OpenConversation reply =
@@ -150,6 +178,12 @@ class InboxTest extends Story {
 
   private List<RefusedTexts.Text> refused() {
     return federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts();
+  }
+
+  private int filters() {
+    return federation.domain(B).nodes().stream()
+        .mapToInt(node -> Stored.names(node.storage().store(), Keys.TRIGRAMS.of()).size())
+        .sum();
   }
 
   private void markRead(long version) {

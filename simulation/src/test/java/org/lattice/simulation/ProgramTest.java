@@ -10,13 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Attributes;
-import org.lattice.document.LocalConversation;
+import org.lattice.document.Names;
 import org.lattice.document.Span;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Change;
@@ -31,6 +32,7 @@ class ProgramTest {
   private final OpenConversation alice =
       federation.user("alice@a.test").create("pad", ">", List.of(BOT));
   private final String token = federation.account(BOT).token();
+  private int jobsAside;
 
   @Test
   void aWriteThatIsRacedAndRepeatedThroughFailoversAppliesOnce() {
@@ -79,16 +81,24 @@ class ProgramTest {
   }
 
   @Test
-  void earlierVersionsCanBeReadInAnyOrder() throws Exception {
+  void earlierVersionsCanBeReadInAnyOrder() {
     typeMany(17_000);
 
     for (int version : new int[] {700, 16_900, 1, 17_001, 8192, 8193, 8191, 16_384}) {
-      Reads.Snapshot at =
-          federation
-              .domain("b.test")
-              .call(domain -> new Reads(domain, BOT).at(alice.id(), version));
-      assertThat(LocalConversation.load(BOT, at.content()).text(User.FIRST_MESSAGE))
-          .isEqualTo(text(alice).substring(0, version));
+      assertThat(textAt("b.test", BOT, version)).isEqualTo(text(alice).substring(0, version));
+    }
+  }
+
+  @Test
+  void theFirstReadOfAnEarlierVersionDoesNotPlayAllThatCameBefore() {
+    typeMany(45_000);
+
+    for (String reader : List.of("alice@a.test", BOT)) {
+      jobsAside = 0;
+      assertThat(textAt(Names.domainOf(reader), reader, 44_000))
+          .isEqualTo(text(alice).substring(0, 44_000));
+      // A job plays eight blocks of 512 versions, so the whole history would take eleven.
+      assertThat(jobsAside).as(reader).isLessThanOrEqualTo(5);
     }
   }
 
@@ -120,6 +130,23 @@ class ProgramTest {
     assertThat(owner(fresh)).contains(now);
     List<Accounts.Token> listed = home.call(domain -> domain.accounts().tokens("bot"));
     assertThat(listed).extracting(Accounts.Token::label).containsExactly("fresh");
+  }
+
+  private String textAt(String server, String reader, long version) {
+    return federation
+        .domain(server)
+        .call(domain -> new Reads(domain, reader).at(alice.id(), version, this::playInPlace))
+        .document()
+        .text(User.FIRST_MESSAGE);
+  }
+
+  private <T> CompletableFuture<T> playInPlace(Callable<T> work) {
+    jobsAside++;
+    try {
+      return CompletableFuture.completedFuture(work.call());
+    } catch (Exception e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   private Optional<Accounts.Account> owner(String token) {

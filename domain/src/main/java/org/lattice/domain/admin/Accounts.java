@@ -85,20 +85,24 @@ public final class Accounts {
 
   /** In order of name. */
   public CompletableFuture<List<Account>> list(String after, int limit) {
+    int most = Math.min(limit, MOST_PER_CALL);
+    List<Account> page = new ArrayList<>();
     return domain.call(
         live ->
-            live.read(
-                () -> {
-                  List<Account> accounts = new ArrayList<>();
+            live.readInSteps(
+                result -> {
+                  int goal = Math.min(most, page.size() + ACCOUNTS_PER_STEP);
                   live.ledger()
                       .store()
                       .scan(
-                          Keys.next(Keys.ACCOUNT.of(after)),
+                          Keys.next(
+                              Keys.ACCOUNT.of(page.isEmpty() ? after : page.getLast().name())),
                           Keys.end(Keys.ACCOUNT.of()),
                           (key, value) ->
-                              accounts.add(account(Keys.name(key, 1), value))
-                                  && accounts.size() < Math.min(limit, MOST_PER_CALL));
-                  return accounts;
+                              page.add(account(Keys.name(key, 1), value)) && page.size() < goal);
+                  if (page.size() != goal || goal == most) {
+                    result.complete(page);
+                  }
                 }));
   }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.lattice.document.Op;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
@@ -29,6 +30,7 @@ public final class Inboxes implements Ledger.Listener {
 
   private final Chores chores;
   private final Orders orders;
+  private final Primer primer;
   private final Batcher batcher;
   private final Map<String, Set<Watcher>> watchers = new HashMap<>();
   private final LinkedHashMap<String, Book> changed = new LinkedHashMap<>();
@@ -43,9 +45,10 @@ public final class Inboxes implements Ledger.Listener {
     void inboxChanged(String conversation);
   }
 
-  public Inboxes(Loop loop, Chores chores) {
+  public Inboxes(Loop loop, Chores chores, Ledger ledger, Consumer<Command> leader) {
     this.chores = chores;
     this.orders = new Orders(loop);
+    this.primer = new Primer(loop, ledger, orders, leader);
     this.batcher = new Batcher(loop, GAP_NANOS, this::startTelling);
   }
 
@@ -93,6 +96,10 @@ public final class Inboxes implements Ledger.Listener {
 
   Orders orders() {
     return orders;
+  }
+
+  Primer primer() {
+    return primer;
   }
 
   /** Passes some changed conversations to their accounts. Returns whether more remain. */

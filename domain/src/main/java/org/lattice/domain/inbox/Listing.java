@@ -23,7 +23,7 @@ final class Listing {
   private static final long DEADLINE_NANOS = 10 * SECOND;
 
   /** A conversation that is further behind is shown as far as checked, and holds up no page. */
-  private static final int MOST_UNCHECKED = 8192;
+  static final int MOST_UNCHECKED = 8192;
 
   private final Live live;
   private final Ledger ledger;
@@ -61,7 +61,7 @@ final class Listing {
     if (!ordered) {
       ordered = !order.fill(ledger) && !live.inboxes().spread();
       if (ordered && parent == null) {
-        var _ = live.inboxes().orders().use(address);
+        live.inboxes().primer().offer(address, live.inboxes().orders().use(address));
       }
       return;
     }

@@ -20,6 +20,9 @@ final class Search {
   private static final int CHARACTERS_PER_STEP = 40_000;
   private static final int CHARACTERS_PER_MESSAGE = 50;
 
+  /** A long message is read in pieces, which overlap so that no word falls between two. */
+  private static final int OVERLAP = 2 * MOST_QUERY_LENGTH;
+
   private final List<String> words;
   private final List<String> missing;
   private final ByteString startHash;
@@ -27,6 +30,8 @@ final class Search {
 
   /** The newest messages come first, so that the snippet is of a recent match. */
   private int unsearched;
+
+  private int position;
 
   private @Nullable String snippet;
   private int snippetWords;
@@ -42,6 +47,11 @@ final class Search {
     }
   }
 
+  /** Looks for what no folded text holds, and so reads all of it. */
+  static Search ofEverything(Conversation document) {
+    return new Search(List.of("A"), document);
+  }
+
   static List<String> words(String query) {
     checkArgument(
         query.length() <= MOST_QUERY_LENGTH, "q has at most %s characters", MOST_QUERY_LENGTH);
@@ -52,11 +62,22 @@ final class Search {
   boolean step(Conversation document) {
     unsearched = Math.min(unsearched, document.messageCount());
     for (int read = 0; read < CHARACTERS_PER_STEP && !isOver(); ) {
-      String text = document.text(document.messageId(--unsearched));
+      long message = document.messageId(unsearched - 1);
+      String text = document.text(message, position, CHARACTERS_PER_STEP + OVERLAP);
       look(text);
+      position += CHARACTERS_PER_STEP;
+      if (position + OVERLAP >= document.length(message)) {
+        position = 0;
+        unsearched--;
+      }
       read += CHARACTERS_PER_MESSAGE + text.length();
     }
     return !isOver();
+  }
+
+  /** Whether this is the conversation that the search began on, and unchanged since. */
+  boolean isOf(Conversation document) {
+    return document.hash().equals(startHash);
   }
 
   boolean matches() {
@@ -70,7 +91,7 @@ final class Search {
 
   /** A search that did not match has read everything, which spares later ones that. */
   void leaveFilter(Store store, Conversation document) {
-    if (document.hash().equals(startHash)) {
+    if (isOf(document)) {
       trigrams.store(store, document.id(), Place.stamp(startHash));
     }
   }

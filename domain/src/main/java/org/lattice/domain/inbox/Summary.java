@@ -35,7 +35,7 @@ public record Summary(
     String snippet = match;
     if (snippet == null) {
       long latest = activity.latest();
-      snippet = latest == 0 ? "" : Snippets.at(document.text(latest, 2 * Snippets.LENGTH), 0);
+      snippet = latest == 0 ? "" : Snippets.at(document.text(latest, 0, 2 * Snippets.LENGTH), 0);
     }
     return new Summary(
         document.id(),

@@ -3,6 +3,7 @@ package org.lattice.domain.inbox;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.platform.Store;
 
@@ -22,8 +23,8 @@ final class Trigrams {
 
   /** Whether the conversation is known to lack one of the words. */
   static boolean exclude(Store store, Place place, List<String> words) {
-    byte[] row = words.isEmpty() ? null : store.get(Keys.TRIGRAMS.of(place.conversation()));
-    if (row == null || row[0] != FORMAT || ByteBuffer.wrap(row).getLong(1) != place.stamp()) {
+    byte[] row = words.isEmpty() ? null : current(store, place);
+    if (row == null) {
       return false;
     }
     int mask = Byte.SIZE * (row.length - HEADER_BYTES) - 1;
@@ -36,6 +37,17 @@ final class Trigrams {
       }
     }
     return false;
+  }
+
+  static boolean exist(Store store, Place place) {
+    return current(store, place) != null;
+  }
+
+  private static byte @Nullable [] current(Store store, Place place) {
+    byte[] row = store.get(Keys.TRIGRAMS.of(place.conversation()));
+    return row != null && row[0] == FORMAT && ByteBuffer.wrap(row).getLong(1) == place.stamp()
+        ? row
+        : null;
   }
 
   void add(String text) {

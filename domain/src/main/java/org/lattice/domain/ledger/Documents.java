@@ -16,6 +16,8 @@ import org.lattice.protocol.Signatures;
  * a hosted one never does.
  */
 public final class Documents {
+  private static final int FAR_BEHIND_VERSIONS = 8192;
+
   private final Store store;
   private final Library library;
   private final Histories histories;
@@ -75,6 +77,12 @@ public final class Documents {
     long start = document.version();
     if (start == book.version) {
       return false;
+    }
+    if (!book.pinned()
+        && book.unchecked() > FAR_BEHIND_VERSIONS
+        && Checkpoints.isDue(document, book.storedDocumentVersion)) {
+      // Nobody is watching, and the document would otherwise not be stored until the end.
+      library.keepDocument(book);
     }
     Segment segment = histories.after(book, start);
     try {

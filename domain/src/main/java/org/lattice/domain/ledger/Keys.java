@@ -11,7 +11,8 @@ import org.lattice.document.WriterId;
 
 /**
  * Every table of the store. A key is the table's letter, then its parts: names end in a zero byte
- * and numbers are big-endian, so that keys sort as their parts do.
+ * and numbers are big-endian, so that keys sort as their parts do. Old stores may hold unused rows
+ * under 'n'.
  */
 public enum Keys {
   /** Name: AccountRow. */
@@ -32,12 +33,12 @@ public enum Keys {
   BOOK('h'),
   /** Address, conversation that they were once added to: nothing. */
   INBOX('i'),
+  /** Conversation, version counted down, history hash: this node's checked document then. */
+  CHECKPOINT('j'),
   /** Author, conversation, writer, number: KeptRow. */
   KEPT('k'),
   /** Address, conversation: the version that they have read. */
   READ('m'),
-  /** Conversation, version counted down: its content then, left by a playback on this node. */
-  CHECKPOINT('n'),
   /** Conversation, author, writer, number: a delta. */
   OUTBOX('o'),
   /** Domain that shares a conversation with us: nothing. */

@@ -217,7 +217,11 @@ public final class Library {
     }
     Conversation document = book.document;
     if (withDocument && document != null) {
-      batch.put(Keys.DOCUMENT.of(book.id()), document.save().toByteArray());
+      byte[] saved = document.save().toByteArray();
+      batch.put(Keys.DOCUMENT.of(book.id()), saved);
+      if (Checkpoints.isDue(document, book.storedDocumentVersion)) {
+        batch.put(Checkpoints.key(document), saved);
+      }
       book.storedDocumentVersion = document.version();
       book.documentStoredNanos = loop.nanos();
     }

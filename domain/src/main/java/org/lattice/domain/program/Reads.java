@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lattice.document.Conversation;
+import org.lattice.document.FrozenConversation;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Live;
 import org.lattice.domain.UnavailableException;
@@ -24,9 +25,6 @@ public final class Reads {
   private final Domain domain;
   private final String address;
 
-  /** A document at one version. The content is a canonical {@code Content}. */
-  public record Snapshot(String conversation, long version, ByteString hash, ByteString content) {}
-
   /** Consecutive versions, and the newest that the conversation has. */
   public record Changes(List<Version> versions, long head) {}
 
@@ -40,23 +38,15 @@ public final class Reads {
     return start(conversation, document -> completedFuture(reader.apply(document)));
   }
 
-  public CompletableFuture<Snapshot> latest(String conversation) {
-    return document(
-        conversation,
-        document ->
-            new Snapshot(conversation, document.version(), document.hash(), document.content()));
-  }
-
   /** An earlier version is rebuilt from the history, since documents drop deleted text. */
-  public CompletableFuture<Snapshot> at(String conversation, long version) {
+  public CompletableFuture<FrozenConversation> at(String conversation, long version, Aside aside) {
     return start(
         conversation,
         document -> {
           checkVersion(version, document);
           return version == document.version()
-              ? completedFuture(
-                  new Snapshot(conversation, version, document.hash(), document.content()))
-              : domain.call(live -> live.rewinds().to(conversation, version));
+              ? completedFuture(document.freeze())
+              : domain.call(live -> live.rewinds().to(conversation, version, aside));
         });
   }
 
@@ -78,7 +68,8 @@ public final class Reads {
         .thenCompose(page -> document(conversation, _ -> page));
   }
 
-  private <T> CompletableFuture<T> start(
+  /** As {@link #document}, for work that goes on after the document has been read. */
+  public <T> CompletableFuture<T> start(
       String conversation, Function<Conversation, CompletableFuture<T>> work) {
     return startAsAnyone(
         domain,

@@ -1,31 +1,36 @@
 package org.lattice.domain.program;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
-import org.lattice.document.Entry;
-import org.lattice.document.LocalConversation;
-import org.lattice.document.MalformedException;
+import org.lattice.document.FrozenConversation;
 import org.lattice.domain.Live;
 import org.lattice.domain.UnavailableException;
 import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Checkpoints;
+import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
-import org.lattice.protocol.Segment;
-import org.lattice.protocol.Version;
+import org.lattice.platform.Store;
 
 /**
- * Rebuilds documents at earlier versions, by playing checked history from a checkpoint as a client
- * would. The last one is kept for a while, so stepping forward through versions plays each once.
+ * Rebuilds documents at earlier versions, by playing history from a checkpoint. The loop only reads
+ * the store; the playing is done aside. The last playback is kept for a while, so stepping forward
+ * through versions plays each once.
  */
 public final class Rewinds {
   /** Each holds a whole document. */
   private static final int MOST_AT_ONCE = 4;
 
+  private static final int BLOCKS_PER_STEP = 8;
+  private static final int NEARBY_VERSIONS = 8192;
   private static final long KEEP_NANOS = 30 * SECOND;
 
   private final Live live;
@@ -39,88 +44,73 @@ public final class Rewinds {
   }
 
   /** The version must have been checked. */
-  CompletableFuture<Reads.Snapshot> to(String conversation, long version) {
+  CompletableFuture<FrozenConversation> to(String conversation, long version, Aside aside) {
     if (running == MOST_AT_ONCE) {
       throw new UnavailableException("this node is rebuilding too many earlier versions");
     }
-    Playback playback = start(live.ledger().library().get(conversation), version);
+    ByteString hash = Reads.hashAt(live, conversation, version);
+    CompletableFuture<Playback> started = start(conversation, version, aside);
     last = null;
     running++;
-    return live.<Reads.Snapshot>inSteps(result -> playback.step(live.ledger(), version, result))
-        .whenComplete(
-            (_, failure) -> {
-              running--;
-              last = failure == null ? playback : null;
+    return started
+        .thenCompose(playback -> play(playback, version, new Store.Batch(), aside))
+        .whenComplete((_, _) -> running--)
+        .thenApply(
+            playback -> {
+              FrozenConversation frozen = playback.freeze();
+              if (!frozen.hash().equals(hash)) {
+                throw Reads.historyCut();
+              }
+              last = playback;
               forget.after(KEEP_NANOS);
+              return frozen;
             });
   }
 
-  private Playback start(Book book, long version) {
-    if (last != null && last.conversation.equals(book.id()) && last.isJustBefore(version)) {
-      return last;
+  private CompletableFuture<Playback> start(String conversation, long version, Aside aside) {
+    if (last != null
+        && last.conversation().equals(conversation)
+        && last.version() <= version
+        && version - last.version() < NEARBY_VERSIONS) {
+      return completedFuture(last);
     }
-    ByteString firstHash = Conversation.firstHash(book.id());
-    return new Playback(
-        Checkpoints.before(live.ledger(), book, version)
-            .orElse(new Reads.Snapshot(book.id(), 0, firstHash, ByteString.EMPTY)));
+    Book book = live.ledger().library().get(conversation);
+    Optional<ByteString> saved = Checkpoints.before(live.ledger(), book, version);
+    return aside.run(
+        () -> new Playback(saved.map(Conversation::load).orElse(Conversation.empty(conversation))));
   }
 
-  private static final class Playback {
-    final String conversation;
-    private final LocalConversation document;
-    private long at;
-    private ByteString hash;
-    private long nextCheckpoint;
+  /** Stores what the last stretch left, and plays the next. */
+  private CompletableFuture<Playback> play(
+      Playback playback, long target, Store.Batch checkpoint, Aside aside) {
+    return live.<List<ByteString>>inSteps(
+            result -> {
+              if (checkpoint.size() > 0) {
+                live.ledger().store().write(checkpoint);
+              }
+              Book book = live.ledger().library().get(playback.conversation());
+              if (book.version() < target) {
+                result.completeExceptionally(Reads.historyCut());
+              } else {
+                result.complete(blocks(book, playback.version(), target));
+              }
+            })
+        .thenCompose(
+            blocks ->
+                blocks.isEmpty()
+                    ? completedFuture(playback)
+                    : aside
+                        .run(() -> playback.play(blocks, target))
+                        .thenCompose(next -> play(playback, target, next, aside)));
+  }
 
-    Playback(Reads.Snapshot from) {
-      conversation = from.conversation();
-      at = from.version();
-      hash = from.hash();
-      nextCheckpoint = at + Checkpoints.gapAfter(from.content().size());
-      try {
-        // It makes no changes of its own, so its author is never seen.
-        document = LocalConversation.load("nobody@invalid", from.content());
-      } catch (MalformedException e) {
-        throw new IllegalStateException("our own checkpoint of " + conversation + " is wrong", e);
-      }
+  private List<ByteString> blocks(Book book, long after, long through) {
+    List<ByteString> blocks = new ArrayList<>();
+    for (long at = after; at < through && blocks.size() < BLOCKS_PER_STEP; ) {
+      Histories.Block block = live.ledger().histories().blockAfter(book, at);
+      blocks.add(block.bytes());
+      at = block.end();
     }
-
-    boolean isJustBefore(long version) {
-      return at <= version && version < nextCheckpoint;
-    }
-
-    void step(Ledger ledger, long target, CompletableFuture<Reads.Snapshot> result) {
-      if (at == nextCheckpoint) {
-        Reads.Snapshot checkpoint = snapshot();
-        Checkpoints.put(ledger.store(), checkpoint);
-        nextCheckpoint += Checkpoints.gapAfter(checkpoint.content().size());
-      } else if (at == target) {
-        result.complete(snapshot());
-      } else if (!play(ledger, Math.min(target, nextCheckpoint))) {
-        result.completeExceptionally(Reads.historyCut());
-      }
-    }
-
-    /** Plays one segment's worth. Returns whether the history still continues this playback. */
-    private boolean play(Ledger ledger, long through) {
-      Book book = ledger.library().get(conversation);
-      Segment segment = book.version() < through ? null : ledger.histories().after(book, at);
-      if (segment == null || !segment.hashAt(at).equals(hash)) {
-        return false;
-      }
-      for (Version version : segment.versionsAfter(at)) {
-        if (version.number() <= through) {
-          Entry entry = version.entry();
-          document.applyRemote(version.writer().author(), entry.timeMillis(), entry.ops());
-          at = version.number();
-          hash = version.hash();
-        }
-      }
-      return true;
-    }
-
-    private Reads.Snapshot snapshot() {
-      return new Reads.Snapshot(conversation, at, hash, document.content());
-    }
+    return blocks;
   }
 }

@@ -10,6 +10,7 @@ import org.lattice.domain.admin.Accounts;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
+import org.lattice.node.http.Worker;
 import org.lattice.node.session.PasswordHasher;
 
 /** The admin API's calls about accounts and their tokens. */
@@ -18,15 +19,22 @@ final class AccountCalls {
 
   private final Accounts accounts;
   private final PasswordHasher passwords;
+  private final Worker worker;
 
-  AccountCalls(Accounts accounts, PasswordHasher passwords) {
+  AccountCalls(Accounts accounts, PasswordHasher passwords, Worker worker) {
+    this.worker = worker;
     this.accounts = accounts;
     this.passwords = passwords;
   }
 
   CompletableFuture<Response> put(Request request) {
-    List<Admin.NewAccount> given = Batches.read(request, Admin.NewAccount[].class);
     boolean keepTokens = request.number("keep_tokens", 0, 1, 0) == 1;
+    return worker
+        .run(() -> Batches.read(request, Admin.NewAccount[].class))
+        .thenCompose(given -> put(given, keepTokens));
+  }
+
+  private CompletableFuture<Response> put(List<Admin.NewAccount> given, boolean keepTokens) {
     List<Accounts.NewAccount> hashed = new ArrayList<>();
     for (Admin.NewAccount account : given) {
       if (account.password() != null && account.password().length() < LEAST_PASSWORD_LENGTH) {
@@ -53,7 +61,7 @@ final class AccountCalls {
     int limit = (int) request.number("limit", 1, Admin.MAX_BATCH, Admin.MAX_BATCH);
     return accounts
         .list(request.query("after", ""), limit)
-        .thenApply(page -> Response.json(page.stream().map(AccountCalls::describe).toList()));
+        .thenCompose(page -> worker.json(page.stream().map(AccountCalls::describe).toList()));
   }
 
   CompletableFuture<Response> get(Request request) {

@@ -12,11 +12,13 @@ import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Json;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
+import org.lattice.node.http.Worker;
 import org.lattice.node.session.PasswordHasher;
 
 /** Every route of the admin API, and the secret that guards it. */
 public final class AdminApi {
   private static final int LEAST_SECRET_LENGTH = 20;
+  private static final int MOST_WAITING_JOBS = 4096;
 
   private final Router router;
   private final List<String> secrets;
@@ -28,8 +30,9 @@ public final class AdminApi {
 
   public static void addTo(Router router, Machinery node, PasswordHasher passwords)
       throws IOException {
-    var accounts = new AccountCalls(node.domain().accounts(), passwords);
-    var conversations = new ConversationCalls(node.loop(), node.domain().inspector());
+    Worker worker = new Worker(node.loop(), "admin", MOST_WAITING_JOBS);
+    var accounts = new AccountCalls(node.domain().accounts(), passwords, worker);
+    var conversations = new ConversationCalls(node.loop(), node.domain().inspector(), worker);
     var control = new ControlCalls(node);
     List<String> secrets = List.of(readSecret(node.config().paths().adminSecret()));
     new AdminApi(router, secrets)

@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
-import org.lattice.node.http.Response;
 
 /** Requests that carry a list. */
 final class Batches {
@@ -27,7 +26,7 @@ final class Batches {
    * Answers the items in order, a group at a time so that live traffic passes in between, until all
    * are done or the answers so far are enough.
    */
-  static <T, A> CompletableFuture<Response> answer(
+  static <T, A> CompletableFuture<List<A>> answer(
       List<T> items,
       int groupSize,
       Function<T, CompletableFuture<A>> call,
@@ -36,10 +35,10 @@ final class Batches {
         new Object() {
           final List<A> answers = new ArrayList<>();
 
-          CompletableFuture<Response> next() {
+          CompletableFuture<List<A>> next() {
             int done = answers.size();
             if (done == items.size() || (done > 0 && enough.test(answers))) {
-              return completedFuture(Response.json(answers));
+              return completedFuture(answers);
             }
             List<CompletableFuture<A>> group =
                 items.stream().skip(done).limit(groupSize).map(call).toList();

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.lattice.document.Conversation;
+import org.lattice.document.FrozenConversation;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.node.admin.Admin.Checked;
 import org.lattice.node.admin.Admin.History;
@@ -13,6 +15,7 @@ import org.lattice.node.admin.Admin.Range;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
+import org.lattice.node.http.Worker;
 import org.lattice.platform.Loop;
 
 /** The admin API's calls that read conversations. */
@@ -22,47 +25,61 @@ final class ConversationCalls {
 
   private final Loop loop;
   private final Inspector inspector;
+  private final Worker worker;
 
-  ConversationCalls(Loop loop, Inspector inspector) {
+  ConversationCalls(Loop loop, Inspector inspector, Worker worker) {
+    this.worker = worker;
     this.loop = loop;
     this.inspector = inspector;
   }
 
   CompletableFuture<Response> page(Request request) {
     int limit = (int) request.number("limit", 1, Admin.MAX_BATCH, Admin.MAX_BATCH);
-    return inspector.heads(request.query("after", ""), limit).thenApply(Response::json);
+    return inspector.heads(request.query("after", ""), limit).thenCompose(worker::json);
   }
 
   CompletableFuture<Response> heads(Request request) {
-    return Batches.answer(Batches.read(request, String[].class), 128, inspector::head, _ -> false);
+    return Batches.answer(Batches.read(request, String[].class), 128, inspector::head, _ -> false)
+        .thenCompose(worker::json);
   }
 
   CompletableFuture<Response> inspect(Request request) {
     long start = loop.nanos();
     return Batches.answer(
-        Batches.read(request, String[].class),
-        32,
-        id -> inspector.read(id, c -> new Checked(id, c.version(), c.hash(), c.contentHash())),
-        _ -> loop.nanos() - start > ANSWER_NANOS);
+            Batches.read(request, String[].class),
+            32,
+            id ->
+                aside(
+                    id,
+                    at -> new Checked(id, at.version(), at.hash(), at.document().contentHash())),
+            _ -> loop.nanos() - start > ANSWER_NANOS)
+        .thenCompose(worker::json);
   }
 
   CompletableFuture<Response> history(Request request) {
     long start = loop.nanos();
     return Batches.answer(
-        Batches.read(request, Range[].class),
-        8,
-        this::entries,
-        answers -> loop.nanos() - start > ANSWER_NANOS || bytesOf(answers) > ANSWER_BYTES);
+            Batches.read(request, Range[].class),
+            8,
+            this::entries,
+            answers -> loop.nanos() - start > ANSWER_NANOS || bytesOf(answers) > ANSWER_BYTES)
+        .thenCompose(worker::json);
   }
 
   CompletableFuture<Response> content(Request request) {
-    return inspector
-        .read(request.query("conversation"), Conversation::content)
-        .thenApply(content -> Response.bytes("application/x-protobuf", content.toByteArray()));
+    return aside(
+        request.query("conversation"),
+        at -> Response.bytes("application/x-protobuf", at.document().content().toByteArray()));
   }
 
   CompletableFuture<Response> export(Request request) {
     return HistoryExport.respond(inspector, request.query("conversation"));
+  }
+
+  private <T> CompletableFuture<T> aside(String id, Function<FrozenConversation, T> reader) {
+    return inspector
+        .read(id, Conversation::freeze)
+        .thenCompose(at -> worker.run(() -> reader.apply(at)));
   }
 
   private CompletableFuture<History> entries(Range range) {

@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -10,17 +11,32 @@ import org.lattice.domain.program.Subscription;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
+import org.lattice.node.http.Worker;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
 /** Turns a subscription's frames into server-sent events. An event's id is its version. */
 final class EventStream implements Subscription.Subscriber {
+  /** A frame with more, as when a reader catches up, is rendered off the loop. */
+  private static final int FEW_CHANGES = 100;
+
+  /** About how much larger a frame gets as JSON. */
+  private static final int GROWTH = 4;
+
   private final ResponseStream out;
+  private final Worker renderer;
   private final boolean ofInbox;
+
+  // One frame is rendered at a time, so only one thread at a time touches these two.
   private final StringBuilder events = new StringBuilder();
-  private long unreadBytes;
   private boolean ended;
+
+  /** The first is being rendered. */
+  private final ArrayDeque<ServerFrame> frames = new ArrayDeque<>();
+
+  private long frameBytes;
+  private long unreadBytes;
 
   private record Ready(@Nullable Long version) {}
 
@@ -30,8 +46,9 @@ final class EventStream implements Subscription.Subscriber {
 
   private record End(String cause) {}
 
-  private EventStream(ResponseStream out, boolean ofInbox) {
+  private EventStream(ResponseStream out, Worker renderer, boolean ofInbox) {
     this.out = out;
+    this.renderer = renderer;
     this.ofInbox = ofInbox;
   }
 
@@ -51,24 +68,58 @@ final class EventStream implements Subscription.Subscriber {
 
   @Override
   public void receive(ServerFrame frame) {
-    if (ended) {
+    frames.add(frame);
+    frameBytes += frame.getSerializedSize();
+    if (frames.size() == 1) {
+      drain();
+    }
+  }
+
+  @Override
+  public long unreadBytes() {
+    return unreadBytes + GROWTH * frameBytes;
+  }
+
+  private void drain() {
+    while (!frames.isEmpty() && !ended) {
+      ServerFrame frame = frames.getFirst();
+      if (changesIn(frame) > FEW_CHANGES) {
+        var _ = renderer.run(() -> render(frame)).whenComplete(this::rendered);
+        return;
+      }
+      write(render(frame));
+    }
+  }
+
+  private static int changesIn(ServerFrame frame) {
+    return frame.getMessagesList().stream().mapToInt(m -> m.getUpdate().getChangesCount()).sum();
+  }
+
+  private void rendered(byte[] bytes, @Nullable Throwable failure) {
+    if (failure != null) {
+      out.abort(); // The reader reconnects, and misses nothing.
       return;
     }
+    write(bytes);
+    drain();
+  }
+
+  private byte[] render(ServerFrame frame) {
     frame.getMessagesList().forEach(this::add);
     byte[] bytes = (events.isEmpty() ? ":\n\n" : events.toString()).getBytes(UTF_8);
     events.setLength(0);
     events.trimToSize();
+    return bytes;
+  }
+
+  private void write(byte[] bytes) {
+    frameBytes -= frames.removeFirst().getSerializedSize();
     out.write(bytes);
     unreadBytes += bytes.length;
     out.whenWritable(() -> unreadBytes = 0);
     if (ended) {
       out.end();
     }
-  }
-
-  @Override
-  public long unreadBytes() {
-    return unreadBytes;
   }
 
   private void add(ServerMessage message) {
@@ -117,7 +168,9 @@ final class EventStream implements Subscription.Subscriber {
             "text/event-stream",
             out ->
                 out.whenClosed(
-                    subscription.start(call.server().loop(), new EventStream(out, ofInbox))))
+                    subscription.start(
+                        call.server().loop(),
+                        new EventStream(out, call.server().renderer(), ofInbox))))
         .header("X-Accel-Buffering", "no");
   }
 

@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.lattice.document.Conversation;
 import org.lattice.document.Document;
-import org.lattice.document.LocalConversation;
+import org.lattice.document.FrozenConversation;
 import org.lattice.document.MessageInfo;
 import org.lattice.document.Refusal;
 import org.lattice.domain.program.DeniedException;
@@ -28,6 +30,9 @@ final class ReadCalls {
   /** A rendering is made in memory, and takes several times the content's size. */
   private static final int MOST_RENDERED_BYTES = 16 << 20;
 
+  /** A shorter message is rendered on the loop, where it need not wait for others' exports. */
+  private static final int LONG_MESSAGE = 10_000;
+
   private record Whole(
       String id,
       long version,
@@ -45,17 +50,19 @@ final class ReadCalls {
   static CompletableFuture<Response> conversation(Call call) {
     if (wantsProtobuf(call)) {
       return snapshot(call)
-          .thenApply(
+          .thenCompose(
               snapshot ->
-                  Response.bytes(PROTOBUF, snapshot.content().toByteArray())
-                      .header("Lattice-Version", Long.toString(snapshot.version())));
+                  call.render(
+                      () ->
+                          Response.bytes(PROTOBUF, snapshot.document().content().toByteArray())
+                              .header("Lattice-Version", Long.toString(snapshot.version()))));
     }
     return render(
         call,
         (snapshot, document) ->
             Bodies.json(
                 new Whole(
-                    snapshot.conversation(),
+                    snapshot.id(),
                     snapshot.version(),
                     Bodies.hex(snapshot.hash()),
                     document.attributes(),
@@ -67,12 +74,18 @@ final class ReadCalls {
 
   static CompletableFuture<Response> message(Call call) {
     long id = call.message();
+    Function<FrozenConversation, CompletableFuture<Response>> aside =
+        at -> call.render(() -> Bodies.json(single(at.document(), at.version(), id)));
     if (call.version("version").isPresent()) {
-      return render(call, (snapshot, at) -> Bodies.json(single(at, snapshot.version(), id)));
+      return snapshot(call).thenCompose(aside);
     }
     return call.reads()
-        .document(call.conversation(), document -> single(document, document.version(), id))
-        .thenApply(Bodies::json);
+        .start(
+            call.conversation(),
+            document ->
+                document.message(id) != null && document.length(id) > LONG_MESSAGE
+                    ? aside.apply(document.freeze())
+                    : Bodies.json(single(document, document.version(), id)).now());
   }
 
   static CompletableFuture<Response> changes(Call call) {
@@ -143,31 +156,30 @@ final class ReadCalls {
     return new Single(version, Bodies.message(info, document.spans(id)));
   }
 
-  private static CompletableFuture<Reads.Snapshot> snapshot(Call call) {
+  private static CompletableFuture<FrozenConversation> snapshot(Call call) {
     OptionalLong version = call.version("version");
     return version.isPresent()
-        ? call.reads().at(call.conversation(), version.getAsLong())
-        : call.reads().latest(call.conversation());
+        ? call.reads().at(call.conversation(), version.getAsLong(), call.server().renderer()::run)
+        : call.reads().document(call.conversation(), Conversation::freeze);
   }
 
   /** Renders a copy of the document off the loop, so that typing does not wait for it. */
   private static CompletableFuture<Response> render(
-      Call call, BiFunction<Reads.Snapshot, Document, Response> renderer) {
-    String reader = call.address();
+      Call call, BiFunction<FrozenConversation, Document, Response> renderer) {
     return snapshot(call)
-        .thenCompose(
-            snapshot -> {
-              if (snapshot.content().size() > MOST_RENDERED_BYTES) {
-                throw new DeniedException(
-                    Refusal.TOO_LARGE,
-                    "The conversation is too large to render. Read it with Accept: "
-                        + PROTOBUF
-                        + ", or export its history.");
-              }
-              return call.render(
-                  () ->
-                      renderer.apply(snapshot, LocalConversation.load(reader, snapshot.content())));
-            });
+        .thenCompose(snapshot -> call.render(() -> renderer.apply(snapshot, renderable(snapshot))));
+  }
+
+  private static Document renderable(FrozenConversation snapshot) {
+    Document document = snapshot.document();
+    if (document.content().size() > MOST_RENDERED_BYTES) {
+      throw new DeniedException(
+          Refusal.TOO_LARGE,
+          "The conversation is too large to render. Read it with Accept: "
+              + PROTOBUF
+              + ", or export its history.");
+    }
+    return document;
   }
 
   private static Response file(Call call, String type, String extension, String text) {

@@ -9,7 +9,10 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.lattice.platform.Loop;
 
-/** A thread for work that would stall the loop. It exists only while there is some. */
+/**
+ * A thread for work that would stall the loop. It starts with the first job and then stays, since
+ * some jobs keep native buffers for each thread.
+ */
 public final class Worker {
   private final Loop loop;
   private final ThreadPoolExecutor executor;
@@ -18,12 +21,16 @@ public final class Worker {
     this.loop = loop;
     this.executor =
         new ThreadPoolExecutor(
-            0,
             1,
-            10,
+            1,
+            0,
             SECONDS,
             new ArrayBlockingQueue<>(maxWaiting),
             Thread.ofPlatform().name(name).daemon().factory());
+  }
+
+  public CompletableFuture<Response> json(Object value) {
+    return run(() -> Response.json(value));
   }
 
   /** The future completes on the loop. If too much is waiting it fails at once, with 503. */

@@ -85,6 +85,7 @@ public final class ApiBenchmark {
       few.timeConversation("1,000,000 versions", deep);
       few.timeInbox("those large conversations");
       many.timeInbox("30,000 conversations");
+      many.timeSearchAfterLooking(federation.domain("b.test").urls().getLast());
       many.timeDomain("100,000 accounts; lists of 2,000", ids.subList(0, Admin.MAX_BATCH));
     }
   }
@@ -169,7 +170,7 @@ public final class ApiBenchmark {
     watch.time("list", _ -> call("GET conversations", ""));
     watch.time("private replies", _ -> call("GET conversations?parent=a.test/small", ""));
     watch.time("search, common word", _ -> call("GET conversations?q=incident", ""));
-    watch.time("search, no match", i -> searchAll("nowhere" + i));
+    watch.time("search, no match", i -> searchAll(reader, "nowhere" + i));
     watch.time("create", _ -> call("POST conversations", "{'text':'hello'}"));
     watch.time("refused", _ -> call("GET refused", ""));
     watch.time(
@@ -179,6 +180,20 @@ public final class ApiBenchmark {
             checkState(events.next().startsWith("event: ready"));
           }
         });
+  }
+
+  /** Through a node that has not searched yet, as a person would who opened the app earlier. */
+  private void timeSearchAfterLooking(URI node) throws Exception {
+    Program person = reader.through(node);
+    Stopwatch watch = new Stopwatch(node, "30,000 conversations, another node");
+    watch.time(
+        "list, and wait a minute",
+        0,
+        _ -> {
+          person.call("GET conversations").ok();
+          Thread.sleep(60_000);
+        });
+    watch.time("search, no match", i -> searchAll(person, "nowhere" + i));
   }
 
   private void timeDomain(String data, List<String> ids) throws Exception {
@@ -223,7 +238,7 @@ public final class ApiBenchmark {
     }
   }
 
-  private void searchAll(String word) throws Exception {
+  private static void searchAll(Program reader, String word) throws Exception {
     String after = "";
     do {
       Program.Answer page = reader.call("GET conversations?q=" + word + "&after=" + after).ok();

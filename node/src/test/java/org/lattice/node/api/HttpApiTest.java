@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -180,6 +181,22 @@ class HttpApiTest {
       assertThat(events.next()).startsWith("id: 4 event: change");
       assertThat(events.next()).isEqualTo("event: end data: {'cause':'removed'}");
       assertThat(events.next()).isEqualTo("closed");
+    }
+  }
+
+  @Test
+  void aLongBacklogIsStreamedInOrderBeforeWhatFollows() throws Exception {
+    for (int i = 0; i < 250; i++) {
+      alice.call("PATCH " + pad, "{'title':'" + i + "'}").ok();
+    }
+    // Makes the node join the versions into blocks, which it then sends whole.
+    a.admin().backup(OutputStream.nullOutputStream());
+
+    try (Events events = alice.follow(pad + "/events?after=0")) {
+      alice.call("PATCH " + pad, "{'title':'Over'}").ok();
+      for (int version = 0; version <= 252; version++) {
+        assertThat(events.next()).startsWith("id: " + version + " ");
+      }
     }
   }
 
