@@ -13,6 +13,7 @@ export function frameOf(kind: ServerKind): Uint8Array {
 /** The far end of one socket, which does only what a test tells it to. */
 export class FakeNode implements Socket {
   binaryType = "";
+  closed = false;
   readonly received: wire.ClientMessage["kind"][] = [];
   private readonly events = new EventEmitter();
 
@@ -35,6 +36,11 @@ export class FakeNode implements Socket {
     this.tell({ case: "welcome", value: { silenceMs: 3000, nodes } });
   }
 
+  heartbeat(nextMs: number): void {
+    const frame = toBinary(wire.ServerFrameSchema, create(wire.ServerFrameSchema, { nextMs }));
+    this.events.emit("message", { data: frame.slice().buffer });
+  }
+
   tell(kind: ServerKind): void {
     this.events.emit("message", { data: frameOf(kind).slice().buffer });
   }
@@ -50,6 +56,7 @@ export class FakeNode implements Socket {
   }
 
   close(): void {
+    this.closed = true;
     this.events.emit("close");
   }
 }

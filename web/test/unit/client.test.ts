@@ -120,6 +120,44 @@ test("leaves a silent node, and backs off only after trying them all", async () 
   expect(node().url).toContain("one.example");
 });
 
+test("moves to a spare socket when the node leaves typing unanswered", async () => {
+  const first = node();
+  first.tell({ case: "welcome", value: { silenceMs: 3000, answerMs: 600 } });
+  await type("a");
+  await tick(599);
+  expect(sockets).toHaveLength(1);
+  await tick(1);
+  expect(client.state).toBe("connected");
+  await reconnect();
+  expect(first.closed).toBe(true);
+  expect(node().url).toContain("two.example");
+  expect(node().submissions).toEqual(first.submissions);
+});
+
+test("stays with an overdue node that speaks first, and then allows it longer", async () => {
+  const first = node();
+  first.heartbeat(600);
+  await tick(600);
+  first.heartbeat(600);
+  expect(sockets.map((socket) => socket.closed)).toEqual([false, true]);
+  await tick(1199);
+  expect(sockets).toHaveLength(2);
+  await tick(1);
+  expect(sockets).toHaveLength(3);
+});
+
+test("lets busier clients reconnect first, until the user types", async () => {
+  for (let i = 0; i < 30; i++) {
+    await tick(2000);
+    node().heartbeat(0);
+  }
+  node().close();
+  await tick(249);
+  expect(sockets).toHaveLength(1);
+  await type("a");
+  expect(sockets).toHaveLength(2);
+});
+
 test("waits longer each time for a snapshot that is slow to arrive", async () => {
   client.open("host.example/large");
   await tick(3001);

@@ -1,11 +1,15 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as wire from "../generated/lattice/client_pb";
+import { Vigil } from "./vigil";
 
 const PROTOCOL = 1;
 const WELCOME_TIMEOUT_MS = 4000;
 const MAX_PATIENCE = 64;
 const FIRST_RETRY_MS = 250;
 const MAX_RETRY_MS = 4000;
+const LONG_IDLE_MS = 50_000;
+const IDLE_PER_TURN = 100;
+const IDLE_PER_PATIENCE = 5;
 /** A frame is sent once its deltas reach this size. */
 const FRAME_BYTES = 256 << 10;
 
@@ -39,12 +43,21 @@ export interface ConnectionListener {
   isLoading(): boolean;
 }
 
-/** A WebSocket to one node of the domain, which moves to the next node whenever it fails. */
+/**
+ * A WebSocket to one node of the domain, which moves to the next node whenever it fails. While the
+ * node is overdue, a spare is opened to the next, and whichever is heard from first is kept.
+ */
 export class Connection {
   state: ConnectionState = "connecting";
   /** The node in use comes first. */
   nodes: readonly string[];
   private socket: Socket | undefined;
+  private spare: Socket | undefined;
+  private readonly vigil = new Vigil(() => this.doubt());
+  /** When the user last typed, or was shown a change. */
+  private activeAt = performance.now();
+  /** Waiting only to let busier clients reconnect first. */
+  private givingWay = false;
   private open = false;
   private failures = 0;
   private silenceMs = WELCOME_TIMEOUT_MS;
@@ -64,6 +77,7 @@ export class Connection {
 
   /** Dropped while there is no socket. Messages of one task share a frame. */
   send(message: Outgoing): void {
+    if (message.case === "submit" || message.case === "open") this.hurry();
     if (!this.open) return;
     if (this.queue.push(message) === 1) queueMicrotask(() => this.flush());
     if (message.case === "submit") this.queuedBytes += message.value.delta?.length ?? 0;
@@ -80,12 +94,26 @@ export class Connection {
     this.drop("closed");
   }
 
-  private connect(): void {
-    const url = new URL("/v1/socket", this.nodes[0]).href.replace(/^http/, "ws");
-    const socket = this.endpoint.openSocket(url);
+  private hurry(): void {
+    if (this.state === "connected" || this.givingWay) this.activeAt = performance.now();
+    if (this.givingWay) this.connect();
+  }
+
+  private connect(socket = this.dial(this.nodes[0])): void {
     this.socket = socket;
+    this.givingWay = false;
+    // The idle stand at the back of the node's queue, and leaving it would waste the node's work.
+    const queueMs = this.failures === 1 ? this.idleMs() / IDLE_PER_PATIENCE : 0;
+    this.silenceMs = WELCOME_TIMEOUT_MS + queueMs;
+    this.awaitFrame();
+  }
+
+  private dial(node: string | undefined): Socket {
+    const url = new URL("/v1/socket", node).href.replace(/^http/, "ws");
+    const socket = this.endpoint.openSocket(url);
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () => {
+      if (this.spare === socket) this.fail();
       if (this.socket !== socket) return;
       this.open = true;
       this.send({ case: "hello", value: { protocol: PROTOCOL, token: this.endpoint.token } });
@@ -96,20 +124,24 @@ export class Connection {
     });
     for (const type of ["close", "error"] as const) {
       socket.addEventListener(type, () => {
-        if (this.socket === socket) this.fail();
+        if (this.spare === socket) this.spare = undefined;
+        if (this.socket === socket) this.fail(true);
       });
     }
-    this.silenceMs = WELCOME_TIMEOUT_MS;
-    this.awaitFrame();
+    return socket;
   }
 
   private receive(data: ArrayBuffer): void {
-    const { messages } = fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
+    const { socket } = this;
+    const { messages, nextMs } = fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
+    this.takeSpare()?.close();
+    this.vigil.heard(nextMs);
     for (const { kind } of messages) {
       if (kind.case === "welcome") this.welcome(kind.value);
+      if (kind.case === "update") this.activeAt = performance.now();
       this.listener.received(kind);
       if (kind.case === "goodbye") this.goodbye(kind.value);
-      if (!this.socket) return;
+      if (this.socket !== socket) return;
     }
     if (!this.listener.isLoading()) this.patience = 1;
     this.awaitFrame();
@@ -122,7 +154,24 @@ export class Connection {
     });
   }
 
-  private welcome({ nodes, silenceMs }: wire.Welcome): void {
+  private doubt(): void {
+    if (this.state === "connected" && this.nodes.length > 1 && !this.listener.isLoading()) {
+      this.spare = this.dial(this.nodes[1]);
+    }
+  }
+
+  private takeSpare(): Socket | undefined {
+    const { spare } = this;
+    this.spare = undefined;
+    return spare;
+  }
+
+  private idleMs(): number {
+    return Math.min(performance.now() - this.activeAt, LONG_IDLE_MS);
+  }
+
+  private welcome({ nodes, silenceMs, answerMs }: wire.Welcome): void {
+    this.vigil.answerMs = answerMs;
     this.nodes = [...new Set([...this.nodes, ...nodes])];
     this.silenceMs = silenceMs;
     this.failures = 0;
@@ -137,16 +186,28 @@ export class Connection {
     }
     // Another node would say the same, so there is no hurry.
     if (cause === wire.Goodbye_Cause.BAD_REQUEST) this.failures = 4 * this.nodes.length;
-    this.fail();
+    this.fail(true);
   }
 
-  /** Tries each other node at once, and only then backs off. */
-  private fail(): void {
+  /**
+   * Tries each other node at once, and only then backs off. But a node that drops one client
+   * may have dropped them all, so those that have been idle longest go a moment later.
+   */
+  private fail(dropped = false): void {
     this.nodes = [...this.nodes.slice(1), ...this.nodes.slice(0, 1)];
     const rounds = Math.floor(++this.failures / this.nodes.length);
-    const waitMs = rounds === 0 ? 0 : Math.min(MAX_RETRY_MS, FIRST_RETRY_MS * 2 ** (rounds - 1));
+    const givingWay = dropped && rounds === 0 && this.state === "connected";
+    const turnMs = givingWay ? Math.floor(this.idleMs() / IDLE_PER_TURN) : 0;
+    const waitMs =
+      rounds === 0 ? turnMs : Math.min(MAX_RETRY_MS, FIRST_RETRY_MS * 2 ** (rounds - 1));
+    const spare = this.takeSpare();
     this.drop("connecting");
-    if (this.state === "connecting") {
+    if (this.state !== "connecting") {
+      spare?.close();
+    } else if (spare) {
+      this.connect(spare);
+    } else {
+      this.givingWay = givingWay;
       this.after((waitMs * (1 + Math.random())) / 2, () => this.connect());
     }
   }
@@ -154,7 +215,10 @@ export class Connection {
   private drop(state: ConnectionState): void {
     const { socket } = this;
     clearTimeout(this.timer);
+    this.vigil.stop();
+    this.takeSpare()?.close();
     this.socket = undefined;
+    this.givingWay = false;
     this.open = false;
     this.queue = [];
     this.queuedBytes = 0;
@@ -165,6 +229,7 @@ export class Connection {
 
   private flush(): void {
     if (this.queue.length === 0) return;
+    if (this.queuedBytes > 0 && this.state === "connected") this.vigil.submitted();
     const frame = create(wire.ClientFrameSchema, {
       messages: this.queue.map((kind) => ({ kind })),
     });

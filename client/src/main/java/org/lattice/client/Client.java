@@ -142,6 +142,7 @@ public final class Client {
     checkState(!conversations.containsKey(id), "%s is already open", id);
     OpenConversation conversation = new OpenConversation(this, id, listener);
     conversations.put(id, conversation);
+    connection.hurry();
     return conversation;
   }
 
@@ -155,6 +156,7 @@ public final class Client {
 
   void wrote(Writer writer) {
     writers.put(writer.id().id(), writer);
+    connection.hurry();
     flushSoon(writer);
   }
 

@@ -21,7 +21,9 @@ import org.lattice.protocol.proto.ClientProto.Welcome;
  *   <li>offline, with no timer, until {@link #start};
  *   <li>waiting for the next attempt;
  *   <li>dialling: an attempt has until the timer to be welcomed, and may send once it is open;
- *   <li>welcomed: the timer looks for silence, and is not touched when frames arrive.
+ *   <li>welcomed: the timer keeps the {@link Vigil}, and is touched only to bring it forward;
+ *   <li>doubting: the node is overdue, so a spare socket is being opened to the next. Whichever of
+ *       the two is heard from first is kept.
  * </ul>
  */
 final class Connection {
@@ -39,8 +41,18 @@ final class Connection {
   private final ClientTransport transport;
   private final Redial redial;
   private final ClientListener listener;
+  private final Vigil vigil = new Vigil();
   private @Nullable Attempt attempt;
+  private @Nullable Attempt spare;
+  private boolean doubting;
   private Loop.@Nullable Timer timer;
+  private long timerAt;
+
+  /** When the user last typed, or was shown a change. */
+  private long activeAt;
+
+  /** Waiting only to let busier clients reconnect first. */
+  private boolean givingWay;
 
   Connection(Client client, ClientTransport transport, Redial redial, ClientListener listener) {
     this.client = client;
@@ -52,6 +64,7 @@ final class Connection {
 
   void start() {
     if (attempt == null) {
+      activeAt = loop.nanos();
       redial.reset();
       dial();
     }
@@ -59,10 +72,20 @@ final class Connection {
 
   void stop() {
     cancelTimer();
+    endDoubt();
+    givingWay = false;
     Attempt ended = attempt;
     attempt = null;
     if (ended != null) {
       ended.socket.close();
+    }
+  }
+
+  /** The user is waiting for something. */
+  void hurry() {
+    activeAt = loop.nanos();
+    if (givingWay) {
+      dial();
     }
   }
 
@@ -92,6 +115,10 @@ final class Connection {
     current.frame.addMessages(message);
     current.frameBytes += message.getSerializedSize();
     current.sentBytes += message.getSerializedSize();
+    if (message.hasSubmit() && current.welcomed) {
+      vigil.submitted(loop.nanos());
+      keepVigil();
+    }
     if (current.frameBytes >= FRAME_BYTES) {
       flush();
     }
@@ -110,26 +137,83 @@ final class Connection {
 
   /** Drops the current connection and tries the next node. */
   private void fail(String reason) {
-    if (attempt != null && attempt.welcomed && loop.nanos() - attempt.welcomedAt > STABLE_NANOS) {
+    long now = loop.nanos();
+    boolean stable = attempt != null && attempt.welcomed && now - attempt.welcomedAt > STABLE_NANOS;
+    if (stable) {
       redial.reset();
     }
+    Attempt next = spare;
+    spare = null;
     stop();
-    setTimer(redial.failed(loop.random()), this::dial);
+    long waitNanos = redial.failed(loop.random());
+    if (next != null) {
+      await(next);
+    } else {
+      // Silence ends at another moment for each client, but a node drops all of them at once.
+      givingWay = stable && vigil.untilSilent(now) > 0;
+      setTimer(givingWay ? Redial.turnNanos(now - activeAt, loop.random()) : waitNanos, this::dial);
+    }
     listener.disconnected(reason);
+    if (next != null && next == attempt && next.open) {
+      client.greet();
+    }
   }
 
   private void dial() {
-    attempt = new Attempt(redial.node());
+    givingWay = false;
+    await(new Attempt(redial.node()));
+  }
+
+  private void await(Attempt next) {
+    attempt = next;
     setTimer(
-        redial.handshakeNanos(),
+        redial.handshakeNanos(loop.nanos() - activeAt),
         () -> {
           redial.timedOut();
           fail("the node did not answer");
         });
   }
 
+  private void keepVigil() {
+    long now = loop.nanos();
+    long left = vigil.untilSilent(now);
+    if (!doubting) {
+      left = Math.min(left, vigil.untilOverdue(now));
+    }
+    if (left != Long.MAX_VALUE && (timer == null || now + left - timerAt < 0)) {
+      setTimer(Math.max(0, left), this::checkNode);
+    }
+  }
+
+  private void checkNode() {
+    timer = null;
+    long now = loop.nanos();
+    if (vigil.untilSilent(now) <= 0) {
+      fail("the node fell silent");
+      return;
+    }
+    if (!doubting && vigil.untilOverdue(now) <= 0) {
+      doubting = true;
+      vigil.doubted(now);
+      if (!redial.nextNode().equals(redial.node())) {
+        spare = new Attempt(redial.nextNode());
+      }
+    }
+    keepVigil();
+  }
+
+  private void endDoubt() {
+    doubting = false;
+    Attempt ended = spare;
+    spare = null;
+    if (ended != null) {
+      ended.socket.close();
+    }
+  }
+
   private void setTimer(long delayNanos, Runnable task) {
     cancelTimer();
+    timerAt = loop.nanos() + delayNanos;
     timer = loop.schedule(delayNanos, task);
   }
 
@@ -147,8 +231,6 @@ final class Connection {
     boolean open;
     boolean welcomed;
     long welcomedAt;
-    long heardAt;
-    long silenceNanos;
     ClientFrame.@Nullable Builder frame;
     int frameBytes;
     long sentBytes;
@@ -160,15 +242,20 @@ final class Connection {
 
     @Override
     public void opened() {
+      open = true;
       if (attempt == this) {
-        open = true;
         client.greet();
+      } else if (spare == this) {
+        fail("the node was overdue");
       }
     }
 
     @Override
     public void progressed() {
-      heardAt = loop.nanos();
+      if (attempt == this) {
+        vigil.heard(loop.nanos());
+        endDoubt();
+      }
     }
 
     @Override
@@ -184,8 +271,12 @@ final class Connection {
         fail("the node sent a malformed frame");
         return;
       }
+      vigil.promised(received.getNextMs());
       for (int i = 0; i < received.getMessagesCount() && attempt == this; i++) {
         receive(received.getMessages(i));
+      }
+      if (attempt == this && welcomed) {
+        keepVigil();
       }
     }
 
@@ -202,6 +293,8 @@ final class Connection {
       }
       if (violation != null) {
         fail(violation);
+      } else if (message.hasUpdate()) {
+        activeAt = loop.nanos();
       } else if (message.hasWelcome()) {
         welcome(message.getWelcome());
       } else if (message.hasGoodbye()) {
@@ -212,23 +305,11 @@ final class Connection {
     private void welcome(Welcome welcome) {
       welcomed = true;
       welcomedAt = loop.nanos();
-      silenceNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(welcome.getSilenceMs()));
+      vigil.welcomed(welcome);
       redial.learn(welcome.getNodesList());
       cancelTimer();
-      if (silenceNanos > 0) {
-        setTimer(silenceNanos, this::checkSilence);
-      }
       client.sendAllDeltas();
       listener.connected(node);
-    }
-
-    private void checkSilence() {
-      long left = heardAt + silenceNanos - loop.nanos();
-      if (left > 0) {
-        setTimer(left, this::checkSilence);
-      } else {
-        fail("the node fell silent");
-      }
     }
 
     private void goodbye(Goodbye goodbye) {
@@ -246,6 +327,8 @@ final class Connection {
     public void closed(String reason) {
       if (attempt == this) {
         fail(reason);
+      } else if (spare == this) {
+        spare = null;
       }
     }
   }

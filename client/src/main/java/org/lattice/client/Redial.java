@@ -21,6 +21,9 @@ final class Redial {
   private static final long FIRST_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
+  private static final long LONG_IDLE_NANOS = TimeUnit.SECONDS.toNanos(50);
+  private static final int IDLE_PER_TURN = 100;
+  private static final int IDLE_PER_PATIENCE = 5;
   private static final int MAX_LEARNED_NODES = 64;
 
   private List<URI> nodes;
@@ -40,8 +43,24 @@ final class Redial {
     return nodes.get(index);
   }
 
-  long handshakeNanos() {
-    return FIRST_HANDSHAKE_NANOS << Math.min(timeouts / nodes.size(), MAX_HANDSHAKE_DOUBLINGS);
+  URI nextNode() {
+    return nodes.get((index + 1) % nodes.size());
+  }
+
+  /**
+   * How long to wait after losing a node. All its clients lose it at once, and the next node takes
+   * them as they come, so those that have been idle longest go last.
+   */
+  static long turnNanos(long idleNanos, RandomGenerator random) {
+    long nanos = Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_TURN;
+    return nanos / 2 + random.nextLong(nanos / 2 + 1);
+  }
+
+  /** The idle stand at the back of that queue, and leaving it would waste the node's work. */
+  long handshakeNanos(long idleNanos) {
+    long queueNanos = failures == 1 ? Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_PATIENCE : 0;
+    int doublings = Math.min(timeouts / nodes.size(), MAX_HANDSHAKE_DOUBLINGS);
+    return (FIRST_HANDSHAKE_NANOS << doublings) + queueNanos;
   }
 
   void timedOut() {

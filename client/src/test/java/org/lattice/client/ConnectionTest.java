@@ -14,6 +14,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Ops;
 import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.Status;
 import org.lattice.protocol.proto.ClientProto.Update;
 import org.lattice.protocol.proto.ClientProto.Welcome;
@@ -93,6 +94,57 @@ class ConnectionTest {
   }
 
   @Test
+  void movesToASpareSocketWhenTheNodeLeavesTypingUnanswered() {
+    bob.wire.session.send(message().setWelcome(Welcome.newBuilder().setAnswerMs(600)));
+    world.settle();
+    bob.wire.deaf = true;
+    bob.append("a");
+    world.pass(599);
+    assertThat(bob.dialled).containsExactly("n0");
+    world.assertEveryoneSees("a");
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+    assertThat(bob.events).startsWith("disconnected: the node was overdue");
+  }
+
+  @Test
+  void staysWithAnOverdueNodeThatSpeaksFirstAndThenAllowsItLonger() {
+    World.Wire first = bob.wire;
+    first.receiver.received(heartbeat(600));
+    world.pass(605);
+    first.receiver.received(heartbeat(600));
+    world.pass(1195);
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+    assertThat(bob.events).isEmpty();
+    world.pass(10);
+    assertThat(bob.dialled).containsExactly("n0", "n1", "n1");
+  }
+
+  @Test
+  void keepsAnOverdueNodeWhenTheNextIsDown() {
+    world.dead.add(NODES.get(1));
+    bob.wire.receiver.received(heartbeat(600));
+    world.pass(2000);
+    ann.append("a");
+    world.assertEveryoneSees("a");
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+    assertThat(bob.events).containsExactly("ann@a.test 2 at 2");
+  }
+
+  @Test
+  void anIdleClientLetsOthersReconnectFirstUntilItsUserTypes() {
+    world.pass(60_000);
+    ann.wire.cut();
+    bob.wire.cut();
+    world.pass(100);
+    ann.append("a");
+    world.pass(100);
+    assertThat(ann.client.isConnected()).isTrue();
+    assertThat(bob.dialled).containsExactly("n0");
+    world.pass(300);
+    world.assertEveryoneSees("a");
+  }
+
+  @Test
   void learnsOfOtherNodesButNeverChangesScheme() {
     Welcome.Builder welcome =
         Welcome.newBuilder().addAllNodes(List.of("http://n1/", "http://n3", "https://n4", "::"));
@@ -155,6 +207,10 @@ class ConnectionTest {
     assertThat(bob.conversation.status().getState()).isEqualTo(Status.State.LIVE);
     assertThat(bob.events)
         .containsExactly("inbox a.test/plan", "disconnected: cut", "inbox a.test/plan");
+  }
+
+  private static ByteString heartbeat(int nextMillis) {
+    return ServerFrame.newBuilder().setNextMs(nextMillis).build().toByteString();
   }
 
   private static Update.Builder update(long version, Op op) {

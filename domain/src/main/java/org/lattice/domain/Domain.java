@@ -136,6 +136,13 @@ public final class Domain {
     }
 
     @Override
+    public void seemsCutOff() {
+      if (live != null) {
+        live.sessions().seemsCutOff();
+      }
+    }
+
+    @Override
     public void close() {
       Live closing = live;
       live = null;

@@ -59,6 +59,9 @@ public interface ReplicatedLog {
     /** The term, leader, leading or serving changed. */
     void changed(Status status);
 
+    /** An early warning, often repeated and sometimes false: neither sibling answers. */
+    void seemsCutOff();
+
     /** The store is about to be replaced. Forget everything; waiting barriers are dropped. */
     void close();
   }

@@ -146,6 +146,11 @@ final class Running implements Member.Owner {
   }
 
   @Override
+  public void seemsCutOff() {
+    machine.seemsCutOff();
+  }
+
+  @Override
   public void needRebuild(int leader, long minIndex, int minEra) {
     String reason =
         minEra > state.era()

@@ -137,6 +137,9 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
   }
 
   @Override
+  public void seemsCutOff() {}
+
+  @Override
   public void close() {
     verify(open, "closed twice");
     open = false;

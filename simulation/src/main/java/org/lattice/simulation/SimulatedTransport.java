@@ -73,6 +73,7 @@ public final class SimulatedTransport implements ClientTransport {
       return new Socket() {
         @Override
         public void send(ByteString frame) {
+          current = Wire.this; // A later one may be a spare that was never used.
           toServer(
               () -> {
                 if (connection != null && !severed) {

@@ -25,6 +25,11 @@ record WatchedLog(ReplicatedLog log, Runnable opened) implements ReplicatedLog {
           }
 
           @Override
+          public void seemsCutOff() {
+            machine.seemsCutOff();
+          }
+
+          @Override
           public void close() {
             machine.close();
           }

@@ -20,6 +20,7 @@ import org.lattice.protocol.proto.ClientProto.Submit;
 /** A client without the library's good manners. It keeps every answer. */
 final class RawClient implements ClientLink {
   private final List<ServerMessage> received = new ArrayList<>();
+  private final List<Integer> promises = new ArrayList<>();
   private final ClientListener watch;
   private final Connection connection;
   private boolean closed;
@@ -50,13 +51,20 @@ final class RawClient implements ClientLink {
     return received.stream().filter(kind).toList();
   }
 
+  /** Each frame's promise of the next, in milliseconds. */
+  List<Integer> promises() {
+    return promises;
+  }
+
   boolean isClosed() {
     return closed;
   }
 
   @Override
   public void send(ByteString frame) {
-    received.addAll(Stored.parse(ServerFrame.parser(), frame.toByteArray()).getMessagesList());
+    ServerFrame parsed = Stored.parse(ServerFrame.parser(), frame.toByteArray());
+    received.addAll(parsed.getMessagesList());
+    promises.add(parsed.getNextMs());
   }
 
   @Override

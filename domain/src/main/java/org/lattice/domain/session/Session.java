@@ -42,7 +42,11 @@ final class Session implements Connection, Inboxes.Watcher {
   final Set<Lane> lanes = new LinkedHashSet<>(4);
 
   long laneBytes;
-  long lastWriteNanos;
+
+  /** Null once it has been released. */
+  Heartbeats.@Nullable Pulse pulse;
+
+  long beatDueNanos;
 
   private boolean greeted;
   private boolean closed;
@@ -126,6 +130,11 @@ final class Session implements Connection, Inboxes.Watcher {
     }
   }
 
+  void sendLiveUpdate(ByteString encoded) {
+    sessions.heartbeats().quicken(this);
+    send(encoded);
+  }
+
   /** Otherwise a client that opens large documents and reads none could fill the heap. */
   boolean takesSnapshots() {
     return unreadBytes() <= MOST_UNREAD_BYTES;
@@ -137,8 +146,8 @@ final class Session implements Connection, Inboxes.Watcher {
     send(encoded);
   }
 
-  /** With nothing to send, this is a heartbeat. */
-  void flush() {
+  /** With nothing to send but the promise of the next frame, this is a heartbeat. */
+  void flush(ByteString promise) {
     if (closed) {
       return;
     }
@@ -149,7 +158,7 @@ final class Session implements Connection, Inboxes.Watcher {
       return;
     }
     snapshotBytes = Math.min(snapshotBytes, queued + unsent.size());
-    link.send(unsent);
+    link.send(unsent.concat(promise));
     unsent = ByteString.EMPTY;
   }
 
@@ -267,6 +276,7 @@ final class Session implements Connection, Inboxes.Watcher {
   }
 
   private void submit(Submit submit) {
+    sessions.heartbeats().quicken(this);
     Delta delta;
     try {
       delta = Delta.parse(submit.getDelta());

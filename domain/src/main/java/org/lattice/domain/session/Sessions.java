@@ -17,7 +17,6 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -25,13 +24,6 @@ import org.lattice.protocol.proto.ClientProto.Welcome;
 
 /** This node's clients: who may connect, and when their sockets are written. */
 public final class Sessions implements Ledger.Listener {
-  /** A client on a paused node must have moved to another within 5 s. */
-  private static final int SILENCE_MILLIS = 3600;
-
-  private static final long HEARTBEAT_NANOS = 2400 * MILLI;
-  private static final long HEARTBEAT_SLACK_NANOS = 50 * MILLI;
-  private static final int HEARTBEATS_PER_TURN = 64;
-
   /** After writing to many sockets, wait in proportion: the next writes then carry more each. */
   private static final long REST_PER_WRITE_NANOS = 60 * MICRO;
 
@@ -41,9 +33,7 @@ public final class Sessions implements Ledger.Listener {
   private final Loop loop;
   private final Views views;
   private final Inboxes inboxes;
-  private final Alarm heartbeat;
-
-  /** Longest without a write first. */
+  private final Heartbeats heartbeats;
   private final LinkedHashSet<Session> all = new LinkedHashSet<>();
 
   private List<Session> unflushed = new ArrayList<>();
@@ -55,15 +45,14 @@ public final class Sessions implements Ledger.Listener {
     this.loop = loop;
     this.views = views;
     this.inboxes = inboxes;
-    this.heartbeat = new Alarm(loop, this::heartbeat);
+    this.heartbeats = new Heartbeats(loop);
     this.restUntilNanos = loop.nanos();
   }
 
   public Connection connect(ClientLink link) {
     Session session = new Session(this, link);
-    session.lastWriteNanos = loop.nanos();
     all.add(session);
-    heartbeat.within(HEARTBEAT_NANOS);
+    heartbeats.add(session);
     if (!serving) {
       session.goodbye(Goodbye.Cause.UNAVAILABLE, "this node is not serving");
     }
@@ -77,6 +66,11 @@ public final class Sessions implements Ledger.Listener {
       all.forEach(
           session -> session.goodbye(Goodbye.Cause.UNAVAILABLE, "this node is not serving"));
     }
+  }
+
+  /** The node may soon stop serving. Those who would notice should look for another now. */
+  public void seemsCutOff() {
+    heartbeats.warnTheActive();
   }
 
   public int count() {
@@ -115,6 +109,11 @@ public final class Sessions implements Ledger.Listener {
 
   void remove(Session session) {
     all.remove(session);
+    heartbeats.remove(session);
+  }
+
+  Heartbeats heartbeats() {
+    return heartbeats;
   }
 
   void signIn(Session session, String token) {
@@ -151,7 +150,8 @@ public final class Sessions implements Ledger.Listener {
     Welcome.Builder welcome =
         Welcome.newBuilder()
             .setAddress(address)
-            .setSilenceMs(SILENCE_MILLIS)
+            .setSilenceMs(Heartbeats.SILENCE_MILLIS)
+            .setAnswerMs(Heartbeats.ANSWER_MILLIS)
             .addAllNodes(settings.nodeUrls());
     session.send(ServerMessage.newBuilder().setWelcome(welcome));
     session.welcome(address, key);
@@ -162,30 +162,7 @@ public final class Sessions implements Ledger.Listener {
     List<Session> due = unflushed;
     unflushed = new ArrayList<>();
     long now = loop.nanos();
-    due.forEach(session -> write(session, now));
+    due.forEach(session -> heartbeats.write(session, now));
     restUntilNanos = now + Math.min(LONGEST_REST_NANOS, due.size() * REST_PER_WRITE_NANOS);
-  }
-
-  private void write(Session session, long now) {
-    if (all.remove(session)) {
-      all.add(session);
-      session.lastWriteNanos = now;
-      session.flush();
-    }
-  }
-
-  private void heartbeat() {
-    long now = loop.nanos();
-    for (int i = 0; i < HEARTBEATS_PER_TURN && !all.isEmpty(); i++) {
-      long left = all.getFirst().lastWriteNanos + HEARTBEAT_NANOS - now;
-      if (left > 0) {
-        heartbeat.after(Math.max(left, HEARTBEAT_SLACK_NANOS));
-        return;
-      }
-      write(all.getFirst(), now);
-    }
-    if (!all.isEmpty()) {
-      heartbeat.after(MILLI);
-    }
   }
 }

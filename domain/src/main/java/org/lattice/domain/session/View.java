@@ -249,7 +249,7 @@ final class View implements Room.Audience {
     for (Viewer viewer : viewers) {
       if (viewer.state == Viewer.State.LIVE) {
         update = update != null ? update : Messages.encodeUpdate(book.id(), versions);
-        viewer.session.send(update);
+        viewer.session.sendLiveUpdate(update);
       }
     }
     submissions.saved(versions);

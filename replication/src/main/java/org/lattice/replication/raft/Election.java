@@ -20,23 +20,28 @@ final class Election {
   private final RaftCore core;
   private final Standing standing;
   private final Runnable changed;
+  private final Runnable unanswered;
   private final Alarm alarm;
+  private final Patience patience;
   private long leaseEndNanos;
   private long ballot;
   private boolean campaigning;
+  private boolean answered;
   private boolean waitedForInput;
   private int firstVoter = NOBODY;
 
   /** Elections since the last leader. Each vote waits for two disks, which may be slow. */
   private int elections;
 
-  Election(Parts parts, Standing standing, Runnable changed) {
+  Election(Parts parts, Standing standing, Runnable changed, Runnable unanswered) {
     this.parts = parts;
     this.standing = standing;
     this.changed = changed;
+    this.unanswered = unanswered;
     scope = parts.scope();
     core = parts.core();
     alarm = new Alarm(scope, this::timeOut);
+    patience = new Patience(scope.nanos());
     leaseEndNanos = scope.nanos();
     ballot = standing.nonce();
   }
@@ -51,8 +56,11 @@ final class Election {
     campaigning = false;
     waitedForInput = false;
     elections = 0;
-    leaseEndNanos = scope.nanos() + Timing.LEASE;
-    alarm.set(Timing.SUSPICION + stagger(leader));
+    long now = scope.nanos();
+    long suspicion = patience.heard(now);
+    // The other follower may have heard the leader a little earlier, and so campaign sooner.
+    leaseEndNanos = now + suspicion - Timing.STAGGER;
+    alarm.set(suspicion + stagger(leader));
   }
 
   /** The leader resigned, or its connection closed. */
@@ -84,6 +92,9 @@ final class Election {
       alarm.set(Timing.STAGGER);
       return;
     }
+    if (campaigning && !answered) {
+      unanswered.run();
+    }
     core.campaign();
     requestVotes();
     changed.run();
@@ -91,6 +102,7 @@ final class Election {
 
   private void requestVotes() {
     campaigning = true;
+    answered = false;
     firstVoter = NOBODY;
     Position last = parts.log().position(parts.log().last());
     VoteRequest.Builder request =
@@ -104,8 +116,8 @@ final class Election {
   }
 
   private void awaitOutcome() {
-    long patience = Timing.RETRY << Math.min(elections, MAX_DOUBLINGS);
-    alarm.set(scope.random().nextLong(patience, 2 * patience));
+    long wait = Timing.RETRY << Math.min(elections, MAX_DOUBLINGS);
+    alarm.set(scope.random().nextLong(wait, 2 * wait));
   }
 
   void onRequest(int candidate, int term, VoteRequest request) {
@@ -132,6 +144,7 @@ final class Election {
   }
 
   void onVote(int voter, Vote vote) {
+    answered = true;
     if (!campaigning || vote.getBallot() != ballot || !vote.getGranted()) {
       return;
     }

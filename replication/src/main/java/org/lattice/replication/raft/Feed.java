@@ -99,7 +99,7 @@ final class Feed {
   void tick() {
     long silentNanos = parts.scope().nanos() - heardNanos;
     absent |= silentNanos > Timing.CONTACT;
-    if (silentNanos >= Timing.HEARTBEAT / 2) {
+    if (silentNanos >= Timing.BUSY_HEARTBEAT / 2) {
       send(begin().setHeartbeat(true));
     }
   }

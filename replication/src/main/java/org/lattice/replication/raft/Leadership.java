@@ -20,13 +20,18 @@ final class Leadership {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final Alarm heartbeat;
   private final Runnable unfit;
+  private final Runnable unanswered;
+  private long proposedNanos;
 
   /**
    * @param unfit runs if the leader has lost its majority, or its disk is far behind the others
+   * @param unanswered runs while its followers are silent for long enough to be electing another
    */
-  Leadership(Parts parts, Runnable unfit) {
+  Leadership(Parts parts, Runnable unfit, Runnable unanswered) {
     this.parts = parts;
     this.unfit = unfit;
+    this.unanswered = unanswered;
+    proposedNanos = parts.scope().nanos();
     log = parts.log();
     term = parts.core().term();
     openingIndex = log.last();
@@ -86,6 +91,7 @@ final class Leadership {
         || log.bytesBetween(Math.min(applied, log.durable()), log.last()) >= MAX_BACKLOG_BYTES) {
       return false;
     }
+    proposedNanos = parts.scope().nanos();
     parts.core().propose(payload);
     feeds.values().forEach(Feed::sendEntries);
     return true;
@@ -108,8 +114,12 @@ final class Leadership {
         || log.bytesBetween(log.durable(), committed) >= MAX_BACKLOG_BYTES / 2) {
       unfit.run();
     } else {
+      if (silentNanos() >= Timing.LEAST_SUSPICION && heartbeat.lateNanos() < Timing.STAGGER) {
+        unanswered.run();
+      }
+      boolean busy = parts.scope().nanos() - proposedNanos < Timing.CONTACT;
       feeds.values().forEach(Feed::tick);
-      heartbeat.set(Timing.HEARTBEAT);
+      heartbeat.set(busy ? Timing.BUSY_HEARTBEAT : Timing.HEARTBEAT);
     }
   }
 }

@@ -25,6 +25,9 @@ public final class Member {
     /** Anything may have changed: apply what is committed, and call {@link #releaseBarriers}. */
     void advance();
 
+    /** Neither sibling answers. */
+    void seemsCutOff();
+
     /** The leader's log no longer reaches this node, or belongs to a later era. */
     void needRebuild(int leader, long minIndex, int minEra);
   }
@@ -54,7 +57,7 @@ public final class Member {
     core = new RaftCore(scope.node(), scope.peers().size() + 1, state, log);
     parts = new Parts(scope, state, log, core);
     standing = new Standing(parts);
-    election = new Election(parts, standing, this::advance);
+    election = new Election(parts, standing, this::advance, owner::seemsCutOff);
     barriers =
         new Barriers(
             parts,
@@ -295,7 +298,7 @@ public final class Member {
       endLeadership();
     }
     if (leadership == null && core.isLeader()) {
-      leadership = new Leadership(parts, this::resign);
+      leadership = new Leadership(parts, this::resign, owner::seemsCutOff);
       election.won();
       standing.aimAt(parts.log().position(parts.log().last()));
       parts.state().setEra(NodeState.eraOf(core.term()), parts.state().origin());

@@ -7,10 +7,13 @@ final class Timing {
   /** How often an idle leader shows that it lives. */
   static final long HEARTBEAT = MILLISECONDS.toNanos(200);
 
-  /** The silence after which a follower would vote for another leader. */
-  static final long LEASE = MILLISECONDS.toNanos(550);
+  /** The same, while the log grows. */
+  static final long BUSY_HEARTBEAT = MILLISECONDS.toNanos(100);
 
-  /** The silence after which a follower campaigns. */
+  /** The silence after which a follower campaigns, if its leader has been steady. */
+  static final long LEAST_SUSPICION = MILLISECONDS.toNanos(400);
+
+  /** The same, at most. */
   static final long SUSPICION = MILLISECONDS.toNanos(750);
 
   /** The head start of one follower over the other, which avoids split votes. */

@@ -1,0 +1,67 @@
+package org.lattice.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.lattice.protocol.proto.ClientProto.Welcome;
+
+/**
+ * Holds a node to its promises. One that is <i>overdue</i> is worth trying another for. One that is
+ * <i>silent</i> has failed. Each doubt doubles the allowance for a while, so a busy node or a poor
+ * network causes few.
+ */
+final class Vigil {
+  private static final long DOUBT_MEMORY_NANOS = SECONDS.toNanos(20);
+  private static final int MAX_DOUBLINGS = 3;
+
+  private long silenceNanos;
+  private long answerNanos;
+  private long heardAt;
+  private long promisedAt;
+  private long promiseNanos;
+  private int doubts;
+  private long doubtedAt;
+
+  void welcomed(Welcome welcome) {
+    silenceNanos = nanos(welcome.getSilenceMs());
+    answerNanos = nanos(welcome.getAnswerMs());
+  }
+
+  /** Some bytes arrived. */
+  void heard(long now) {
+    heardAt = now;
+    promisedAt = now;
+    if (now - doubtedAt > DOUBT_MEMORY_NANOS) {
+      doubts = 0;
+    }
+  }
+
+  /** The frame just heard promised the next. */
+  void promised(int nextMillis) {
+    promiseNanos = nanos(nextMillis);
+  }
+
+  void submitted(long now) {
+    if (answerNanos > 0 && (answerNanos << doubts) < untilOverdue(now)) {
+      promisedAt = now;
+      promiseNanos = answerNanos;
+    }
+  }
+
+  void doubted(long now) {
+    doubts = Math.min(doubts + 1, MAX_DOUBLINGS);
+    doubtedAt = now;
+  }
+
+  long untilOverdue(long now) {
+    return promiseNanos == 0 ? Long.MAX_VALUE : promisedAt + (promiseNanos << doubts) - now;
+  }
+
+  long untilSilent(long now) {
+    return silenceNanos == 0 ? Long.MAX_VALUE : heardAt + silenceNanos - now;
+  }
+
+  private static long nanos(int millis) {
+    return MILLISECONDS.toNanos(Integer.toUnsignedLong(millis));
+  }
+}

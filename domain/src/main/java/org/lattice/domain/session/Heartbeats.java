@@ -1,0 +1,150 @@
+package org.lattice.domain.session;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+
+/**
+ * Writes to quiet clients, so that they can tell when this node has failed. Each frame promises the
+ * next. The promise is short while a client types or watches typing, and grows with each heartbeat,
+ * so those who would notice a failure find it soon, and the idle stay cheap.
+ */
+final class Heartbeats {
+  /** A client on a paused node must have moved to another within 5 s. */
+  static final int SILENCE_MILLIS = 3600;
+
+  static final int ANSWER_MILLIS = 650;
+
+  private static final long BATCH_NANOS = 50 * MILLI;
+  private static final int WRITES_PER_TURN = 64;
+  private static final long LATENESS_MEMORY_NANOS = 5 * SECOND;
+  private static final long WARNING_GAP_NANOS = 10 * SECOND;
+  private static final ByteString OVERDUE =
+      ServerFrame.newBuilder().setNextMs(1).build().toByteString();
+
+  private final Loop loop;
+  private final Alarm alarm;
+  private final List<Pulse> pulses =
+      List.of(
+          new Pulse(0, 400, ANSWER_MILLIS),
+          new Pulse(1, 800, 1100),
+          new Pulse(2, 1600, 2000),
+          new Pulse(3, 2400, 3000));
+
+  /** How late heartbeats have lately been. A busy node promises less, and so keeps its clients. */
+  private long latenessNanos;
+
+  private long latenessSeenNanos;
+  private long warnedNanos;
+
+  /** The sessions that have one gap between frames, longest without a frame first. */
+  static final class Pulse {
+    private final int rank;
+    private final long gapNanos;
+    private final int promiseMillis;
+    private final LinkedHashSet<Session> sessions = new LinkedHashSet<>();
+    private ByteString promise = ByteString.EMPTY;
+
+    private Pulse(int rank, int gapMillis, int promiseMillis) {
+      this.rank = rank;
+      this.gapNanos = gapMillis * MILLI;
+      this.promiseMillis = promiseMillis;
+      allowFor(0);
+    }
+
+    private void allowFor(long latenessNanos) {
+      int millis = (int) Math.min(SILENCE_MILLIS, promiseMillis + 3 * latenessNanos / MILLI);
+      promise = ServerFrame.newBuilder().setNextMs(millis).build().toByteString();
+    }
+  }
+
+  Heartbeats(Loop loop) {
+    this.loop = loop;
+    this.alarm = new Alarm(loop, this::beat);
+    this.latenessSeenNanos = loop.nanos();
+    this.warnedNanos = loop.nanos() - WARNING_GAP_NANOS;
+  }
+
+  void add(Session session) {
+    move(session, pulses.getLast(), loop.nanos());
+  }
+
+  void remove(Session session) {
+    if (session.pulse != null) {
+      session.pulse.sessions.remove(session);
+      session.pulse = null;
+    }
+  }
+
+  /** The client has typed, or is about to be shown typing. */
+  void quicken(Session session) {
+    if (session.pulse != null && session.pulse != pulses.getFirst()) {
+      move(session, pulses.getFirst(), loop.nanos());
+    }
+  }
+
+  /** Writes what the session has gathered. */
+  void write(Session session, long now) {
+    if (session.pulse != null) {
+      write(session, session.pulse, now);
+    }
+  }
+
+  /** Makes their next frame overdue at once, so they leave if another node answers first. */
+  void warnTheActive() {
+    long now = loop.nanos();
+    if (now - warnedNanos >= WARNING_GAP_NANOS) {
+      warnedNanos = now;
+      for (Pulse pulse : pulses.subList(0, pulses.size() - 1)) {
+        pulse.sessions.forEach(session -> session.flush(OVERDUE));
+      }
+    }
+  }
+
+  private void write(Session session, Pulse pulse, long now) {
+    move(session, pulse, now);
+    session.flush(pulse.promise);
+  }
+
+  private void move(Session session, Pulse pulse, long now) {
+    if (session.pulse != pulse) {
+      remove(session);
+      session.pulse = pulse;
+      alarm.within(pulse.gapNanos);
+    }
+    pulse.sessions.addLast(session);
+    session.beatDueNanos = now + pulse.gapNanos;
+  }
+
+  private void beat() {
+    long now = loop.nanos();
+    int writes = 0;
+    for (Pulse pulse : pulses) {
+      Pulse slower = pulses.get(Math.min(pulse.rank + 1, pulses.size() - 1));
+      while (!pulse.sessions.isEmpty()) {
+        Session session = pulse.sessions.getFirst();
+        long left = session.beatDueNanos - now;
+        if (left > 0 || writes++ >= WRITES_PER_TURN) {
+          alarm.within(left > 0 ? Math.max(left, BATCH_NANOS) : MILLI);
+          break;
+        }
+        noteLateness(Math.max(0, -left - BATCH_NANOS), now);
+        write(session, slower, now);
+      }
+    }
+  }
+
+  private void noteLateness(long nanos, long now) {
+    if (nanos > latenessNanos || now - latenessSeenNanos > LATENESS_MEMORY_NANOS) {
+      latenessNanos = nanos;
+      latenessSeenNanos = now;
+      pulses.forEach(pulse -> pulse.allowFor(nanos));
+    }
+  }
+}

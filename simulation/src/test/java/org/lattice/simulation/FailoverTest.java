@@ -1,0 +1,95 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.text;
+import static org.lattice.simulation.User.type;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lattice.client.OpenConversation;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Open;
+
+/** How long typing waits when a leader fails under its own clients, in simulated time. */
+class FailoverTest extends Story {
+  private static final int KEY_GAP_MILLIS = 200;
+
+  enum Fault {
+    KILLED,
+    PAUSED,
+    CUT_OFF
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.test, KILLED, 500", "a.test, PAUSED, 1000", "a.test, CUT_OFF, 1000",
+    "b.test, KILLED, 500", "b.test, PAUSED, 1000", "b.test, CUT_OFF, 1000",
+    "c.test, KILLED, 500", "c.test, PAUSED, 1000", "c.test, CUT_OFF, 1000",
+  })
+  void typingSoonReachesTheReaderAgain(String domain, Fault fault, long limitMillis) {
+    awaitSaved(startPad(BOB, CAROL));
+    OpenConversation bob = onLeader(BOB, B).open(PAD);
+    OpenConversation carol = onLeader(CAROL, C).open(PAD);
+    longestWait(bob, carol, 60);
+
+    SimulatedNode leader = federation.domain(domain).leader();
+    switch (fault) {
+      case KILLED -> leader.kill();
+      case PAUSED -> leader.process().pause();
+      case CUT_OFF -> federation.domain(domain).network().isolate(leader.number());
+    }
+    Duration wait = longestWait(bob, carol, 30);
+
+    federation.domain(domain).network().heal();
+    leader.process().resume();
+    if (fault == Fault.KILLED) {
+      leader.restart();
+    }
+    assertThat(wait).isLessThan(ofMillis(limitMillis));
+  }
+
+  @Test
+  void aClientThatStopsTypingIsSoonWrittenToRarely() {
+    OpenConversation pad = startPad();
+    awaitSaved(pad);
+    RawClient reader = new RawClient(federation, ALICE);
+    reader.request(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(PAD)));
+    federation.runFor(ofSeconds(1));
+    reader.promises().clear();
+
+    type(pad, "a");
+    federation.runFor(ofSeconds(8));
+
+    assertThat(reader.promises()).isEqualTo(List.of(650, 1100, 2000, 3000, 3000, 3000));
+  }
+
+  private User onLeader(String address, String domain) {
+    federation.account(address);
+    int leader = federation.domain(domain).leader().number();
+    return federation.user(address, leader, federation.observer().client(address));
+  }
+
+  private Duration longestWait(OpenConversation writer, OpenConversation reader, int keys) {
+    ArrayDeque<Integer> unseen = new ArrayDeque<>();
+    int longest = 0;
+    for (int millis = 0; millis < keys * KEY_GAP_MILLIS; millis += 10) {
+      if (millis % KEY_GAP_MILLIS == 0) {
+        type(writer, "x");
+        unseen.add(millis);
+      }
+      federation.runFor(ofMillis(10));
+      longest = Math.max(longest, unseen.isEmpty() ? 0 : millis + 10 - unseen.getFirst());
+      while (unseen.size() > text(writer).length() - text(reader).length()) {
+        unseen.remove();
+      }
+    }
+    assertThat(unseen).isEmpty();
+    return ofMillis(longest);
+  }
+}

@@ -1,0 +1,45 @@
+const DOUBT_MEMORY_MS = 20_000;
+const MAX_DOUBLINGS = 3;
+
+/**
+ * Holds a node to the promises in its frames. Each doubt doubles the allowance for a while, so a
+ * busy node or a poor network causes few.
+ */
+export class Vigil {
+  /** How soon the node answers a submit. 0 promises nothing. */
+  answerMs = 0;
+  private dueAt = Infinity;
+  private doubts = 0;
+  private doubtedAt = 0;
+  private timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(private readonly overdue: () => void) {}
+
+  /** A frame arrived, and promised the next. */
+  heard(nextMs: number): void {
+    this.stop();
+    if (performance.now() - this.doubtedAt > DOUBT_MEMORY_MS) this.doubts = 0;
+    this.expect(nextMs);
+  }
+
+  submitted(): void {
+    this.expect(this.answerMs);
+  }
+
+  stop(): void {
+    clearTimeout(this.timer);
+    this.dueAt = Infinity;
+  }
+
+  private expect(promisedMs: number): void {
+    const allowedMs = promisedMs * 2 ** this.doubts;
+    if (allowedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
+    clearTimeout(this.timer);
+    this.dueAt = performance.now() + allowedMs;
+    this.timer = setTimeout(() => {
+      this.doubts = Math.min(this.doubts + 1, MAX_DOUBLINGS);
+      this.doubtedAt = performance.now();
+      this.overdue();
+    }, allowedMs);
+  }
+}
