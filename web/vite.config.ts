@@ -9,8 +9,13 @@ const inBrowser = {
 };
 
 export default defineConfig({
-  // The nodes' Content-Security-Policy forbids inline assets.
-  build: { assetsInlineLimit: 0, chunkSizeWarningLimit: 600 },
+  build: {
+    // For older ones, light-dark() is compiled into rules that ignore the theme a person chose.
+    target: ["chrome131", "firefox140", "safari18.2"],
+    // The nodes' Content-Security-Policy forbids inline assets.
+    assetsInlineLimit: 0,
+    chunkSizeWarningLimit: 600,
+  },
   test: {
     projects: [
       { test: { name: "unit", include: ["test/unit/*.test.ts"], testTimeout: 60_000 } },

@@ -8,6 +8,7 @@ import {
   CAROL,
   credentialsOf,
   homeOf,
+  join,
   saved,
   startConversation,
 } from "../support/federation";
@@ -156,6 +157,56 @@ test("roles decide who may edit, and adding someone warns about the history", as
   await alice.sees("Facts!");
   await alice.button(`Remove ${BOB}`).click();
   await bob.reads("You are no longer in this conversation");
+});
+
+test("people from the inbox are suggested", async () => {
+  const earlier = await startConversation([BOB, CAROL]);
+  const bob = await Person.arrive(BOB);
+  await bob.page.locator(`a[href="#/${earlier.id}"]`).waitFor();
+  await bob.button("New conversation").click();
+  await bob.page.getByLabel("Title").fill("Follow-up");
+  await bob.page.getByLabel("People").fill("carol@g");
+  await bob.button(CAROL).click();
+  await bob.button("Start").click();
+  await bob.button("People: 2").click();
+  await bob.type("alice@a");
+  await bob.button(ALICE).click();
+  await bob.press("Enter");
+  await bob.page.getByLabel(`Role of ${ALICE}`).waitFor();
+  expect(await bob.page.getByLabel("Addresses to add").inputValue()).toBe("");
+  const { document } = await join(CAROL, bob.conversation);
+  await expect
+    .poll(() => [...(document?.participants.keys() ?? [])].sort())
+    .toEqual([ALICE, BOB, CAROL]);
+});
+
+test("renaming and leaving", async () => {
+  const conversation = await startConversation([BOB]);
+  const [alice, bob] = [
+    await Person.arrive(ALICE, conversation.id),
+    await Person.arrive(BOB, conversation.id),
+  ];
+  await bob.page.getByLabel("Title", { exact: true }).fill("Resolved");
+  await bob.press("Enter");
+  await alice.page.getByRole("heading", { name: "Resolved" }).waitFor();
+  await alice.choose("Conversation actions", "Leave conversation");
+  await alice.reads("Make someone else an owner");
+  const entry = bob.page.locator(`a[href="#/${conversation.id}"]`);
+  await entry.waitFor();
+  await bob.choose("Conversation actions", "Leave conversation");
+  await bob.button("Leave").click();
+  await alice.button("People: 1").waitFor();
+  await entry.waitFor({ state: "detached" });
+});
+
+test("a chosen theme outlasts a reload", async () => {
+  const bob = await Person.arrive(BOB);
+  const background = () => bob.page.evaluate(() => getComputedStyle(document.body).backgroundColor);
+  await bob.choose("Account and settings", "Dark theme");
+  await bob.page.reload();
+  await expect.poll(background).toBe("rgb(26, 28, 33)");
+  await bob.choose("Account and settings", "Light theme");
+  await expect.poll(background).toBe("rgb(255, 255, 255)");
 });
 
 test("playback shows each version and who wrote what", async () => {

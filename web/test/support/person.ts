@@ -111,6 +111,29 @@ export class Person {
       .toBe(label);
   }
 
+  /** Waits until some words are inside the list's viewport. */
+  async hasInView(text: string): Promise<void> {
+    const inView = (element: Element) => {
+      const [box, list] = [element, element.closest(".scroller")].map((it) =>
+        it?.getBoundingClientRect(),
+      );
+      return box && list && box.bottom > list.top && box.top < list.bottom;
+    };
+    const found = this.page.locator(".scroller").getByText(text, { exact: true });
+    await expect.poll(() => found.evaluate(inView)).toBe(true);
+  }
+
+  /** Waits until the focus is on something with this label, and this text. */
+  async isAt(label: string, text?: string): Promise<void> {
+    const focus = () => ({
+      label: document.activeElement?.ariaLabel,
+      text: document.activeElement?.textContent,
+    });
+    await expect
+      .poll(() => this.page.evaluate(focus))
+      .toMatchObject(text === undefined ? { label } : { label, text });
+  }
+
   /** A line break in the text presses Enter. */
   async type(text: string): Promise<void> {
     await this.page.keyboard.type(text);

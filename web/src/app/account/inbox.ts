@@ -42,6 +42,12 @@ export class Inbox {
     return this.view.peek()?.entries.find((entry) => entry.id === id);
   }
 
+  /** The people in the conversations that are listed, the latest first. */
+  people(): string[] {
+    const entries = this.view.peek()?.entries ?? [];
+    return [...new Set(entries.flatMap((it) => it.participants.map(({ address }) => address)))];
+  }
+
   close(): void {
     this.throttle.cancel();
   }

@@ -6,7 +6,7 @@ import type { Route } from "../shell/route";
 import { titleOf } from "../ui/names";
 import { BackLink, Banners, Header } from "./header";
 import { MessageList } from "./message-list";
-import { useMarkRead, usePrivateReplies, useStartingPoint } from "./reading";
+import { useMarkRead, usePrivateReplies, useSignposts, useStartingPoint } from "./reading";
 import { Stage } from "./stage";
 import { Notices } from "./status";
 import { Toolbar } from "./toolbar";
@@ -69,12 +69,13 @@ function OpenConversation({
   const title = titleOf(stage.document.attributes.get("title"));
   useEffect(() => void (openTitle.value = title), [title]);
   useStartingPoint(stage, conversation, route);
+  useSignposts(stage, conversation);
   useMarkRead(stage, conversation);
   usePrivateReplies(stage, conversation);
 
   return (
     <>
-      <Header conversation={conversation} />
+      <Header stage={stage} conversation={conversation} />
       {stage.canEdit() && <Toolbar key={stage} stage={stage} />}
       <Notices conversation={conversation} />
       <Banners stage={stage} conversation={conversation} />

@@ -14,18 +14,18 @@ import { useState } from "preact/hooks";
 import { type Conversation, type ExportFormat } from "../../client";
 import { type Session, useSession } from "../account/session";
 import { hrefOf, navigate, parseParent } from "../shell/route";
-import { Avatar, IconButton } from "../ui/controls";
+import { IconButton } from "../ui/controls";
 import { confirmThen, openDialog } from "../ui/dialog";
 import { Menu } from "../ui/menu";
-import { listOfPeople, titleOf } from "../ui/names";
+import { titleOf } from "../ui/names";
 import { toast, toastError } from "../ui/toasts";
+import { HereNow } from "./here-now";
 import { plainText } from "./outline";
 import { PeopleDialog } from "./people-dialog";
 import type { Stage } from "./stage";
 import { SaveStatus } from "./status";
 import { useLive } from "./use-changes";
 
-const MAX_AVATARS = 4;
 const SUMMARY_CHARS = 400;
 const EXTENSIONS: Readonly<Record<ExportFormat, string>> = {
   markdown: "md",
@@ -41,15 +41,20 @@ export function BackLink() {
   );
 }
 
-export function Header({ conversation }: { conversation: Conversation }) {
+export function Header({ stage, conversation }: { stage: Stage; conversation: Conversation }) {
   useLive(conversation);
   const session = useSession();
   const participants = conversation.document?.participants;
-  const here = [...new Set(conversation.presence.peers.map((peer) => peer.author))];
   const isOpen = conversation.access === "open";
   const exportAs = (format: ExportFormat) => () =>
     void download(session, conversation, format).catch(toastError);
+  const playBack = {
+    label: "Play back the history",
+    icon: RotateCcwClock,
+    run: () => navigate({ conversation: conversation.id, history: true }),
+  };
   const items = () => [
+    playBack,
     { label: "Export as Markdown", icon: FileText, run: exportAs("markdown") },
     { label: "Export as HTML", icon: FileCode, run: exportAs("html") },
     { label: "Export verifiable history", icon: ShieldCheck, run: exportAs("history") },
@@ -70,14 +75,7 @@ export function Header({ conversation }: { conversation: Conversation }) {
           <SaveStatus conversation={conversation} />
         </div>
       </div>
-      {here.length > 0 && (
-        <div class="presence" role="img" aria-label={`Here now: ${listOfPeople(here)}`}>
-          {here.slice(0, MAX_AVATARS).map((address) => (
-            <Avatar key={address} address={address} here />
-          ))}
-          {here.length > MAX_AVATARS && <span class="more">+{here.length - MAX_AVATARS}</span>}
-        </div>
-      )}
+      <HereNow stage={stage} conversation={conversation} />
       <button
         class="button"
         title="People"
@@ -87,9 +85,10 @@ export function Header({ conversation }: { conversation: Conversation }) {
         {conversation.canEdit ? <UserPlus /> : <Users />} {participants?.size}
       </button>
       <IconButton
-        icon={RotateCcwClock}
-        label="Play back the history"
-        onClick={() => navigate({ conversation: conversation.id, history: true })}
+        icon={playBack.icon}
+        label={playBack.label}
+        class="icon-button wide-only"
+        onClick={playBack.run}
       />
       <Menu label="Conversation actions" items={items} />
     </header>
@@ -137,7 +136,9 @@ export function Banners({ stage, conversation }: { stage: Stage; conversation: C
       {parent && (
         <a class="banner" href={hrefOf(parent)}>
           <Lock /> <b>Private reply</b>{" "}
-          <span>Only the people here can see it. Go to the message it answers.</span>
+          <span>
+            Only the people here can see it. <u>Go to the message it answers.</u>
+          </span>
         </a>
       )}
       {summary && !summary.gone && (

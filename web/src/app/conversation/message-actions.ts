@@ -82,6 +82,16 @@ export class MessageActions {
     this.stage.deactivate();
   }
 
+  /** Goes back to the last message used if it is in view, or else to the first or last in view. */
+  resume(direction: 1 | -1): void {
+    const { rows, list, lastUsed } = this.stage;
+    const inView = (list?.inView() ?? [])
+      .flatMap((index) => rows[index]?.message ?? [])
+      .filter(({ gone }) => !gone);
+    const message = inView.find((it) => it === lastUsed) ?? inView.at(direction > 0 ? 0 : -1);
+    if (message) this.stage.focus(message.id);
+  }
+
   private step(from: Message, direction: 1 | -1): void {
     const rows = this.stage.rows.filter(({ message }) => !message.gone);
     const row = rows[rows.findIndex(({ message }) => message === from) + direction];

@@ -4,6 +4,7 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { VirtualList } from "../ui/virtual-list";
 import { MessageRow, rowProps } from "./message-row";
 import type { Row } from "./outline";
+import { SignpostButtons } from "./signpost-buttons";
 import type { Stage } from "./stage";
 
 const ROW_PX = 44;
@@ -15,24 +16,24 @@ export function MessageList({ stage }: { stage: Stage }) {
   const scroller = useRef<HTMLDivElement>(null);
   const content = useRef<HTMLDivElement>(null);
   const [farFromEnd, setFarFromEnd] = useState(false);
-  const checkDistance = () => setFarFromEnd((stage.list?.belowPx ?? 0) > FAR_FROM_END_PX);
 
   useLayoutEffect(() => {
     if (!scroller.current || !content.current) return;
-    const list = new VirtualList<Row>(scroller.current, content.current, {
+    const list: VirtualList<Row> = new VirtualList<Row>(scroller.current, content.current, {
       key: ({ message }) => message.id,
       estimateHeightPx: ({ message }) =>
         ROW_PX + LINE_PX * Math.ceil((message.text.length + 1) / LINE_CHARS),
       render: (row, element) => render(<MessageRow {...rowProps(stage, row)} />, element),
       remove: (element) => render(null, element),
       pinnedKey: () => stage.active.peek()?.editor.message.id,
+      moved: () => {
+        setFarFromEnd(list.belowPx > FAR_FROM_END_PX);
+        stage.signposts.update();
+      },
     });
-    const growth = new ResizeObserver(checkDistance);
-    growth.observe(content.current);
     stage.list = list;
     stage.refresh(true);
     return () => {
-      growth.disconnect();
       stage.list = undefined;
       stage.deactivate();
       list.destroy();
@@ -41,17 +42,19 @@ export function MessageList({ stage }: { stage: Stage }) {
 
   return (
     <div class="messages">
+      <SignpostButtons stage={stage} side="above" />
       <div
         ref={scroller}
         class="scroller"
         role="region"
         aria-label="Messages"
         tabIndex={0}
-        onScroll={checkDistance}
+        onKeyDown={(event) => event.target === event.currentTarget && enterByKey(stage, event)}
         onFocus={() => stage.deactivate()}
       >
         <div ref={content} class="rows" />
       </div>
+      <SignpostButtons stage={stage} side="below" />
       {farFromEnd && (
         <button class="button to-end" onClick={() => stage.list?.scrollToEnd()}>
           <ArrowDown /> Latest
@@ -59,4 +62,14 @@ export function MessageList({ stage }: { stage: Stage }) {
       )}
     </div>
   );
+}
+
+/** The keys that lead from the list into a message. */
+function enterByKey(stage: Stage, event: KeyboardEvent): void {
+  const { key, altKey } = event;
+  if (key === "Enter" && stage.canEdit()) stage.actions.write(0);
+  else if (altKey && (key === "ArrowUp" || key === "ArrowDown"))
+    stage.actions.resume(key === "ArrowDown" ? 1 : -1);
+  else return;
+  event.preventDefault();
 }

@@ -5,6 +5,7 @@ import { useSession } from "../account/session";
 import { Address, Avatar, IconButton } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
 import { HISTORY_WARNING, parseAddresses } from "./addresses";
+import { PeopleField } from "./people-field";
 import { useLive } from "./use-changes";
 
 const ROLE_NAMES: Readonly<Record<Role, string>> = {
@@ -17,7 +18,7 @@ const MAX_LISTED = 100;
 /** Offers only what the host will accept: editors manage editors and readers, owners everyone. */
 export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
-  const me = useSession().address;
+  const { address: me, inbox } = useSession();
   const [error, setError] = useState<string>();
   const [filter, setFilter] = useState("");
   const participants = conversation.document?.participants ?? new Map<string, Role>();
@@ -51,13 +52,9 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
       {conversation.canEdit && (
         <form class="stack tight" onSubmit={add}>
           <div class="inline-fields">
-            <input
-              name="people"
-              aria-label="Addresses to add"
-              placeholder="name@example.org"
-              autocapitalize="off"
-              autocomplete="off"
-              spellcheck={false}
+            <PeopleField
+              label="Addresses to add"
+              known={inbox.people().filter((address) => !participants.has(address))}
               required
               autofocus
             />

@@ -4,6 +4,7 @@ import { navigate } from "../shell/route";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
 import { titleOf } from "../ui/names";
 import { parseAddresses } from "./addresses";
+import { PeopleField } from "./people-field";
 import type { Stage } from "./stage";
 
 const MAX_TITLE_CHARS = 200;
@@ -28,27 +29,13 @@ export function PrivateReplyDialog({ stage, message }: { stage: Stage; message: 
   return (
     <Dialog title="Reply privately">
       <DialogForm action="Start private reply" error={error} onSubmit={submit}>
-        <label>
-          With
-          <input
-            name="people"
-            list="participants"
-            defaultValue={message.author === session.address ? "" : message.author}
-            placeholder="name@example.org"
-            autocapitalize="off"
-            autocomplete="off"
-            spellcheck={false}
-            required
-            autofocus
-          />
-        </label>
-        <datalist id="participants">
-          {[...document.participants.keys()]
-            .slice(0, 500)
-            .map(
-              (address) => address !== session.address && <option key={address} value={address} />,
-            )}
-        </datalist>
+        <PeopleField
+          label="With"
+          known={[...document.participants.keys()].filter((address) => address !== session.address)}
+          initial={message.author === session.address ? "" : `${message.author}, `}
+          required
+          autofocus
+        />
         <p class="note">
           Only these people and their servers receive it. Nobody else can tell that it exists.
         </p>

@@ -1,8 +1,10 @@
 // Hooks that tie a conversation on screen to the inbox.
+import { useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import type { Conversation } from "../../client";
 import { parseParent, type Route } from "../shell/route";
 import { Throttle } from "../ui/throttle";
+import { bestMatches } from "./signposts";
 import type { Stage } from "./stage";
 
 const MARK_READ_GAP_MS = 1500;
@@ -26,18 +28,18 @@ export function useStartingPoint(
       else stage.actions.write(0);
       return;
     }
-    const words = query?.toLowerCase().match(/[\p{L}\p{N}]+/gu);
-    const matches = (text: string) => words?.filter((word) => text.includes(word)).length ?? 0;
-    const scores = words ? stage.rows.map((row) => matches(row.message.text.toLowerCase())) : [];
-    const best = scores.reduce((most, score) => Math.max(most, score), 1);
-    const target = message ?? stage.rows[scores.indexOf(best)]?.message.id;
+    const target = message ?? bestMatches(stage.rows, query ?? "")[0];
     if (target) stage.reveal(target);
     else stage.list?.scrollToEnd();
     if (stage.document.messages.length === 0 && stage.canEdit()) stage.actions.write(0);
+    else if (!document.activeElement?.matches("input"))
+      stage.list?.scroller.focus({ preventScroll: true, focusVisible: false });
     void findUnread(stage, conversation).then(() => {
       const first = stage.rows.find((row) => stage.unread.value.has(row.message.id));
       const untouched = !stage.active.value && stage.list?.atEnd;
       if (first && !target && untouched) stage.list?.reveal(first.message.id);
+      for (const id of stage.unread.value) stage.signposts.news.ids.add(id);
+      stage.signposts.update();
     });
   }, [stage, message, query]);
 }
@@ -50,6 +52,16 @@ async function findUnread(stage: Stage, { id }: Conversation): Promise<void> {
   const changes = await api.changes(id, entry.readVersion, UNREAD_VERSIONS).catch(() => []);
   const ops = changes.flatMap((change) => (change.author === address ? [] : change.ops));
   stage.unread.value = new Set(ops.flatMap((op) => (op.kind === "edit" ? [op.message] : [])));
+}
+
+/** Tells the signposts of others' edits, and of what is in the search box. */
+export function useSignposts({ session, signposts }: Stage, conversation: Conversation): void {
+  const query = useComputed(() => session.inbox.view.value?.query ?? "").value;
+  useLayoutEffect(() => signposts.search(query), [signposts, query]);
+  useLayoutEffect(
+    () => conversation.othersEdits.subscribe((id) => signposts.news.ids.add(id)),
+    [signposts],
+  );
 }
 
 /** What is open in a visible tab counts as read. */

@@ -7,16 +7,18 @@ import {
   type LocalDocument,
   type Message,
   type Peer,
-  userOf,
+  type Place,
 } from "../../client";
 import type { Session } from "../account/session";
 import type { Action } from "../editor/formats";
 import type { EditorHost, MessageEditor } from "../editor/message-editor";
+import { nameAmong } from "../ui/names";
 import { announce, toastError } from "../ui/toasts";
 import type { VirtualList } from "../ui/virtual-list";
 import { holdStill } from "./hold-still";
 import { MessageActions } from "./message-actions";
 import { Outline, type Row } from "./outline";
+import { Signposts } from "./signposts";
 
 /**
  * One document on screen: its rows, their editors, and which one is in use. Without a conversation
@@ -31,6 +33,7 @@ export class Stage implements EditorHost {
   readonly editors = new Map<number, MessageEditor>();
   readonly outline: Outline;
   readonly actions = new MessageActions(this);
+  readonly signposts = new Signposts(this);
   rows: readonly Row[] = [];
   /** The message of the editor that was focused last, even after its row has gone. */
   lastUsed: Message | undefined;
@@ -55,38 +58,31 @@ export class Stage implements EditorHost {
     return this.conversation?.document === this.document && this.conversation.canEdit;
   }
 
+  nameOf(address: string): string {
+    return nameAmong(address, this.document.participants.keys());
+  }
+
   /** Shows what has changed. Only rows in the page cost anything. */
   refresh(rowsChanged = false): void {
-    const { list } = this;
-    if (!list) return;
-    const peers = Map.groupBy(
-      this.conversation?.presence.peers ?? [],
-      (peer) => peer.place?.message,
-    );
-    const peersIn = (editor: MessageEditor): Peer[] => peers.get(editor.message) ?? [];
-    const editors = [...this.editors.values()];
-    const stale = editors.filter((editor) => editor.isStale(peersIn(editor)));
-    const outline = `${this.document.outlineRevision} ${String(this.canEdit())}`;
-    const newRows = rowsChanged || outline !== this.shownOutline;
-    if (stale.length === 0 && !newRows) return;
-    const active = this.active.peek()?.editor.message;
-    const follows =
-      list.atEnd && list.scroller.scrollTop > 0 && (!active || this.outline.isDraft(active));
-    holdStill(list.scroller, editors, () => {
-      for (const editor of stale) editor.refresh(peersIn(editor));
-      if (!newRows) return;
-      this.shownOutline = outline;
-      this.rows = this.outline.rows(this.canEdit());
-      list.setRows(this.rows);
-    });
-    if (follows && (active?.parent ?? 0) === 0) list.scrollToEnd();
-    if (newRows) this.announceNewest();
+    if (!this.list) return;
+    this.redraw(this.list, rowsChanged);
+    this.signposts.update();
   }
 
   /** Scrolls to a message and marks it for a moment. */
   reveal(id: number): void {
     const flash = { backgroundColor: ["var(--accent-soft)", "transparent"] };
     this.list?.reveal(id)?.animate(flash, { duration: 1600, easing: "ease-in" });
+  }
+
+  /** Scrolls to a cursor, which may be far into a long message. */
+  revealPlace({ message, head }: Place): void {
+    this.reveal(message.id);
+    const scroller = this.list?.scroller;
+    const topPx = this.editors.get(message.id)?.topPxAfter(head);
+    if (!scroller || topPx === undefined) return;
+    const { top, bottom, height } = scroller.getBoundingClientRect();
+    if (topPx < top || topPx > bottom - height / 8) scroller.scrollTop += topPx - top - height / 2;
   }
 
   focus(id: number): void {
@@ -147,6 +143,31 @@ export class Stage implements EditorHost {
     this.reveal(id);
   }
 
+  private redraw(list: VirtualList<Row>, rowsChanged: boolean): void {
+    const peers = Map.groupBy(
+      this.conversation?.presence.peers ?? [],
+      (peer) => peer.place?.message,
+    );
+    const peersIn = (editor: MessageEditor): Peer[] => peers.get(editor.message) ?? [];
+    const editors = [...this.editors.values()];
+    const stale = editors.filter((editor) => editor.isStale(peersIn(editor)));
+    const outline = `${this.document.outlineRevision} ${String(this.canEdit())}`;
+    const newRows = rowsChanged || outline !== this.shownOutline;
+    if (stale.length === 0 && !newRows) return;
+    const active = this.active.peek()?.editor.message;
+    const follows =
+      list.atEnd && list.scroller.scrollTop > 0 && (!active || this.outline.isDraft(active));
+    holdStill(list.scroller, editors, () => {
+      for (const editor of stale) editor.refresh(peersIn(editor));
+      if (!newRows) return;
+      this.shownOutline = outline;
+      this.rows = this.outline.rows(this.canEdit());
+      list.setRows(this.rows);
+    });
+    if (follows && (active?.parent ?? 0) === 0) list.scrollToEnd();
+    if (newRows) this.announceNewest();
+  }
+
   private announceNewest(): void {
     const newest = this.document.messages.at(-1);
     if (
@@ -156,7 +177,7 @@ export class Stage implements EditorHost {
       newest.author !== this.session.address
     ) {
       announce(
-        `${userOf(newest.author)} is writing ${newest.parent ? "a reply" : "a new message"}.`,
+        `${this.nameOf(newest.author)} is writing ${newest.parent ? "a reply" : "a new message"}.`,
       );
     }
     this.newest = newest;

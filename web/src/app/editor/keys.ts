@@ -1,7 +1,8 @@
 import { chainCommands, deleteSelection, selectAll } from "prosemirror-commands";
 import { undoInputRule } from "prosemirror-inputrules";
-import { keymap } from "prosemirror-keymap";
-import type { Command, Plugin } from "prosemirror-state";
+import { keydownHandler, keymap } from "prosemirror-keymap";
+import { type Command, Plugin } from "prosemirror-state";
+import type { EditorView } from "prosemirror-view";
 import { indentListBy, joinWithNext, joinWithPrevious, splitLine, toggleChecked } from "./commands";
 import { type Action, ACTIONS, FORMATS } from "./formats";
 
@@ -32,8 +33,13 @@ export function actionKeys(perform: (action: Action) => void): Plugin {
       return true;
     };
   const actions = Object.keys(ACTIONS) as Action[];
-  return keymap({
+  const handleKeyDown = keydownHandler({
     ...Object.fromEntries(actions.map((action) => [ACTIONS[action].key, command(action)])),
     "Mod-y": command("redo"),
   });
+  // ProseMirror ignores keys in a read-only view, but readers move between messages too.
+  const keydown = (view: EditorView, event: KeyboardEvent) => {
+    if (!view.editable && handleKeyDown(view, event)) event.preventDefault();
+  };
+  return new Plugin({ props: { handleKeyDown, handleDOMEvents: { keydown } } });
 }

@@ -37,6 +37,7 @@ const histories = new WeakMap<Message, UndoHistory>();
 export interface EditorHost {
   readonly showAuthors: boolean;
   canEdit(): boolean;
+  nameOf(address: string): string;
   /** Returns whether the change was made in full. */
   edit(message: Message, change: (edits: Edits) => void): boolean;
   focused(editor: MessageEditor): void;
@@ -128,6 +129,8 @@ export class MessageEditor {
   }
 
   focusAtEnd(): void {
+    // ProseMirror focuses only what is editable.
+    if (!this.view.editable) this.view.dom.focus();
     this.run(({ tr }, dispatch) => {
       dispatch?.(tr.setSelection(TextSelection.atEnd(tr.doc)).scrollIntoView());
       return true;
@@ -174,6 +177,11 @@ export class MessageEditor {
       this.needsAllLines = true;
       this.host.refresh();
     }, QUIET_MS);
+  }
+
+  /** How far down the screen a caret after this item would be. */
+  topPxAfter(item: Item | undefined): number {
+    return this.view.coordsAtPos(this.projection.positionAfter(item) ?? 1, -1).top;
   }
 
   /** A function that says how far down the screen the character at `position` is by then. */
@@ -232,7 +240,9 @@ export class MessageEditor {
     const head = projection.positionAfter(place.head);
     if (tr.docChanged && anchor && head)
       tr.setSelection(TextSelection.create(tr.doc, anchor, head));
-    this.decorations = cursorDecorations(tr.doc, projection, this.shownCursors);
+    this.decorations = cursorDecorations(tr.doc, projection, this.shownCursors, (address) =>
+      this.host.nameOf(address),
+    );
     view.updateState(tr.docChanged ? view.state.apply(tr.setStoredMarks(storedMarks)) : view.state);
   }
 }

@@ -1,6 +1,6 @@
 import type { Node } from "prosemirror-model";
 import { Decoration, DecorationSet } from "prosemirror-view";
-import { type Peer, userOf } from "../../client";
+import type { Peer } from "../../client";
 import { hueOf } from "../ui/names";
 import type { Projection } from "./projection";
 
@@ -18,12 +18,13 @@ export function cursorDecorations(
   doc: Node,
   projection: Projection,
   peers: readonly Peer[],
+  nameOf: (address: string) => string,
 ): DecorationSet {
   const decorations = peers.flatMap(({ author, writer, place, movedMs }) => {
     const head = projection.positionAfter(place?.head);
     const anchor = place?.anchor === place?.head ? head : projection.positionAfter(place?.anchor);
     if (head === undefined) return [];
-    const caret = Decoration.widget(head, () => caretElement(author), {
+    const caret = Decoration.widget(head, () => caretElement(author, nameOf(author)), {
       // A new element for each move shows the name again.
       key: `${writer} ${movedMs}`,
       side: 1,
@@ -37,11 +38,11 @@ export function cursorDecorations(
 }
 
 /** The name is drawn by CSS, so that it is never selected, copied or read out as text. */
-function caretElement(author: string): HTMLElement {
+function caretElement(author: string, name: string): HTMLElement {
   const caret = document.createElement("span");
   caret.className = "remote-caret";
   caret.ariaHidden = "true";
-  caret.dataset.name = userOf(author);
+  caret.dataset.name = name;
   caret.style.setProperty("--hue", String(hueOf(author)));
   return caret;
 }

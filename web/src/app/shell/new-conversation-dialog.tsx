@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { useSession } from "../account/session";
 import { HISTORY_WARNING, parseAddresses } from "../conversation/addresses";
+import { PeopleField } from "../conversation/people-field";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
 import { navigate } from "./route";
 
@@ -22,16 +23,10 @@ export function NewConversationDialog() {
           Title
           <input name="title" maxLength={200} autocomplete="off" required autofocus />
         </label>
-        <label>
-          People, from any organisation
-          <input
-            name="people"
-            placeholder="name@example.org, another@example.com"
-            autocapitalize="off"
-            autocomplete="off"
-            spellcheck={false}
-          />
-        </label>
+        <PeopleField
+          label="People, from any organisation"
+          known={session.inbox.people().filter((address) => address !== session.address)}
+        />
         <p class="note">{HISTORY_WARNING}</p>
       </DialogForm>
     </Dialog>

@@ -7,6 +7,11 @@ import { NewConversationDialog } from "./new-conversation-dialog";
 const PAGE_KEYS = [
   { key: "c", label: "New conversation", run: () => openDialog(<NewConversationDialog />) },
   { key: "/", label: "Search", run: () => document.querySelector<HTMLElement>("#search")?.focus() },
+  {
+    key: "n",
+    label: "Next new message",
+    run: () => document.querySelector<HTMLElement>(".news")?.click(),
+  },
   { key: "?", label: "Keyboard shortcuts", run: () => openDialog(<ShortcutsDialog />) },
 ];
 
@@ -27,7 +32,10 @@ export function ShortcutsDialog() {
         <Table title="Formatting" rows={Object.values(FORMATS)} />
         <div>
           <Table title="In a message" rows={Object.values(ACTIONS)} />
-          <Table title="Elsewhere" rows={PAGE_KEYS} />
+          <Table
+            title="When not editing"
+            rows={[{ key: "Enter", label: "Write a message" }, ...PAGE_KEYS]}
+          />
         </div>
       </div>
     </Dialog>

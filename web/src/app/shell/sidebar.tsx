@@ -10,12 +10,13 @@ import {
   User,
   UserPlus,
 } from "lucide-preact";
-import { useEffect } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import type { InboxEntry } from "../../client";
 import { accounts, switchTo } from "../account/accounts";
 import { type Session, useSession } from "../account/session";
 import { Address, Avatar, IconButton, moveFocus } from "../ui/controls";
 import { confirmThen, openDialog } from "../ui/dialog";
+import { highlight } from "../ui/highlight";
 import { Menu } from "../ui/menu";
 import { listOfPeople, titleOf } from "../ui/names";
 import { briefTime } from "../ui/times";
@@ -35,6 +36,15 @@ export function Sidebar() {
   const unread =
     view?.query === "" ? view.entries.filter((entry) => unreadOf(entry) > 0).length : undefined;
   useEffect(() => void (unreadConversations.value = unread ?? unreadConversations.value), [unread]);
+  const list = useRef<HTMLUListElement>(null);
+  useLayoutEffect(() =>
+    highlight(
+      "in-inbox",
+      list.current?.querySelectorAll(".title, .snippet") ?? [],
+      view?.query ?? "",
+    ),
+  );
+  const searching = view && view.query !== inbox.query.value.trim() && !inbox.error.value;
   return (
     <nav class="sidebar" aria-label="Inbox">
       <div class="brand">
@@ -60,7 +70,12 @@ export function Sidebar() {
             onInput={(event) => inbox.search(event.currentTarget.value)}
           />
         </div>
-        <ul>
+        {searching && (
+          <p class="searching late" role="status">
+            Searching…
+          </p>
+        )}
+        <ul ref={list}>
           {view?.entries.map((entry) => (
             <Entry key={entry.id} entry={entry} query={view.query} />
           ))}

@@ -50,24 +50,26 @@ export function TokensDialog() {
         </div>
       )}
       <ul class="people" aria-label="Tokens">
-        {tokens.map(({ id, label, createdMs, current }) => (
-          <li key={id}>
-            <span class="grow">
-              {label}{" "}
-              <small>
-                {messageTime(createdMs)}
-                {current && " · This browser"}
-              </small>
-            </span>
-            <button
-              class="button"
-              aria-label={`Revoke ${label}`}
-              onClick={() => reloadAfter(api.revokeToken(id))}
-            >
-              Revoke
-            </button>
-          </li>
-        ))}
+        {tokens
+          .toSorted((a, b) => b.createdMs - a.createdMs)
+          .map(({ id, label, createdMs, current }) => (
+            <li key={id}>
+              <span class="grow">
+                {label}{" "}
+                <small>
+                  {messageTime(createdMs)}
+                  {current && " · This browser"}
+                </small>
+              </span>
+              <button
+                class="button"
+                aria-label={`Revoke ${label}`}
+                onClick={() => reloadAfter(api.revokeToken(id))}
+              >
+                Revoke
+              </button>
+            </li>
+          ))}
       </ul>
     </Dialog>
   );

@@ -15,10 +15,17 @@ export function titleOf(title: string | undefined): string {
   return title?.trim() ? title : "Untitled conversation";
 }
 
+/** The name alone, unless one of the others has it too, on another domain. */
+export function nameAmong(address: string, others: Iterable<string>): string {
+  const name = userOf(address);
+  for (const other of others) if (other !== address && other.startsWith(`${name}@`)) return address;
+  return name;
+}
+
 /** "ann, bob and 3 others" */
 export function listOfPeople(addresses: readonly string[], most = 3): string {
   const shown = addresses.length > most ? most - 1 : most;
-  const names = addresses.slice(0, shown).map(userOf);
+  const names = addresses.slice(0, shown).map((address) => nameAmong(address, addresses));
   if (addresses.length > shown) names.push(`${addresses.length - shown} others`);
   return new Intl.ListFormat("en").format(names);
 }

@@ -12,6 +12,8 @@ export interface RowRenderer<Row> {
   remove(element: HTMLElement): void;
   /** A row that must stay in the page wherever it is, such as the one being edited. */
   pinnedKey(): number | undefined;
+  /** Called after scrolling or resizing, once the right rows are in the page. */
+  moved(): void;
 }
 
 interface Anchor {
@@ -124,6 +126,7 @@ export class VirtualList<Row> {
       this.frame = 0;
       if (this.rows.length > SHORT_LIST_ROWS)
         this.layOut(this.measure()[0] ?? this.estimatedAnchor());
+      this.renderer.moved();
     });
   }
 

@@ -1,7 +1,6 @@
 import { decodeChange } from "../document/codec";
 import { Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
-import type { Message } from "../document/message";
 import type { Change } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
@@ -36,8 +35,8 @@ export interface ConversationParts {
 export class Conversation {
   /** Fires after anything here has changed. */
   readonly changes = new Listeners();
-  /** Fires with each message that someone else edits. */
-  readonly othersEdits = new Listeners<Message>();
+  /** Fires with the id of each message that someone else edits. */
+  readonly othersEdits = new Listeners<number>();
   readonly presence = new Presence(() => this.changes.notify());
   access: Access = "loading";
   host: HostStatus = { state: "live" };
@@ -200,7 +199,7 @@ export class Conversation {
       const end = document.applyRemote(change);
       if (!end || mine) return;
       this.presence.edited(change, end);
-      this.othersEdits.notify(end.message);
+      for (const op of change.ops) if (op.kind === "edit") this.othersEdits.notify(op.message);
     }
   }
 
