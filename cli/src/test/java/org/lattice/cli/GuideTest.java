@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.lattice.client.net.SignIn;
+import org.lattice.network.Ports;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
-import org.lattice.node.launch.Layout;
 import org.lattice.trust.folder.Issuer;
 import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.pki.Subject;
@@ -58,7 +58,7 @@ class GuideTest {
 
   @TempDir Path dir;
   private final Path archive = Path.of(System.getProperty("lattice.package"));
-  private final int basePort = Layout.freeRange(3);
+  private final int basePort = Ports.freeRange(3);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Process> services = new ArrayList<>();
 

@@ -19,7 +19,7 @@ import org.lattice.load.report.Report;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.scenario.ScenarioReader;
 import org.lattice.load.worker.Filling;
-import org.lattice.node.launch.Layout;
+import org.lattice.network.Ports;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -85,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
     boolean keepLogs = true;
     Report report;
     try {
-      int basePort = Layout.freeRange(inventory.portCount());
+      int basePort = Ports.freeRange(inventory.portCount());
       RunFolder run =
           RunFolder.prepare(
               scratch.resolve("run"), scenario, scenarioOptions.overrides(), inventory, basePort);

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lattice.node.launch.Layout;
+import org.lattice.network.Ports;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -85,7 +85,7 @@ final class BenchTest {
         file("inventory"),
         file("run"),
         "--base-port",
-        Layout.freeRange(15));
+        Ports.freeRange(15));
     Parallel.forEach(
         hosts,
         host ->

@@ -146,7 +146,7 @@ class ConnectionTest {
   void dialsByNameAgainWhenAServerComesBack() throws Exception {
     InetSocketAddress address;
     try (var first = new NettyLoop("first", NettyLoop::halt)) {
-      address = listenQuietly(first, ANY_PORT, "first");
+      address = listenQuietly(first, Ports.free(1).getFirst(), "first");
       endpoint.dial(
           InetSocketAddress.createUnresolved("localhost", address.getPort()), new Recorder());
       assertThat(next(events)).isEqualTo("opened first");

@@ -1,13 +1,11 @@
 package org.lattice.node.launch;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lattice.network.Ports;
 
 /**
  * Where each process of a federation listens.
@@ -16,10 +14,6 @@ import java.util.stream.Stream;
  */
 public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjection) {
   private static final String LOOPBACK = "127.0.0.1";
-  private static final int LOWEST_PORT = 10_000;
-
-  /** From here up, a client socket may take a stopped node's port. */
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
   /** One organisation's server. */
   public record Domain(String name, List<Node> nodes) {}
@@ -40,8 +34,8 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
       throws IOException {
     int total = names.size() * nodes;
     int count = 2 * total + shards;
-    int base = basePort == 0 ? freeRange(count) : basePort;
-    if (!isFree(base, count)) {
+    int base = basePort == 0 ? Ports.freeRange(count) : basePort;
+    if (!Ports.areFree(base, count)) {
       throw new IOException("Ports " + base + " to " + (base + count - 1) + " are not all free");
     }
     List<Domain> domains = new ArrayList<>();
@@ -77,27 +71,5 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
 
   int shardOf(int domain) {
     return domain % relay.size();
-  }
-
-  /** The first of {@code count} consecutive free ports. */
-  public static int freeRange(int count) throws IOException {
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int base = ThreadLocalRandom.current().nextInt(LOWEST_PORT, FIRST_EPHEMERAL_PORT - count);
-      if (isFree(base, count)) {
-        return base;
-      }
-    }
-    throw new IOException("Found no " + count + " consecutive free ports");
-  }
-
-  private static boolean isFree(int base, int count) {
-    for (int port = base; port < base + count; port++) {
-      try {
-        new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK)).close();
-      } catch (IOException | IllegalArgumentException e) {
-        return false;
-      }
-    }
-    return true;
   }
 }
