@@ -1,7 +1,9 @@
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Client, type Conversation, LimitError, type Refusal } from "../../src/client";
 import { encodeOp } from "../../src/client/document/codec";
 import { Goodbye_Cause } from "../../src/client/generated/lattice/client_pb";
+import { ContentSchema } from "../../src/client/generated/lattice/document_pb";
 import { Pair, typeAt } from "../support/documents";
 import { FakeNode } from "../support/fake-node";
 
@@ -248,3 +250,44 @@ test("forgets someone whose cursor is not repeated", async () => {
   await tick(13_000);
   expect(conversation.presence.peers).toEqual([]);
 });
+
+test("a leap brings missed text, saves what it holds and keeps the rest unsaved", async () => {
+  await type("ab");
+  node().close();
+  await reconnect();
+  expect(node().opens.at(-1)?.writer).toBe(node().deltas[0]?.writer);
+  const edited: number[] = [];
+  conversation.othersEdits.subscribe((id) => edited.push(id));
+
+  node().tell({
+    case: "leap",
+    value: {
+      conversation: ID,
+      after: 1n,
+      version: 500n,
+      hash: Uint8Array.of(2),
+      content: contentWith(">aXY"),
+      number: 1n,
+      unseen: [{ message: BigInt(message().id), counts: [2, 2] }],
+    },
+  });
+
+  expect([message().text, conversation.version]).toEqual([">abXY", 500]);
+  expect(edited).toEqual([message().id]);
+  node().close();
+  await reconnect();
+  expect(node().deltas.map((delta) => delta.number)).toEqual([2n]);
+});
+
+test("a leap that does not fit is answered with a reload", async () => {
+  await type("a");
+  const value = { conversation: ID, after: 1n, version: 500n, content: contentWith(">XY") };
+  node().tell({ case: "leap", value });
+  expect([conversation.access, conversation.version]).toEqual(["loading", 1]);
+});
+
+function contentWith(text: string): Uint8Array {
+  const changed = fromBinary(ContentSchema, content);
+  for (const run of changed.messages.flatMap(({ runs }) => runs)) run.text = text;
+  return toBinary(ContentSchema, changed);
+}

@@ -7,7 +7,12 @@ import { attributesOf, type Change, Edits, LocalDocument, type Op } from "../../
 import { decodeOp, encodeOp } from "../../src/client/document/codec";
 import type { LocalOp } from "../../src/client/document/local-document";
 import { Message } from "../../src/client/document/message";
-import { DeltaSchema, EntrySchema, OpSchema } from "../../src/client/generated/lattice/document_pb";
+import {
+  DeltaSchema,
+  EntrySchema,
+  OpSchema,
+  UnseenSchema,
+} from "../../src/client/generated/lattice/document_pb";
 import { firstHead, Writer } from "../../src/client/session/writer";
 
 interface History {
@@ -24,10 +29,11 @@ interface VisibleEdit {
   attributes: Record<string, string>;
 }
 
-type Step = { ops: string[]; texts: string[]; contentHash: string } & (
+type Step = { ops?: string[]; texts: string[]; contentHash: string } & (
   | { do: "edit"; message: number; edits: VisibleEdit[]; delta: string }
   | { do: "op"; op: Op; delta: string }
   | ({ do: "remote" | "confirm"; hash: string } & Omit<Change, "ops">)
+  | { do: "leap"; version: number; hash: string; number: number; content: string; unseen: string[] }
 );
 
 interface Session {
@@ -74,8 +80,9 @@ test.each(read("sessions.json") as Session[])("session: $name", (session) => {
   let head = { version: session.version, hash: bytes(session.hash) };
 
   for (const step of session.steps) {
-    const ops = step.ops.map((op) => decodeOp(fromBinary(OpSchema, bytes(op))));
-    expect(ops.map((op) => hex(toBinary(OpSchema, encodeOp(op))))).toEqual(step.ops);
+    const { ops: encoded = [] } = step;
+    const ops = encoded.map((op) => decodeOp(fromBinary(OpSchema, bytes(op))));
+    expect(ops.map((op) => hex(toBinary(OpSchema, encodeOp(op))))).toEqual(encoded);
     if (step.do === "edit" || step.do === "op") {
       const twin = LocalDocument.load(document.content());
       const edits = new Edits(document, session.author);
@@ -93,6 +100,11 @@ test.each(read("sessions.json") as Session[])("session: $name", (session) => {
           )
           .map((it) => hex(it.bytes)),
       ).toEqual([step.delta]);
+    } else if (step.do === "leap") {
+      const confirmed = unsaved.splice(0, unsaved.length - (writer.lastNumber - step.number));
+      const unseen = step.unseen.map((it) => fromBinary(UnseenSchema, bytes(it)));
+      document.leap(bytes(step.content), unseen, confirmed.flat());
+      head = { version: step.version, hash: bytes(step.hash) };
     } else {
       if (step.do === "remote") document.applyRemote({ ...step, ops });
       else document.confirm(unsaved.shift() ?? [], step.timeMs);

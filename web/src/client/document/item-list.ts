@@ -1,4 +1,11 @@
-import { type Attributes, NO_ATTRIBUTES, patched, patcher, sameAttributes } from "./attributes";
+import {
+  type Attributes,
+  difference,
+  NO_ATTRIBUTES,
+  patched,
+  patcher,
+  sameAttributes,
+} from "./attributes";
 import type { Run, Span, Step } from "./ops";
 
 /** Starts a line, and carries the line's attributes. */
@@ -48,6 +55,19 @@ export function itemsOf({ text, attributes }: Span): Item[] {
   return Array.from(text, (char) => new Item(char, attributes));
 }
 
+function itemsOfRuns(runs: readonly Run[]): Item[] {
+  const items: Item[] = [];
+  for (const run of runs) {
+    for (let i = 0; i < run.deleted; i++) {
+      const tombstone = new Item("", NO_ATTRIBUTES);
+      tombstone.deleted = true;
+      items.push(tombstone);
+    }
+    for (const char of run.text) items.push(new Item(char, run.attributes));
+  }
+  return items;
+}
+
 /** The items of one message, deleted ones included, in counted chunks. */
 export class ItemList {
   /** The number of live items. */
@@ -58,16 +78,7 @@ export class ItemList {
   private readonly allAnchors: Item[] = [];
 
   constructor(runs: readonly Run[]) {
-    const items: Item[] = [];
-    for (const run of runs) {
-      for (let i = 0; i < run.deleted; i++) {
-        const tombstone = new Item("", NO_ATTRIBUTES);
-        tombstone.deleted = true;
-        items.push(tombstone);
-      }
-      for (const char of run.text) items.push(new Item(char, run.attributes));
-    }
-    this.insertAfter(undefined, items);
+    this.insertAfter(undefined, itemsOfRuns(runs));
   }
 
   /** The live items that anchor inline replies. */
@@ -169,6 +180,33 @@ export class ItemList {
       position += step.count;
     }
     return this.beforeSaved(position);
+  }
+
+  /**
+   * Makes the saved items those of `runs`. `counts` says by turns how many of them this list has,
+   * and how many it lacks. Returns whether anything changed.
+   */
+  leap(runs: readonly Run[], counts: readonly number[]): boolean {
+    const theirs = itemsOfRuns(runs);
+    let position = 0;
+    for (const [index, count] of counts.entries()) {
+      if (index % 2 === 1)
+        this.insertBeforeSaved(position, theirs.slice(position, position + count));
+      position += count;
+    }
+    const saved = this.savedRange(0, theirs.length + 1);
+    if (saved.length !== theirs.length) throw new RangeError("A leap does not fit its message.");
+    let changed = counts.length > 0;
+    for (const [index, { deleted, attributes }] of theirs.entries()) {
+      const item = saved[index];
+      if (!item || item.deleted) continue;
+      if (deleted) this.delete(item);
+      else if (sameAttributes(item.attributes, attributes)) continue;
+      else if (item.masks) formatUnmasked([item], difference(item.attributes, attributes));
+      else item.attributes = attributes;
+      changed = true;
+    }
+    return changed;
   }
 
   /** The canonical form: as few runs as possible. */

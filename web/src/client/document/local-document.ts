@@ -1,5 +1,5 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { ContentSchema } from "../generated/lattice/document_pb";
+import { ContentSchema, type Unseen } from "../generated/lattice/document_pb";
 import { decodeAttributes, decodeRole, encodeAttributes, encodeRole } from "./codec";
 import type { Item } from "./item-list";
 import { Message } from "./message";
@@ -35,26 +35,8 @@ export class LocalDocument {
 
   /** Reads a lattice.document.Content. */
   static load(bytes: Uint8Array): LocalDocument {
-    const content = fromBinary(ContentSchema, bytes);
     const document = new LocalDocument();
-    const { participants, attributes } = document.savedSettings;
-    for (const { address, role } of content.participants) {
-      participants.set(address, decodeRole(role));
-    }
-    for (const { key, value } of content.attributes) attributes.set(key, value);
-    for (const { id, parent, author, timeMs, deleted, runs } of content.messages) {
-      const message = new Message(
-        { id: Number(id), parent: Number(parent), author, timeMs: Number(timeMs) },
-        runs.map(({ deleted, text, attributes }) => ({
-          deleted,
-          text,
-          attributes: decodeAttributes(attributes),
-        })),
-      );
-      message.deleted = deleted;
-      document.addSaved(message);
-    }
-    document.mergeSettings();
+    document.leap(bytes, [], []);
     return document;
   }
 
@@ -115,6 +97,48 @@ export class LocalDocument {
         this.savedSettings.apply(op);
       }
     }
+  }
+
+  /**
+   * Moves to a later version at once, given its content, the items that are new here, and the
+   * writer's ops that it holds. Returns the ids of the messages whose items changed.
+   */
+  leap(bytes: Uint8Array, unseen: readonly Unseen[], confirmed: readonly LocalOp[]): number[] {
+    const content = fromBinary(ContentSchema, bytes);
+    const known = this.savedMessages.length;
+    this.confirm(confirmed, 0);
+    // Other people's new messages may stand between this writer's.
+    this.savedMessages.length = known;
+    const { participants, attributes } = this.savedSettings;
+    participants.clear();
+    attributes.clear();
+    for (const { address, role } of content.participants) {
+      participants.set(address, decodeRole(role));
+    }
+    for (const { key, value } of content.attributes) attributes.set(key, value);
+    this.mergeSettings();
+
+    const counts = new Map(unseen.map(({ message, counts }) => [message, counts]));
+    const edited: number[] = [];
+    for (const [index, target] of content.messages.entries()) {
+      const { parent, author, timeMs } = target;
+      const id = Number(target.id);
+      const message =
+        this.byId.get(id) ?? new Message({ id, parent: Number(parent), author, timeMs: 0 });
+      message.timeMs = Number(timeMs);
+      if (index >= known) this.addSaved(message);
+      if (target.deleted && !message.deleted) this.markDeleted(message);
+      const runs = target.runs.map(({ deleted, text, attributes }) => ({
+        deleted,
+        text,
+        attributes: decodeAttributes(attributes),
+      }));
+      if (message.leap(runs, counts.get(target.id) ?? [])) {
+        message.revision++;
+        edited.push(id);
+      }
+    }
+    return edited;
   }
 
   /** The lattice.document.Content. With nothing unsaved, it equals the servers' byte for byte. */

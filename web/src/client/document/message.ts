@@ -1,3 +1,4 @@
+import { sameAttributes } from "./attributes";
 import { ItemList } from "./item-list";
 import type { Run } from "./ops";
 
@@ -44,8 +45,22 @@ export class Message implements MessageHeader {
       : this.body.reduce((text, run) => text + run.text, "");
   }
 
+  /** As `ItemList.leap`, but makes no items if there are none yet. */
+  leap(runs: readonly Run[], counts: readonly number[]): boolean {
+    if (this.body instanceof ItemList) return this.body.leap(runs, counts);
+    const before = this.body;
+    this.body = runs;
+    return runs.length !== before.length || runs.some((run, i) => !sameRun(run, before[i]));
+  }
+
   /** A deleted message stays while it has items that nobody deleted. */
   get gone(): boolean {
     return this.deleted && this.items.length === 0;
   }
+}
+
+function sameRun(a: Run, b: Run | undefined): boolean {
+  return (
+    a.deleted === b?.deleted && a.text === b.text && sameAttributes(a.attributes, b.attributes)
+  );
 }

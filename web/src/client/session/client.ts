@@ -146,6 +146,7 @@ export class Client {
     if (!conversation) return;
     if (message.case === "snapshot") conversation.receiveSnapshot(message.value);
     if (message.case === "update") conversation.receiveUpdate(message.value);
+    if (message.case === "leap") conversation.receiveLeap(message.value);
     if (message.case === "cursors") conversation.receiveCursors(message.value);
     if (message.case === "status") conversation.receiveStatus(message.value);
     if (message.case === "closed") conversation.receiveClosed(message.value);

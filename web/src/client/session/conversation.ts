@@ -122,6 +122,7 @@ export class Conversation {
         version: BigInt(this.version),
         hash: resume ? this.head.hash : undefined,
         create: resume && this.version === 0,
+        writer: resume ? BigInt(this.writer.id) : undefined,
       },
     });
     this.scheduleCursor(0);
@@ -147,6 +148,23 @@ export class Conversation {
       this.head = { version: Number(version), hash: hash.slice() };
     } catch {
       // The document is now at no version, so nothing more may be based on it.
+      this.reload();
+    }
+  }
+
+  receiveLeap({ after, version, hash, content, number, unseen }: wire.Leap): void {
+    const { document, writer } = this;
+    if (!document || this.access !== "open") return;
+    if (Number(after) !== this.version) {
+      this.reload();
+      return;
+    }
+    try {
+      this.parts.outbox.saved(writer.id, Number(number));
+      const edited = document.leap(content, unseen, writer.confirmUpTo(Number(number)));
+      this.head = { version: Number(version), hash: hash.slice() };
+      for (const id of edited) this.othersEdits.notify(id);
+    } catch {
       this.reload();
     }
   }

@@ -70,6 +70,12 @@ export class Writer {
     return ops;
   }
 
+  /** The ops of all the waiting deltas up to a number. */
+  confirmUpTo(number: number): LocalOp[] {
+    const due = [...this.unconfirmed.keys()].filter((waiting) => waiting <= number);
+    return due.flatMap((waiting) => this.confirm(waiting));
+  }
+
   private submission(ops: Op[], base: Head): Submission {
     const delta = create(DeltaSchema, {
       author: this.author,

@@ -229,6 +229,7 @@ public final class Client {
   void receive(ServerMessage message) throws ProtocolViolation {
     switch (message.getKindCase()) {
       case UPDATE -> route(message.getUpdate().getConversation(), message);
+      case LEAP -> route(message.getLeap().getConversation(), message);
       case SNAPSHOT -> route(message.getSnapshot().getConversation(), message);
       case RESUMED -> route(message.getResumed().getConversation(), message);
       case STATUS -> route(message.getStatus().getConversation(), message);

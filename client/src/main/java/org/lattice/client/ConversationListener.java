@@ -17,6 +17,17 @@ public interface ConversationListener extends WriterListener {
   /** Another writer's change, in version order. The document already holds its whole update. */
   default void changed(long version, Change change) {}
 
+  /**
+   * Whether the listener can do without {@link #changed} for what it missed while disconnected. A
+   * long absence is then made up much sooner, in one leap.
+   */
+  default boolean takesLeaps() {
+    return false;
+  }
+
+  /** The document has leapt over some versions. {@link #updated} follows. */
+  default void leapt(OpenConversation conversation) {}
+
   /** The document has moved to a later version. Follows that update's {@link #changed} calls. */
   default void updated(OpenConversation conversation) {}
 

@@ -2,7 +2,9 @@ package org.lattice.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
@@ -24,6 +26,10 @@ final class Draft {
 
   private final Writer writer;
   private final List<Op> ops = new ArrayList<>();
+
+  /** How many operations each sealed delta has, from the first that is not confirmed. */
+  private final Deque<Integer> unconfirmed = new ArrayDeque<>(0);
+
   private long baseVersion;
   private ByteString baseHash = ByteString.EMPTY;
   private int bytes;
@@ -70,10 +76,29 @@ final class Draft {
     }
     Delta delta = Delta.of(writer.id(), ++lastNumber, baseVersion, baseHash, lastLink, ops);
     lastLink = delta.link();
+    unconfirmed.add(ops.size());
     ops.clear();
     bytes = 0;
     touchedItems = 0;
     writer.add(delta);
+  }
+
+  /** The last delta that has come back in the document's history. */
+  long confirmedNumber() {
+    return lastNumber - unconfirmed.size();
+  }
+
+  long sealedNumber() {
+    return lastNumber;
+  }
+
+  /** Notes that the deltas up to a number have come back, and returns their operations' count. */
+  int confirm(long number) {
+    int count = 0;
+    while (confirmedNumber() < number) {
+      count += unconfirmed.remove();
+    }
+    return count;
   }
 
   boolean isEmpty() {

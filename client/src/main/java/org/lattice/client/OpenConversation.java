@@ -16,6 +16,7 @@ import org.lattice.document.WriterId;
 import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Leap;
 import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Snapshot;
@@ -50,9 +51,6 @@ public final class OpenConversation {
   private long leastVersion;
 
   private Writer writer;
-
-  /** The writer's last delta that has come back in an update. */
-  private long confirmedNumber;
 
   private Status status = Status.getDefaultInstance();
   private @Nullable Presence presence;
@@ -179,6 +177,7 @@ public final class OpenConversation {
     Open.Builder open = Open.newBuilder().setConversation(id);
     if (isEditable()) {
       open.setVersion(version).setHash(hash).setCreate(version == 0);
+      open.setWriter(listener.takesLeaps() ? writer.id().id() : 0);
     } else {
       open.setVersion(leastVersion);
     }
@@ -208,6 +207,8 @@ public final class OpenConversation {
       subscribed = isEditable() && message.getResumed().getVersion() == version;
     } else if (subscribed && message.hasUpdate()) {
       apply(message.getUpdate());
+    } else if (subscribed && message.hasLeap()) {
+      leap(message.getLeap());
     } else if (subscribed && message.hasCursors()) {
       presence().receive(message.getCursors());
     }
@@ -232,7 +233,6 @@ public final class OpenConversation {
     }
     if (writer.isRefused()) {
       writer = newWriter(client, id, listener);
-      confirmedNumber = 0;
     }
     version = snapshot.getVersion();
     hash = snapshot.getHash();
@@ -249,16 +249,13 @@ public final class OpenConversation {
       for (int i = 0; i < changes.size(); i++) {
         Change change = update.getChanges(i);
         if (isBy(own, change)) {
-          target.confirmOwn(change.getTimeMs(), change.getOpsCount());
-          confirmedNumber++;
+          target.confirmOwn(change.getTimeMs(), writer.draft().confirm(change.getNumber()));
         } else {
           target.applyRemote(change.getAuthor(), change.getTimeMs(), changes.get(i));
         }
       }
     } catch (IllegalArgumentException e) {
-      // The document stands between two versions now, so no node could continue it.
-      unsubscribe();
-      closed(Closed.Cause.DIVERGED);
+      diverged();
       return;
     }
     long before = version;
@@ -273,6 +270,32 @@ public final class OpenConversation {
     listener.updated(this);
   }
 
+  private void leap(Leap leap) throws ProtocolViolation {
+    Draft draft = writer.draft();
+    if (leap.getAfter() != version
+        || leap.getVersion() < version
+        || leap.getNumber() < draft.confirmedNumber()
+        || leap.getNumber() > draft.sealedNumber()) {
+      throw new ProtocolViolation("%s cannot leap from version %d".formatted(id, leap.getAfter()));
+    }
+    try {
+      document().leap(leap.getContent(), leap.getUnseenList(), draft.confirm(leap.getNumber()));
+    } catch (IllegalArgumentException e) {
+      diverged();
+      return;
+    }
+    version = leap.getVersion();
+    hash = leap.getHash();
+    listener.leapt(this);
+    listener.updated(this);
+  }
+
+  /** The document stands between two versions, so no node could continue it. */
+  private void diverged() {
+    unsubscribe();
+    closed(Closed.Cause.DIVERGED);
+  }
+
   /** Checks all that can be checked before the document changes. */
   private List<List<Op>> decode(Update update) throws ProtocolViolation {
     int count = update.getChangesCount();
@@ -282,13 +305,16 @@ public final class OpenConversation {
               .formatted(id, version, update.getVersion() - count));
     }
     List<List<Op>> changes = new ArrayList<>(count);
-    long number = confirmedNumber;
+    long number = writer.draft().confirmedNumber();
     for (int i = 0; i < count; i++) {
       Change change = update.getChanges(i);
-      if (isBy(writer.id(), change)
-          && (change.getNumber() != ++number || number > writer.draft().number())) {
-        throw new ProtocolViolation(
-            "%s holds our delta %d out of turn".formatted(id, change.getNumber()));
+      if (isBy(writer.id(), change)) {
+        if (change.getNumber() != ++number || number > writer.draft().sealedNumber()) {
+          throw new ProtocolViolation(
+              "%s holds our delta %d out of turn".formatted(id, change.getNumber()));
+        }
+        changes.add(List.of()); // The document has them already.
+        continue;
       }
       try {
         changes.add(Ops.decodeAll(change.getOpsList()));

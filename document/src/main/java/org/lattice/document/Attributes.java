@@ -97,6 +97,16 @@ public final class Attributes {
     return result.equals(format) ? format : result;
   }
 
+  /** A format that turns these attributes into the others. */
+  Attributes formatTo(Attributes others) {
+    if (isEmpty()) {
+      return others;
+    }
+    Map<String, String> format = new TreeMap<>(others.asMap());
+    asMap().keySet().forEach(key -> format.putIfAbsent(key, ""));
+    return of(format);
+  }
+
   /** These attributes less the keys of {@code other}. */
   Attributes without(Attributes other) {
     List<String> kept = new ArrayList<>();

@@ -193,15 +193,25 @@ final class ItemTree {
       if (step instanceof Step.Insert insert) {
         insert(at, new Insertion(insert.text(), insert.attributes(), stamp));
       } else if (step instanceof Step.Format format) {
-        Formatting formatting = new Formatting(format.attributes(), stamp);
-        attributeWeight +=
-            root.update(at, end, (leaf, from, to) -> leaf.format(from, to, formatting));
+        format(at, end, format.attributes(), stamp);
       } else {
-        attributeWeight +=
-            root.update(at, end, (leaf, from, to) -> leaf.delete(from, to, stamp.version()));
+        delete(at, end, stamp);
       }
       at = end;
     }
+  }
+
+  /** Only within {@link #apply}, or on a tree that is never forked or frozen. */
+  void delete(int start, int end, Stamp stamp) {
+    attributeWeight +=
+        root.update(start, end, (leaf, from, to) -> leaf.delete(from, to, stamp.version()));
+  }
+
+  /** Only where {@link #delete} may be called. */
+  void format(int start, int end, Attributes format, Stamp stamp) {
+    Formatting formatting = new Formatting(format, stamp);
+    attributeWeight +=
+        root.update(start, end, (leaf, from, to) -> leaf.format(from, to, formatting));
   }
 
   /** Adds items at the end of a tree that is being built. */

@@ -2,6 +2,7 @@ package org.lattice.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
@@ -56,15 +57,20 @@ public final class LocalConversation extends Document {
     LocalConversation local = new LocalConversation(author);
     try {
       DocumentProto.Content in = DocumentProto.Content.parseFrom(content);
-      for (DocumentProto.Participant participant : in.getParticipantsList()) {
-        local.savedRoles.put(participant.getAddress(), Ops.role(participant.getRoleValue()));
-      }
-      local.savedAttributes = Ops.attributes(in.getAttributesList());
+      local.loadSettings(in);
       in.getMessagesList().forEach(local::loadMessage);
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new MalformedException("content", e);
     }
     return local;
+  }
+
+  private void loadSettings(DocumentProto.Content in) {
+    savedRoles.clear();
+    for (DocumentProto.Participant participant : in.getParticipantsList()) {
+      savedRoles.put(participant.getAddress(), Ops.role(participant.getRoleValue()));
+    }
+    savedAttributes = Ops.attributes(in.getAttributesList());
   }
 
   private void loadMessage(DocumentProto.Message in) {
@@ -196,6 +202,52 @@ public final class LocalConversation extends Document {
       save(unsaved.remove(), author, timeMillis);
     }
     remote = remoteStamp(remote.view().base() + opCount);
+  }
+
+  /**
+   * Moves to a later version at once, with the same result as applying each version in turn.
+   *
+   * @param content the host's at that version
+   * @param unseen as {@link Leap#unseen} gives it
+   * @param opCount how many of the unsaved operations that version holds
+   * @throws IllegalArgumentException if it does not fit; load a snapshot then
+   */
+  public void leap(ByteString content, List<DocumentProto.Unseen> unseen, int opCount) {
+    checkArgument(opCount <= unsaved.size(), "a leap holds operations that were never made");
+    DocumentProto.Content in;
+    try {
+      in = DocumentProto.Content.parseFrom(content);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("a leap's content is malformed", e);
+    }
+    for (int i = 0; i < opCount; i++) {
+      unsaved.remove();
+    }
+    remote = remoteStamp(remote.view().base() + opCount);
+    loadSettings(in);
+    Map<Long, DocumentProto.Unseen> byMessage =
+        Maps.uniqueIndex(unseen, DocumentProto.Unseen::getMessage);
+    for (int i = 0; i < in.getMessagesCount(); i++) {
+      DocumentProto.Message target = in.getMessages(i);
+      if (i == savedMessages) {
+        save(
+            new Op.AddMessage(target.getId(), target.getParent()),
+            target.getAuthor(),
+            target.getTimeMs());
+      }
+      land(target, byMessage.get(target.getId()));
+    }
+  }
+
+  private void land(DocumentProto.Message target, DocumentProto.@Nullable Unseen unseen) {
+    Message message = get(target.getId());
+    if (target.getDeleted()) {
+      message.markDeleted();
+    }
+    if (unseen != null && unseen.getCountsCount() > 0) {
+      applyEdit(Landing.inserts(target, unseen), remote.view(), remote);
+    }
+    Landing.settle(message.items, target, remote);
   }
 
   private static Stamp remoteStamp(int savedOps) {

@@ -10,8 +10,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Pairwise transformation, the server's stamped index and the client's marks must agree on random
- * sessions. {@code -Dlattice.seeds=N} runs N times as many seeds.
+ * Pairwise transformation, the server's stamped index, the client's marks and its leaps must agree
+ * on random sessions. {@code -Dlattice.seeds=N} runs N times as many seeds.
  */
 final class ConvergenceTest {
   private static final int SCALE = Integer.getInteger("lattice.seeds", 1);
@@ -97,7 +97,15 @@ final class ConvergenceTest {
     }
 
     void receive() {
-      Entry entry = editor.receive();
+      receivePairwise(editor.receive());
+    }
+
+    void leap(List<Entry> history) {
+      history.subList(editor.version, history.size()).forEach(this::receivePairwise);
+      editor.leap();
+    }
+
+    private void receivePairwise(Entry entry) {
       if (entry.delta().writer().equals(editor.writer)) {
         assertThat(unsaved.removeFirst()).isEqualTo(entry.ops());
         return;
@@ -151,6 +159,9 @@ final class ConvergenceTest {
       for (Shadowed writer : writers) {
         receive(writer, host.history.size() / 2);
         writer.plain.assertSameAs(writer.editor.local);
+        if (random.nextBoolean()) {
+          writer.leap(host.history);
+        }
         receive(writer, Integer.MAX_VALUE);
         writer.plain.assertSameAs(host.conversation);
         assertThat(writer.editor.local.content()).isEqualTo(host.conversation.content());
@@ -163,7 +174,13 @@ final class ConvergenceTest {
       switch (random.nextInt(5)) {
         case 0, 1, 2 -> writer.send(edits.act(writer.editor.local));
         case 3 -> deliver(writer, sends ? random.nextInt(10) : 0);
-        default -> receive(writer, receives ? random.nextInt(8 * writers.size()) : 0);
+        default -> {
+          if (receives && random.nextInt(10) == 0) {
+            writer.leap(host.history);
+          } else {
+            receive(writer, receives ? random.nextInt(8 * writers.size()) : 0);
+          }
+        }
       }
     }
 

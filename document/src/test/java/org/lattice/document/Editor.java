@@ -76,6 +76,18 @@ final class Editor {
     return entry;
   }
 
+  /** Every missed version reaches this editor at once. */
+  void leap() {
+    int opCount = 0;
+    for (Entry entry : host.history.subList(version, host.history.size())) {
+      opCount += entry.delta().writer().equals(writer) ? entry.ops().size() : 0;
+    }
+    local.leap(
+        host.conversation.content(), Leap.unseen(host.conversation, writer, version), opCount);
+    version = host.history.size();
+    hash = host.conversation.hash();
+  }
+
   void receiveAll() {
     while (isBehind()) {
       receive();

@@ -32,7 +32,10 @@ final class SessionScript {
   static List<Object> all() throws Exception {
     List<Object> sessions = new ArrayList<>(List.of(oneGap(), cutAround(), masks(), emoji()));
     for (int seed = 0; seed < 8; seed++) {
-      sessions.add(random(seed));
+      sessions.add(random(seed, false));
+    }
+    for (int seed = 8; seed < 14; seed++) {
+      sessions.add(random(seed, true));
     }
     return sessions;
   }
@@ -76,7 +79,7 @@ final class SessionScript {
     return script.finish();
   }
 
-  private static Object random(int seed) throws Exception {
+  private static Object random(int seed, boolean leaps) throws Exception {
     Random random = new Random(seed);
     RandomEdits edits = new RandomEdits(random, 5);
     Host host = Host.withText("hello");
@@ -85,14 +88,14 @@ final class SessionScript {
       earlier.send(edits.act(earlier.local));
     }
     earlier.sync();
-    SessionScript script = new SessionScript("random " + seed, host);
+    SessionScript script = new SessionScript((leaps ? "leaps " : "random ") + seed, host);
     for (int i = 0; i < 50; i++) {
-      script.act(random, edits);
+      script.act(random, edits, leaps);
     }
     return script.finish();
   }
 
-  private void act(Random random, RandomEdits edits) throws Exception {
+  private void act(Random random, RandomEdits edits, boolean leaps) throws Exception {
     LocalConversation local = bob.local;
     long message = edits.message(local);
     int choice = random.nextInt(20);
@@ -112,6 +115,12 @@ final class SessionScript {
       alice.receiveAll();
     } else if (choice < 16 && !bob.inFlight.isEmpty()) {
       bob.deliver();
+    } else if (leaps) {
+      if (choice < 18 && !bob.inFlight.isEmpty()) {
+        bob.deliver();
+      } else {
+        leap();
+      }
     } else if (bob.isBehind()) {
       receive();
     }
@@ -141,6 +150,19 @@ final class SessionScript {
     step.putAll(object("author", delta.writer().author(), "writer", delta.writer().id()));
     step.putAll(object("number", delta.number(), "timeMs", entry.timeMillis()));
     step.putAll(object("ops", hex(entry.ops()), "hash", hex(bob.hash)));
+    addStep(step);
+  }
+
+  private void leap() {
+    Conversation head = host.conversation;
+    List<String> unseen =
+        Leap.unseen(head, bob.writer, bob.version).stream()
+            .map(it -> hex(it.toByteString()))
+            .toList();
+    bob.leap();
+    Map<String, Object> step = object("do", "leap", "version", bob.version, "hash", hex(bob.hash));
+    step.putAll(object("number", head.lastNumber(bob.writer)));
+    step.putAll(object("content", hex(head.content()), "unseen", unseen));
     addStep(step);
   }
 

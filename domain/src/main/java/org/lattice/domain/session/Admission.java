@@ -7,10 +7,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.lattice.document.Conversation;
+import org.lattice.document.Leap;
+import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.session.Viewer.State;
 import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Resumed;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -159,11 +162,32 @@ final class Admission {
       return;
     }
     sendResumed(viewer);
+    if (viewer.open.getWriter() != 0
+        && Leap.pays(document, version)
+        && viewer.session.takesSnapshots()) {
+      leap(viewer, document);
+      return;
+    }
     viewer.position = version;
     viewer.state = version == view.shown() ? State.LIVE : State.RESUMING;
     if (viewer.state == State.RESUMING) {
       views.chores().add(() -> resume(viewer));
     }
+  }
+
+  private void leap(Viewer viewer, Conversation document) {
+    WriterId writer = new WriterId(viewer.session.address(), viewer.open.getWriter());
+    ClientProto.Leap.Builder leap =
+        ClientProto.Leap.newBuilder()
+            .setConversation(book.id())
+            .setAfter(viewer.open.getVersion())
+            .setVersion(document.version())
+            .setHash(document.hash())
+            .setContent(document.content())
+            .setNumber(document.lastNumber(writer))
+            .addAllUnseen(Leap.unseen(document, writer, viewer.open.getVersion()));
+    viewer.session.sendSnapshot(Messages.encode(ServerMessage.newBuilder().setLeap(leap)));
+    viewer.state = State.LIVE;
   }
 
   /** Sends one more segment of what the viewer missed, as fast as it reads. */

@@ -3,6 +3,7 @@ package org.lattice.load.peers;
 import static org.lattice.load.peers.Server.MESSAGE;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.Client;
 import org.lattice.client.ConversationListener;
@@ -104,6 +105,14 @@ final class Typist {
     conversation.endDelta();
   }
 
+  /** -1 for the text that the document starts with. */
+  private static int authorOf(char key) {
+    if (key >= BEYOND_LETTERS) {
+      return key - BEYOND_LETTERS;
+    }
+    return key >= 'A' && key <= 'Z' ? key - 'A' : -1;
+  }
+
   private final class Listener implements ConversationListener {
     private final Arrivals arrivals;
 
@@ -119,12 +128,29 @@ final class Typist {
     @Override
     public void changed(long version, Change change) {
       for (int i = 0; i < change.getOpsCount(); i++) {
-        char key = change.getOps(i).getEdit().getSteps(0).getInsert().getText().charAt(0);
-        int author = key >= BEYOND_LETTERS ? key - BEYOND_LETTERS : key - 'A';
+        int author =
+            authorOf(change.getOps(i).getEdit().getSteps(0).getInsert().getText().charAt(0));
         if (member.timed) {
           arrivals.arrived(member.doc, author, member.seen[author]);
         }
         member.seen[author]++;
+      }
+    }
+
+    /** A timed client must hear of each key. */
+    @Override
+    public boolean takesLeaps() {
+      return !member.timed;
+    }
+
+    @Override
+    public void leapt(OpenConversation leapt) {
+      Arrays.fill(member.seen, 0);
+      for (char key : text().toCharArray()) {
+        int author = authorOf(key);
+        if (author >= 0) {
+          member.seen[author]++;
+        }
       }
     }
 

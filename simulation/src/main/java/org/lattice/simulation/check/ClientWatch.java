@@ -18,6 +18,7 @@ import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.Held;
+import org.lattice.protocol.proto.ClientProto.Leap;
 import org.lattice.protocol.proto.ClientProto.Refused;
 import org.lattice.protocol.proto.ClientProto.Saved;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -75,6 +76,7 @@ final class ClientWatch implements ClientListener {
         positions.put(message.getResumed().getConversation(), message.getResumed().getVersion());
       }
       case UPDATE -> update(message.getUpdate());
+      case LEAP -> leap(message.getLeap());
       case HELD -> held(message.getHeld());
       case SAVED -> saved(message.getSaved());
       case REFUSED -> refused(message.getRefused());
@@ -99,9 +101,25 @@ final class ClientWatch implements ClientListener {
         address,
         version,
         String.valueOf(floor));
-    content(history, version, snapshot.getHash());
+    document(history, version, snapshot.getHash(), snapshot.getContent());
+  }
+
+  private void leap(Leap leap) {
+    History history = checker.history(leap.getConversation());
     require(
-        history.contentAt(version).equals(snapshot.getContent()),
+        Objects.equals(positions.get(history.id()), leap.getAfter())
+            && leap.getVersion() > leap.getAfter(),
+        "%s: %s got a gap or a repeat at version %d",
+        history.id(),
+        address,
+        leap.getAfter());
+    document(history, leap.getVersion(), leap.getHash(), leap.getContent());
+  }
+
+  private void document(History history, long version, ByteString hash, ByteString content) {
+    content(history, version, hash);
+    require(
+        history.contentAt(version).equals(content),
         "%s: %s got another document at version %d",
         history.id(),
         address,

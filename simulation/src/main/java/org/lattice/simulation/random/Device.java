@@ -130,6 +130,11 @@ final class Device implements ConversationListener {
   }
 
   @Override
+  public boolean takesLeaps() {
+    return address.hashCode() % 3 != 0;
+  }
+
+  @Override
   public void updated(OpenConversation open) {
     if (open.version() % COMPARE_EVERY_VERSIONS == 0
         && open.version() == world.checker().history(open.id()).head()
