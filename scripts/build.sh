@@ -74,13 +74,18 @@ build_web() {
 
 # make_package FOLDER: an archive of the current build, with its links followed.
 make_package() {
-  local name stage
+  local name stage jar
   name=$(basename "$built"/current/lib/lattice-cli-*.jar .jar)
   name=${name/-cli/}
   stage=$built/package/$name
   rm -rf "$stage"
   mkdir -p "$stage/licenses" "$1"
-  cp -RL "$built/current/." "$root"/{LICENSE,NOTICE,docs,packaging/.} "$stage"
+  cp -RL "$built/current/." "$root"/{LICENSE,NOTICE,README.md,CHANGELOG.md,docs,examples,packaging/.} "$stage"
+  # packaging/licenses has the texts that the jars lack.
+  for jar in "$stage"/lib/*.jar; do
+    "$JAVA_HOME/bin/jar" --list --file "$jar" | { grep -iE '^META-INF/.*(licen[cs]e|notice)[^/]*$' || true; } |
+      xargs -r "$JAVA_HOME/bin/jar" --extract --dir "$stage/licenses/$(basename "$jar" .jar)" --file "$jar"
+  done
   # The web app is one bundle, which must carry its libraries' licences with it.
   npm --prefix "$root/web" ls --omit=dev --all --parseable | tail -n +2 | while read -r library; do
     find "$library" -maxdepth 1 -iname 'licen[cs]e*' -exec cp {} "$stage/licenses/npm-${library##*/}.txt" \;

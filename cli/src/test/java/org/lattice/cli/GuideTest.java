@@ -1,6 +1,7 @@
 package org.lattice.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.URI;
@@ -9,13 +10,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -29,8 +34,9 @@ import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.pki.Subject;
 
 /**
- * Runs the set-up blocks of docs/operations.md on the packaged archive, for two organisations, with
- * real TLS. A machine is a folder and a loopback address. {@code ./lattice test} names the archive.
+ * Runs the set-up and renewal blocks of docs/operations.md on the packaged archive, for two
+ * organisations, with real TLS. A machine is a folder and a loopback address. {@code ./lattice
+ * test} names the archive.
  */
 @EnabledIfSystemProperty(named = "lattice.package", matches = ".+")
 @Timeout(600)
@@ -61,6 +67,8 @@ class GuideTest {
   private final int basePort = Ports.freeRange(3);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Process> services = new ArrayList<>();
+  private KeysFolder authority;
+  private Issuer issuer;
 
   GuideTest() throws IOException {}
 
@@ -71,13 +79,9 @@ class GuideTest {
 
   @Test
   void twoOrganisationsFederateByFollowingTheGuide() throws Exception {
-    addMachines();
     String guide = Files.readString(Path.of("../docs/operations.md"));
-    for (MatchResult block : BLOCK.matcher(guide).results().toList()) {
-      machinesFor(block.group(1)).parallelStream().forEach(each -> run(each, block.group(2)));
-      exchangeRoots();
-      startServices();
-    }
+    int renewal = guide.indexOf("## Changing keys");
+    follow(guide.substring(0, renewal));
 
     try (User host = signIn("example.org");
         User guest = signIn("partner.example")) {
@@ -87,34 +91,82 @@ class GuideTest {
       remote.awaitText("Hello");
       remote.type(" back").awaitSaved();
       page.awaitText("Hello back");
+
+      renewEverything(guide.substring(renewal));
+      remote.type(" again").awaitSaved();
+      page.awaitText("Hello back again");
     }
   }
 
-  private void addMachines() throws IOException {
+  private void follow(String guide) throws IOException {
+    for (MatchResult block : BLOCK.matcher(guide).results().toList()) {
+      machinesFor(block.group(1)).parallelStream().forEach(each -> run(each, block.group(2)));
+      exchangeRoots();
+      startServices();
+    }
+  }
+
+  /** First with certificates that are about to end, so that the status shows what is loaded. */
+  private void renewEverything(String guide) throws IOException {
+    String ownEnds = "this node's certificate (lattice keys issue) expires at";
+    String publicEnds = "the certificate for users expires at";
+    issuePublicCertificates(Duration.ofDays(3));
+    follow(guide.replace("lattice keys issue", "lattice keys issue --days 3"));
+    awaitStatus(
+        status ->
+            IntStream.range(0, 3)
+                .allMatch(
+                    n ->
+                        status.contains("node " + n + ": " + ownEnds)
+                            && status.contains("node " + n + ": " + publicEnds)));
+
+    issuePublicCertificates(Issuer.DEFAULT_LIFETIME);
+    follow(guide);
+    awaitStatus(status -> !status.contains("expires at") && !status.contains("different keys"));
+  }
+
+  private void awaitStatus(Predicate<String> condition) {
+    Machine node = machinesFor("one node").getFirst();
+    await()
+        .atMost(User.PATIENCE)
+        .pollInSameThread()
+        .until(
+            () -> {
+              run(node, "lattice status --wait 120");
+              return Files.readString(node.home().resolve("output"));
+            },
+            condition);
+  }
+
+  @BeforeEach
+  void addMachines() throws IOException {
     Files.copy(archive, dir.resolve("archive"));
-    KeysFolder authority = new KeysFolder(dir.resolve("authority"));
-    Issuer issuer = Issuer.createRoot(authority, "browsers.example", InstantSource.system());
+    authority = new KeysFolder(dir.resolve("authority"));
+    issuer = Issuer.createRoot(authority, "browsers.example", InstantSource.system());
     addMachine(RELAY, DOMAINS.getFirst());
     for (String domain : DOMAINS) {
       addMachine("own." + domain, domain);
       for (int n = 0; n < 3; n++) {
-        Machine node = addMachine("chat" + n + "." + domain, domain);
-        issuer.issueTls(
-            Subject.Role.NODE,
-            node.name(),
-            List.of(node.name(), addressOf(node.name())),
-            Issuer.DEFAULT_LIFETIME);
-        String pem = Files.readString(authority.tlsFile(node.name()));
-        int chain = pem.indexOf("-----BEGIN CERTIFICATE");
-        Files.writeString(node.home().resolve("privkey.pem"), pem.substring(0, chain));
-        Files.writeString(
-            node.home().resolve("fullchain.pem"),
-            pem.substring(chain) + Files.readString(authority.rootFile()));
+        addMachine("chat" + n + "." + domain, domain);
       }
     }
+    issuePublicCertificates(Issuer.DEFAULT_LIFETIME);
     StringBuilder hosts = new StringBuilder();
     machines.forEach(each -> hosts.append(addressOf(each.name()) + " " + each.name() + "\n"));
     Files.writeString(dir.resolve("hosts"), hosts);
+  }
+
+  private void issuePublicCertificates(Duration lifetime) throws IOException {
+    for (Machine node : machinesFor("each node")) {
+      issuer.issueTls(
+          Subject.Role.NODE, node.name(), List.of(node.name(), addressOf(node.name())), lifetime);
+      String pem = Files.readString(authority.tlsFile(node.name()));
+      int chain = pem.indexOf("-----BEGIN CERTIFICATE");
+      Files.writeString(node.home().resolve("privkey.pem"), pem.substring(0, chain));
+      Files.writeString(
+          node.home().resolve("fullchain.pem"),
+          pem.substring(chain) + Files.readString(authority.rootFile()));
+    }
   }
 
   private String addressOf(String name) {

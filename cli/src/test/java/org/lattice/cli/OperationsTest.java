@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -85,8 +84,7 @@ class OperationsTest {
   }
 
   private static Run on(int node, Object... arguments) {
-    Stream<Object> config = Stream.of("--config", process(node).config());
-    return Run.lattice(Stream.concat(Stream.of(arguments), config).toArray());
+    return Run.on(process(node).config(), arguments);
   }
 
   private static ManagedProcess process(int node) {
@@ -211,6 +209,18 @@ class OperationsTest {
   }
 
   @Test
+  void statusSaysWhenAChangeOfTrustHasNotReachedEveryNode() {
+    String warning = "different keys or trust files";
+    for (LocalNode node : alpha.nodes()) {
+      Run.lattice("trust", "block", "spam.test", "--keys", node.config().paths().keys()).succeeds();
+      boolean isLast = node.index() == 2;
+      await()
+          .atMost(User.PATIENCE)
+          .until(() -> on(0, "status").output().contains(warning) != isLast);
+    }
+  }
+
+  @Test
   void typingCarriesOnThroughARollingRestart() throws Exception {
     User.Page page = alice.create("alpha.test/rolling", "bob@beta.test").awaitSaved();
     User.Page remote = bob.open("alpha.test/rolling");
@@ -275,7 +285,8 @@ class OperationsTest {
     assertThat(on(0, "restore", process(0).config()).fails())
         .contains("not a backup of alpha.test");
     for (int node = 0; node < 3; node++) {
-      assertThat(on(node, "restore", backup).succeeds()).contains("The old data is in");
+      assertThat(on(node, "restore", backup, "--keep-tokens").succeeds())
+          .contains("The old data is in");
     }
     leaveEveryNodeServing();
 

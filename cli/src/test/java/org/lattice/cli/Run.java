@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** One run of the command line, in this process. */
@@ -17,6 +18,11 @@ record Run(int status, String output) {
             .setErr(writer)
             .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
     return new Run(status, output.toString());
+  }
+
+  /** On the domain that a node's configuration file describes. */
+  static Run on(Path config, Object... arguments) {
+    return lattice(Stream.concat(Stream.of(arguments), Stream.of("--config", config)).toArray());
   }
 
   String succeeds() {

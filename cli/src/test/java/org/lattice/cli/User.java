@@ -64,7 +64,12 @@ final class User implements AutoCloseable {
   }
 
   private void until(BooleanSupplier condition) {
-    await().atMost(PATIENCE).pollInterval(POLL).until(() -> loop.call(condition::getAsBoolean));
+    await()
+        .atMost(PATIENCE)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(POLL)
+        .pollInSameThread()
+        .until(() -> loop.call(condition::getAsBoolean));
   }
 
   final class Page {

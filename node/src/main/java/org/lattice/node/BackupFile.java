@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.lattice.domain.admin.Restore;
+import org.lattice.platform.Store;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.replication.Backup;
 
@@ -29,17 +31,20 @@ public final class BackupFile {
    * Restores a stopped node. Its present data is touched only once the whole backup has been read
    * and checked, and is then set aside; the result says where.
    */
-  public static Optional<Path> restore(NodeConfig config, InputStream in) throws IOException {
+  public static Optional<Path> restore(NodeConfig config, InputStream in, boolean keepTokens)
+      throws IOException {
     byte[] expected = firstLine(config.domain());
     if (!Arrays.equals(in.readNBytes(expected.length), expected)) {
       throw new IOException("that is not a backup of " + config.domain());
     }
+    Consumer<Store> prepare = Restore::prepare;
     Path folder = config.paths().data();
     Path staged = folder.resolve("restoring");
     try (DataFolder _ = NodeData.lock(folder, Runnable::run)) {
       delete(staged);
       try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
-        Backup.restore(in, data.storage(), Restore::prepare);
+        Backup.restore(
+            in, data.storage(), keepTokens ? prepare : prepare.andThen(Restore::endTokens));
       } catch (IOException e) {
         delete(staged);
         throw e;

@@ -111,7 +111,8 @@ final class Node {
             siblings,
             relay,
             server.traffic(),
-            () -> keys.problems(Instant.now())),
+            () -> keys.problems(Instant.now()),
+            keys::sharedDigest),
         passwords);
     String web = System.getProperty("lattice.web");
     if (web != null) {

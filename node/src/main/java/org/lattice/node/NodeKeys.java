@@ -2,11 +2,14 @@ package org.lattice.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +23,7 @@ import org.lattice.network.Security;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.FileKeyring;
+import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.folder.TlsKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class NodeKeys {
   private static final Logger LOG = LoggerFactory.getLogger(NodeKeys.class);
   private static final long RELOAD_SECONDS = 5;
+  private static final int DIGEST_LENGTH = 8;
   private static final Duration EXPIRY_WARNING = Duration.ofDays(14);
 
   private final NodeConfig config;
@@ -37,6 +42,7 @@ final class NodeKeys {
   private volatile @Nullable SslContext forClients;
   private volatile @Nullable String problem;
   private volatile long certificateExpiresMillis = Long.MAX_VALUE;
+  private volatile String sharedDigest;
   private List<FileTime> certificateTimes = List.of();
 
   NodeKeys(NodeConfig config) throws IOException {
@@ -55,6 +61,7 @@ final class NodeKeys {
       forClients = build(SslContextBuilder.forServer(tls.keyManager()));
     }
     reloadCertificate();
+    sharedDigest = readSharedDigest();
   }
 
   Keyring keyring() {
@@ -72,6 +79,25 @@ final class NodeKeys {
   /** Null for plain text. */
   @Nullable Supplier<SslContext> clients() {
     return tls == null ? null : () -> Objects.requireNonNull(forClients);
+  }
+
+  /** Of the files that must be the same on every node, since any of them may come to lead. */
+  String sharedDigest() {
+    return sharedDigest;
+  }
+
+  private String readSharedDigest() throws IOException {
+    KeysFolder folder = new KeysFolder(config.paths().keys());
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (Path file :
+        List.of(
+            folder.signingFile(),
+            folder.trustedFile(),
+            folder.revokedFile(),
+            folder.blockedFile())) {
+      hasher.putBytes(Files.readAllBytes(file));
+    }
+    return hasher.hash().toString().substring(0, DIGEST_LENGTH);
   }
 
   /** Files that cannot be used, and whatever is about to expire. */
@@ -109,6 +135,9 @@ final class NodeKeys {
   void reload() {
     try {
       boolean changed = keyring.reload();
+      if (changed) {
+        sharedDigest = readSharedDigest();
+      }
       changed |= tls != null && tls.reload();
       changed |= reloadCertificate();
       if (changed) {

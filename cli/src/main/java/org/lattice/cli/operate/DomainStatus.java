@@ -68,6 +68,16 @@ record DomainStatus(String domain, List<Answer> nodes) {
         text.append("node ").append(answer.node()).append(": ").append(problem).append('\n');
       }
     }
+    if (statuses().map(NodeStatus::keysDigest).distinct().count() > 1) {
+      text.append(
+          statuses()
+              .map(status -> "node " + status.node() + " " + status.keysDigest())
+              .collect(
+                  joining(
+                      ", ",
+                      "The nodes hold different keys or trust files (",
+                      "). Only the leader's apply: update them all.\n")));
+    }
     leader().ifPresent(leader -> describeFederation(leader, text));
     return text.toString();
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import org.lattice.node.BackupFile;
 import org.lattice.node.NodeConfig;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -20,6 +21,11 @@ public final class RestoreCommand extends DomainCommand {
   @Parameters(paramLabel = "FILE", description = "From lattice backup.")
   private Path file;
 
+  @Option(
+      names = "--keep-tokens",
+      description = "Keep the backup's sign-ins and tokens, even those revoked since.")
+  private boolean keepTokens;
+
   @Override
   int run(NodeConfig config) throws IOException {
     List<Integer> serving = servingSiblings(config);
@@ -30,12 +36,16 @@ public final class RestoreCommand extends DomainCommand {
               .formatted(serving.getFirst()));
     }
     try (InputStream in = Files.newInputStream(file)) {
-      BackupFile.restore(config, new Progress(err()).reading(in, Files.size(file)))
+      BackupFile.restore(config, new Progress(err()).reading(in, Files.size(file)), keepTokens)
           .ifPresent(aside -> out().println("The old data is in " + aside));
+    }
+    out().println("Accounts and passwords are as in the backup: repeat any later changes.");
+    if (!keepTokens) {
+      out().println("Users must sign in again, and programs need new tokens.");
     }
     out()
         .printf(
-            "Restored node %d. Restore the others from the same file, then start all.%n",
+            "Restored node %d. Restore the others in the same way, then start all.%n",
             config.index());
     return 0;
   }

@@ -1,11 +1,14 @@
 package org.lattice.domain.admin;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.platform.Store;
 
 /** Turns a store restored from a backup into the start of a new epoch. */
 public final class Restore {
+  private static final int ROWS_PER_BATCH = 10_000;
+
   private Restore() {}
 
   /** Makes the same change on every node. The first leader then names the epoch. */
@@ -23,5 +26,21 @@ public final class Restore {
           });
     }
     store.write(batch.put(Keys.RECOVERY.of(), Keys.NOTHING));
+  }
+
+  /** A backup cannot know which of its tokens have been revoked since. */
+  public static void endTokens(Store store) {
+    List<byte[]> keys = new ArrayList<>();
+    do {
+      byte[] from = keys.isEmpty() ? Keys.TOKEN.of() : Keys.next(keys.getLast());
+      keys.clear();
+      store.scan(
+          from,
+          Keys.end(Keys.TOKEN.of()),
+          (key, _) -> keys.add(key) && keys.size() < ROWS_PER_BATCH);
+      Store.Batch batch = new Store.Batch();
+      keys.forEach(batch::delete);
+      store.write(batch);
+    } while (keys.size() == ROWS_PER_BATCH);
   }
 }

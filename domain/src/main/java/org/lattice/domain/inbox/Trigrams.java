@@ -1,6 +1,7 @@
 package org.lattice.domain.inbox;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ final class Trigrams {
   private static final int LEAST_BITS = 1 << 8;
   private static final int BITS_PER_TRIGRAM = 4;
 
-  private final BitSet bits = new BitSet();
+  private final BitSet bits = new BitSet(MOST_BITS);
 
   /** Whether the conversation is known to lack one of the words. */
   static boolean exclude(Store store, Place place, List<String> words) {
@@ -59,10 +60,13 @@ final class Trigrams {
   void store(Store store, String conversation, long stamp) {
     int wanted = Math.clamp((long) BITS_PER_TRIGRAM * bits.cardinality(), LEAST_BITS, MOST_BITS);
     int size = Integer.highestOneBit(2 * wanted - 1);
-    BitSet folded = new BitSet(size);
-    bits.stream().forEach(bit -> folded.set(bit & (size - 1)));
+    long[] folded = new long[size / Long.SIZE];
+    long[] words = bits.toLongArray();
+    for (int i = 0; i < words.length; i++) {
+      folded[i & (folded.length - 1)] |= words[i];
+    }
     ByteBuffer row = ByteBuffer.allocate(HEADER_BYTES + size / Byte.SIZE);
-    row.put(FORMAT).putLong(stamp).put(folded.toByteArray());
+    row.put(FORMAT).putLong(stamp).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(folded);
     store.write(new Store.Batch().put(Keys.TRIGRAMS.of(conversation), row.array()));
   }
 

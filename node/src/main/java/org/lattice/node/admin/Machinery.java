@@ -19,4 +19,5 @@ public record Machinery(
     TcpSiblings siblings,
     RelayClient relay,
     Traffic traffic,
-    Supplier<List<String>> keyProblems) {}
+    Supplier<List<String>> keyProblems,
+    Supplier<String> keysDigest) {}

@@ -11,6 +11,7 @@ import org.lattice.replication.Replica;
  *
  * @param leader -1 if the node knows of none
  * @param problems what an operator should look into
+ * @param keysDigest of the signing keys and trust files, which should be the same on every node
  * @param unreported the peers that a recovery from backup still waits for
  */
 public record NodeStatus(
@@ -23,6 +24,7 @@ public record NodeStatus(
     boolean relayConnected,
     String state,
     List<String> problems,
+    String keysDigest,
     Inspector.Counters counters,
     Replica.Figures log,
     List<PeerStatus> peers,
@@ -41,6 +43,7 @@ public record NodeStatus(
         node.relay().problem() == null,
         status.log().state(),
         problemsOf(node),
+        node.keysDigest().get(),
         status.counters(),
         node.log().figures(),
         status.peers(),

@@ -3,6 +3,7 @@ package org.lattice.node.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.net.InetAddress;
 import java.util.Arrays;
@@ -17,6 +18,15 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /** A whole HTTP request. Asking for a part that is missing or malformed answers 400. */
 public final class Request {
+  /** Looking these up for each item of a long list would hold the loop. */
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return Arrays.stream(type.getRecordComponents()).map(Field::of).toList();
+        }
+      };
+
   private static final String BEARER = "Bearer ";
 
   private final HttpRequest head;
@@ -127,10 +137,10 @@ public final class Request {
       case Object[] items -> requirePresent(Arrays.asList(items), what);
       case Collection<?> items -> items.forEach(item -> requirePresent(item, "A list's item"));
       case Record fields -> {
-        for (RecordComponent field : fields.getClass().getRecordComponents()) {
-          Object inner = valueOf(field, fields);
-          if (inner != null || !field.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-            requirePresent(inner, "The field " + Json.nameOf(field.getName()));
+        for (Field field : FIELDS.get(fields.getClass())) {
+          Object inner = field.valueIn(fields);
+          if (inner != null || !field.optional()) {
+            requirePresent(inner, field.description());
           }
         }
       }
@@ -138,13 +148,21 @@ public final class Request {
     }
   }
 
-  private static @Nullable Object valueOf(RecordComponent field, Record owner) {
-    try {
-      var accessor = field.getAccessor();
-      accessor.setAccessible(true);
-      return accessor.invoke(owner);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(e.getMessage(), e);
+  private record Field(Method accessor, boolean optional, String description) {
+    static Field of(RecordComponent component) {
+      component.getAccessor().setAccessible(true);
+      return new Field(
+          component.getAccessor(),
+          component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+          "The field " + Json.nameOf(component.getName()));
+    }
+
+    @Nullable Object valueIn(Record owner) {
+      try {
+        return accessor.invoke(owner);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError(e.getMessage(), e);
+      }
     }
   }
 }

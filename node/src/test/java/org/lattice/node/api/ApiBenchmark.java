@@ -30,6 +30,7 @@ import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;
 import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 
 /**
@@ -87,6 +88,7 @@ public final class ApiBenchmark {
       many.timeInbox("30,000 conversations");
       many.timeSearchAfterLooking(federation.domain("b.test").urls().getLast());
       many.timeDomain("100,000 accounts; lists of 2,000", ids.subList(0, Admin.MAX_BATCH));
+      few.timeCold(federation.domain("b.test").nodes().getFirst(), small, List.of(wide, deep));
     }
   }
 
@@ -172,6 +174,8 @@ public final class ApiBenchmark {
     watch.time("search, common word", _ -> call("GET conversations?q=incident", ""));
     watch.time("search, no match", i -> searchAll(reader, "nowhere" + i));
     watch.time("create", _ -> call("POST conversations", "{'text':'hello'}"));
+    String paste = "{'text':'" + prose(1, 33_000) + "'}";
+    watch.time("create with 200 kB", _ -> call("POST conversations", paste));
     watch.time("refused", _ -> call("GET refused", ""));
     watch.time(
         "open the inbox's events",
@@ -180,6 +184,21 @@ public final class ApiBenchmark {
             checkState(events.next().startsWith("event: ready"));
           }
         });
+  }
+
+  /** Through a node that has started again, and so must load the documents from its store. */
+  private void timeCold(LocalNode node, Pad small, List<Pad> large) throws Exception {
+    node.process().stop();
+    node.process().start();
+    node.awaitReady();
+    Program program = reader.through(node.url());
+    for (int i = 0; i < WARM_UP_ROUNDS; i++) {
+      program.call("GET " + small.path()).ok();
+    }
+    Stopwatch watch = new Stopwatch(node.url(), "after a restart");
+    for (Pad pad : large) {
+      watch.time("read " + pad.id(), 0, _ -> program.call("GET " + pad.path()).ok());
+    }
   }
 
   /** Through a node that has not searched yet, as a person would who opened the app earlier. */
