@@ -66,6 +66,8 @@ public final class Book {
 
   int pins;
   long countedWeight;
+  long consideredNanos;
+  boolean used;
 
   Book(String id, String ownDomain) {
     this.id = id;

@@ -4,8 +4,9 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,10 @@ public final class Library {
   private static final int MOST_DIRTY_BOOKS = 8192;
   private static final long MOST_DIRTY_BYTES = 8 << 20;
   private static final int SHARED_MEMBER_LISTS = 256;
+
+  /** The collector's work grows with what is alive, so room in the cache is no reason to stay. */
+  private static final long IDLE_NANOS = 30 * SECOND;
+
   private static final long DOCUMENT_GAP_NANOS = 20 * SECOND;
 
   private final Settings settings;
@@ -41,7 +46,10 @@ public final class Library {
   private final Store store;
   private final Histories histories;
   private final LongConsumer settled;
-  private final LinkedHashMap<String, Book> books = new LinkedHashMap<>(1024, 0.75f, true);
+  private final Map<String, Book> books = new HashMap<>();
+
+  /** The same books, in the order that they were last considered for eviction. */
+  private final ArrayDeque<Book> rotation = new ArrayDeque<>();
 
   /** In the order that they became dirty. */
   private final LinkedHashSet<Book> dirty = new LinkedHashSet<>();
@@ -67,7 +75,12 @@ public final class Library {
     if (book == null) {
       book = load(id);
       books.put(id, book);
+      book.consideredNanos = loop.nanos();
+      rotation.add(book);
+      tidy.within(IDLE_NANOS);
       weigh(book);
+    } else {
+      book.used = true;
     }
     return book;
   }
@@ -261,23 +274,34 @@ public final class Library {
       tidy.after(2 * MILLI);
     } else if (!dirty.isEmpty()) {
       tidy.after(untilDue(dirty.getFirst()));
+    } else if (!rotation.isEmpty()) {
+      tidy.after(IDLE_NANOS);
     }
   }
 
-  /** Returns whether more could go. */
+  /** Drops books that have not been used since their last turn. Returns whether more could go. */
   private boolean evict() {
+    long now = loop.nanos();
     boolean progressed = false;
-    for (int i = 0; i < 8 * BOOKS_PER_TIDY && weight > settings.cacheBytes(); i++) {
-      Book oldest = books.firstEntry().getValue();
-      if (oldest.pinned() || oldest.dirty() || !oldest.outbox.isEmpty()) {
-        books.putLast(oldest.id(), oldest);
+    for (int i = 0; i < 2 * BOOKS_PER_TIDY; i++) {
+      Book book = rotation.peek();
+      boolean due = book != null && now - book.consideredNanos >= IDLE_NANOS;
+      if (book == null || !(due || weight > settings.cacheBytes())) {
+        return false;
+      }
+      rotation.remove();
+      boolean needed = book.pinned() || book.dirty() || !book.outbox.isEmpty();
+      progressed |= due || !needed;
+      if (needed || book.used) {
+        book.used = false;
+        book.consideredNanos = now;
+        rotation.add(book);
       } else {
-        keepDocument(oldest);
-        books.remove(oldest.id());
-        weight -= oldest.countedWeight;
-        progressed = true;
+        keepDocument(book);
+        books.remove(book.id());
+        weight -= book.countedWeight;
       }
     }
-    return progressed && weight > settings.cacheBytes();
+    return progressed;
   }
 }
