@@ -1,5 +1,6 @@
 package org.lattice.document;
 
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,18 @@ final class Branch extends Node {
     identity = original.identity;
     recent = original.recent == null ? null : original.recent.copy();
     sumTotals();
+  }
+
+  /** The root of a new tree with these leaves. */
+  static Node above(List<Leaf> leaves) {
+    List<? extends Node> level = leaves;
+    while (level.size() > 1) {
+      level =
+          Lists.partition(level, MAX_CHILDREN * 3 / 4).stream()
+              .map(children -> new Branch(children, 0))
+              .toList();
+    }
+    return level.getFirst();
   }
 
   /** Names this stretch of items in a {@link View}. It survives a copy, but not a split. */

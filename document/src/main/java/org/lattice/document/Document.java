@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.lattice.document.proto.DocumentProto;
 
 /**
  * What can be read of a conversation, on a server or a client. Positions and lengths count visible
@@ -110,36 +109,12 @@ public abstract sealed class Document
 
   /** The canonical {@code Content}. A client's equals the server's while nothing is unsaved. */
   public ByteString content() {
-    DocumentProto.Content.Builder content = DocumentProto.Content.newBuilder();
-    participants().forEach((address, role) -> content.addParticipants(Ops.encode(address, role)));
-    content.addAllAttributes(Ops.encode(ownAttributes()));
-    for (Message message : inOrder) {
-      content.addMessages(encode(message));
-    }
-    return content.build().toByteString();
+    return ContentForm.write(this);
   }
 
   /** SHA-256 of {@link #content}. */
   public final ByteString contentHash() {
     return Sha256.of(content());
-  }
-
-  private static DocumentProto.Message encode(Message message) {
-    DocumentProto.Message.Builder out =
-        DocumentProto.Message.newBuilder()
-            .setId(message.info.id())
-            .setParent(message.info.parent())
-            .setAuthor(message.info.author())
-            .setTimeMs(message.info.timeMillis())
-            .setDeleted(message.info.deleted());
-    for (Run run : Run.of(message.items)) {
-      out.addRuns(
-          DocumentProto.Run.newBuilder()
-              .setDeleted(run.deleted())
-              .setText(run.text())
-              .addAllAttributes(Ops.encode(run.attributes())));
-    }
-    return out.build();
   }
 
   final List<Message> inOrder() {

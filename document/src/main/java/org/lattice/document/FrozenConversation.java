@@ -17,7 +17,7 @@ public final class FrozenConversation {
   private final Map<String, Role> participants;
   private final Attributes attributes;
   private final MessageInfo[] infos;
-  private final Node[] roots;
+  private final Extent[] roots;
 
   FrozenConversation(Conversation original) {
     id = original.id();
@@ -27,7 +27,7 @@ public final class FrozenConversation {
     attributes = original.attributes;
     List<Message> messages = original.inOrder();
     infos = new MessageInfo[messages.size()];
-    roots = new Node[messages.size()];
+    roots = new Extent[messages.size()];
     for (int i = 0; i < roots.length; i++) {
       infos[i] = messages.get(i).info;
       roots[i] = messages.get(i).items.freeze();

@@ -28,6 +28,25 @@ final class Insertion {
     return remaining;
   }
 
+  /** Takes the next items in one go if they are live, Latin-1 and without attributes. */
+  boolean takePlain(byte[] target, int at, int count) {
+    if (text.isEmpty() || !attributes.isEmpty()) {
+      return false;
+    }
+    int bits = 0;
+    for (int i = 0; i < count; i++) {
+      char next = text.charAt(nextChar + i);
+      target[at + i] = (byte) next;
+      bits |= next;
+    }
+    if (bits >>> Byte.SIZE != 0) {
+      return false;
+    }
+    nextChar += count;
+    remaining -= count;
+    return true;
+  }
+
   /** The next item, as a {@link Leaf} holds it. */
   int next() {
     remaining--;

@@ -1,6 +1,7 @@
 package org.lattice.document;
 
-import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,9 @@ final class ItemTree {
     RIGHT
   }
 
-  private Node root;
+  /** The root, or the packed items until something needs the tree. */
+  private Extent top;
+
   private int generation;
   private long attributeWeight;
 
@@ -26,28 +29,21 @@ final class ItemTree {
   private int beforeLastWriter;
 
   ItemTree() {
-    root = new Leaf();
+    top = new Leaf();
   }
 
-  ItemTree(List<Leaf> leaves, long attributeWeight) {
-    List<? extends Node> level = leaves;
-    while (level.size() > 1) {
-      level =
-          Lists.partition(level, Branch.MAX_CHILDREN * 3 / 4).stream()
-              .map(children -> new Branch(children, 0))
-              .toList();
-    }
-    this.root = level.getFirst();
+  ItemTree(Extent top, long attributeWeight) {
+    this.top = top;
     this.attributeWeight = attributeWeight;
   }
 
   /** Only for reading, from what {@link #freeze} gave. */
-  ItemTree(Node frozen) {
-    root = frozen;
+  ItemTree(Extent frozen) {
+    top = frozen;
   }
 
   private ItemTree(ItemTree original) {
-    root = original.root;
+    top = original.root();
     generation = original.generation + 1;
     attributeWeight = original.attributeWeight;
     lastWriter = original.lastWriter;
@@ -60,23 +56,50 @@ final class ItemTree {
   }
 
   /** Returns a root that never changes: from now on this tree copies a node before changing it. */
-  Node freeze() {
+  Extent freeze() {
     generation++;
-    return root;
+    return top;
+  }
+
+  private Node root() {
+    if (top instanceof PackedItems packed) {
+      top = packed.unpack();
+    }
+    return (Node) top;
+  }
+
+  /** The saved form. A tree at rest keeps only that, together with its encoded runs. */
+  PackedItems pack(boolean atRest) throws IOException {
+    if (top instanceof PackedItems packed
+        && (!atRest || !packed.runs.isEmpty() || packed.size == 0)) {
+      return packed;
+    }
+    PackedItems packed = PackedItems.of(this, atRest ? encodedRuns() : ByteString.EMPTY);
+    if (atRest) {
+      top = packed;
+    }
+    return packed;
+  }
+
+  /** The items as the {@code runs} of a content's message. */
+  ByteString encodedRuns() {
+    return top instanceof PackedItems packed && !packed.runs.isEmpty()
+        ? packed.runs
+        : Run.encode(Run.of(this));
   }
 
   /** Items, deleted ones included. */
   int size() {
-    return root.size;
+    return top.size;
   }
 
   int live() {
-    return root.live;
+    return top.live;
   }
 
   /** The version that last inserted an item. */
   int newest() {
-    return root.newest;
+    return top.newest;
   }
 
   long attributeWeight() {
@@ -85,7 +108,7 @@ final class ItemTree {
 
   /** The weight of the attributes of the items {@code from} up to {@code to}. */
   long attributeWeight(int from, int to) {
-    return attributeWeight == 0 ? 0 : attributeWeight(root, from, to);
+    return attributeWeight == 0 ? 0 : attributeWeight(root(), from, to);
   }
 
   private static long attributeWeight(Node node, int from, int to) {
@@ -118,10 +141,10 @@ final class ItemTree {
       Step step = original.get(i);
       span += (long) step.keep() + (step instanceof Step.Insert ? 0 : step.count());
     }
-    if (span > root.size) {
+    if (span > top.size) {
       return null;
     }
-    if (root.newest <= view.base() || hasOnlyOwnInserts(view)) {
+    if (top.newest <= view.base() || hasOnlyOwnInserts(view)) {
       return edit;
     }
     List<Step> steps = new ArrayList<>(original.size());
@@ -152,7 +175,7 @@ final class ItemTree {
       if (afterLeft == View.NOT_FOUND) {
         return afterLeft;
       }
-      at = side == Side.LEFT ? afterLeft : root.size;
+      at = side == Side.LEFT ? afterLeft : top.size;
     }
     out.add(step.moved(at - from, step.count()));
     return at;
@@ -167,7 +190,7 @@ final class ItemTree {
         return afterFirst;
       }
       int start = afterFirst - 1;
-      int end = view.firstUnseen(root, afterFirst, Math.min(start + left, root.size));
+      int end = view.firstUnseen(root(), afterFirst, Math.min(start + left, top.size));
       out.add(step.moved(start - at, end - start));
       left -= end - start;
       at = end;
@@ -177,13 +200,13 @@ final class ItemTree {
 
   /** The position after the view's {@code count}th item from {@code from} on, or -1. */
   int locate(View view, int from, int count) {
-    return view.after(root, from, count);
+    return view.after(root(), from, count);
   }
 
   /** Applies an edit that counts all items and fits. */
   void apply(Op.Edit edit, Stamp stamp) {
-    if (root.generation != generation) {
-      root = root.writableBy(generation);
+    if (root().generation != generation) {
+      top = root().writableBy(generation);
     }
     int at = 0;
     for (int i = 0; i < edit.steps().size(); i++) {
@@ -204,44 +227,44 @@ final class ItemTree {
   /** Only within {@link #apply}, or on a tree that is never forked or frozen. */
   void delete(int start, int end, Stamp stamp) {
     attributeWeight +=
-        root.update(start, end, (leaf, from, to) -> leaf.delete(from, to, stamp.version()));
+        root().update(start, end, (leaf, from, to) -> leaf.delete(from, to, stamp.version()));
   }
 
   /** Only where {@link #delete} may be called. */
   void format(int start, int end, Attributes format, Stamp stamp) {
     Formatting formatting = new Formatting(format, stamp);
     attributeWeight +=
-        root.update(start, end, (leaf, from, to) -> leaf.format(from, to, formatting));
+        root().update(start, end, (leaf, from, to) -> leaf.format(from, to, formatting));
   }
 
   /** Adds items at the end of a tree that is being built. */
   void append(Insertion insertion) {
-    insert(root.size, insertion);
+    insert(top.size, insertion);
   }
 
   private void insert(int position, Insertion insertion) {
     attributeWeight += (long) insertion.remaining() * insertion.attributes.weight();
     if (insertion.stamp.writer() != lastWriter) {
       lastWriter = insertion.stamp.writer();
-      beforeLastWriter = root.newest;
+      beforeLastWriter = top.newest;
     }
     int at = position;
     while (insertion.remaining() > 0) {
-      if (root.isFull()) {
-        root = new Branch(List.of(root), generation);
+      if (root().isFull()) {
+        top = new Branch(List.of(root()), generation);
       }
-      at += root.insert(at, insertion);
+      at += root().insert(at, insertion);
     }
   }
 
   /** The position directly after the {@code count}th live item; 0 for 0, and -1 past the end. */
   int afterLive(int count) {
-    if (count < 0 || count > root.live) {
+    if (count < 0 || count > top.live) {
       return View.NOT_FOUND;
     }
     int start = 0;
     int left = count;
-    Node node = root;
+    Node node = root();
     while (node instanceof Branch branch) {
       int i = 0;
       for (; left > branch.live(i); i++) {
@@ -256,7 +279,7 @@ final class ItemTree {
   int liveBefore(int position) {
     int live = 0;
     int offset = position;
-    Node node = root;
+    Node node = root();
     while (node instanceof Branch branch) {
       int i = 0;
       for (; offset > branch.size(i); i++) {
@@ -270,7 +293,7 @@ final class ItemTree {
 
   Attributes attributes(int position) {
     int offset = position;
-    Node node = root;
+    Node node = root();
     while (node instanceof Branch branch) {
       int i = 0;
       for (; offset >= branch.size(i); i++) {
@@ -284,7 +307,7 @@ final class ItemTree {
   /** From left to right; at least one. */
   List<Leaf> leaves() {
     List<Leaf> leaves = new ArrayList<>();
-    collect(root, leaves);
+    collect(root(), leaves);
     return leaves;
   }
 

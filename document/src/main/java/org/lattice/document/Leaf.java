@@ -1,5 +1,7 @@
 package org.lattice.document;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -82,6 +84,15 @@ final class Leaf extends Node {
     return found == null ? Attributes.NONE : found;
   }
 
+  /** Whether all items are live, Latin-1 and without attributes. */
+  boolean isPlainText() {
+    return wide == null && attributes == null;
+  }
+
+  String plainText() {
+    return new String(latin, 0, size, ISO_8859_1);
+  }
+
   private boolean isUniform() {
     return versions.length == 0;
   }
@@ -162,6 +173,14 @@ final class Leaf extends Node {
     }
     size += count;
     newest = Math.max(newest, stamp.version());
+    if (count > 1
+        && isPlainText()
+        && marks == null
+        && isUniform()
+        && insertion.takePlain(latin, position, count)) {
+      live += count;
+      return count;
+    }
     for (int i = position; i < position + count; i++) {
       int item = insertion.next();
       live += item >= 0 ? 1 : 0;

@@ -1,20 +1,11 @@
 package org.lattice.document;
 
 /** A subtree of an {@link ItemTree}, with the totals that let a walk skip it. */
-abstract sealed class Node permits Branch, Leaf {
+abstract sealed class Node extends Extent permits Branch, Leaf {
   /** Changes items {@code from} up to {@code to}; returns the change in attribute weight. */
   interface Update {
     long apply(Leaf leaf, int from, int to);
   }
-
-  /** Items, deleted ones included. */
-  int size;
-
-  /** Items that nobody has deleted. */
-  int live;
-
-  /** The largest stamp of any item. */
-  int newest;
 
   /** Only a tree of this generation may change the node; a later fork copies it first. */
   int generation;

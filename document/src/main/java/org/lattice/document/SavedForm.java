@@ -7,8 +7,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 
@@ -17,7 +15,13 @@ import java.util.zip.CRC32C;
  * and messages as untagged protobuf values, then a CRC-32C of all that.
  */
 final class SavedForm {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /** A smaller conversation is quick to encode in any case, so its messages never rest. */
+  private static final int LARGE_ITEMS = 32_768;
+
+  /** A message is at rest once this many versions have passed without an insert in it. */
+  private static final int RESTING_VERSIONS = 4096;
 
   private SavedForm() {}
 
@@ -35,8 +39,10 @@ final class SavedForm {
       writeParticipants(out, conversation.participants());
       writeWriters(out, conversation.writers.all());
       out.writeUInt32NoTag(conversation.messageCount());
-      for (int i = 0; i < conversation.messageCount(); i++) {
-        writeMessage(out, conversation.get(conversation.messageId(i)), table);
+      boolean large = conversation.totals.items() >= LARGE_ITEMS;
+      for (Message message : conversation.inOrder()) {
+        long age = conversation.version() - message.items.newest();
+        writeMessage(out, message, large && age >= RESTING_VERSIONS);
       }
       out.flush();
       out.writeFixed32NoTag(checksum(bytes.toByteString()));
@@ -49,11 +55,12 @@ final class SavedForm {
 
   static Conversation read(ByteString saved) {
     CodedInputStream in = saved.newCodedInput();
+    in.enableAliasing(true);
     AttributeTable table = new AttributeTable();
     try {
       int format = in.readUInt32();
       checkArgument(
-          format == 1 || format == FORMAT,
+          format >= 1 && format <= FORMAT,
           "a saved conversation has the unknown format %s",
           format);
       int end = Math.max(saved.size() - Integer.BYTES, 0);
@@ -63,12 +70,13 @@ final class SavedForm {
       Conversation conversation =
           new Conversation(
               in.readString(),
-              new Conversation.Head(in.readUInt32(), in.readBytes(), in.readUInt64()));
+              new Conversation.Head(
+                  in.readUInt32(), ByteString.copyFrom(in.readByteArray()), in.readUInt64()));
       conversation.attributes = table.read(in);
       readParticipants(in, conversation.participants);
       readWriters(in, conversation.writers, format);
       for (int i = 0, count = in.readUInt32(); i < count; i++) {
-        Message message = readMessage(in, table);
+        Message message = readMessage(in, table, format);
         conversation.place(i, message);
         conversation.totals = conversation.totals.plusMessage().plus(message.items);
       }
@@ -126,7 +134,7 @@ final class SavedForm {
     }
   }
 
-  private static void writeMessage(CodedOutputStream out, Message message, AttributeTable table)
+  private static void writeMessage(CodedOutputStream out, Message message, boolean atRest)
       throws IOException {
     out.writeUInt64NoTag(message.info.id());
     out.writeUInt64NoTag(message.info.parent());
@@ -134,25 +142,19 @@ final class SavedForm {
     out.writeUInt64NoTag(message.info.timeMillis());
     out.writeBoolNoTag(message.info.deleted());
     out.writeUInt32NoTag(message.depth);
-    List<Leaf> leaves = message.items.leaves();
-    out.writeUInt32NoTag(leaves.size());
-    for (Leaf leaf : leaves) {
-      leaf.writeTo(out, table);
-    }
+    message.items.pack(atRest).writeTo(out);
     out.writeUInt64NoTag(message.items.attributeWeight());
   }
 
-  private static Message readMessage(CodedInputStream in, AttributeTable table) throws IOException {
-    Message message =
-        new Message(
-            new MessageInfo(
-                in.readUInt64(), in.readUInt64(), in.readString(), in.readUInt64(), in.readBool()));
-    message.depth = in.readUInt32();
-    List<Leaf> leaves = new ArrayList<>();
-    for (int left = in.readUInt32(); left > 0; left--) {
-      leaves.add(Leaf.readFrom(in, table));
-    }
-    message.items = new ItemTree(leaves, in.readUInt64());
+  private static Message readMessage(CodedInputStream in, AttributeTable table, int format)
+      throws IOException {
+    MessageInfo info =
+        new MessageInfo(
+            in.readUInt64(), in.readUInt64(), in.readString(), in.readUInt64(), in.readBool());
+    int depth = in.readUInt32();
+    Extent items = format < 3 ? PackedItems.readLeaves(in, table) : PackedItems.readFrom(in);
+    Message message = new Message(info, new ItemTree(items, in.readUInt64()));
+    message.depth = depth;
     return message;
   }
 }

@@ -114,8 +114,9 @@ final class EncodingTest {
     int refused = 0;
     int applied = 0;
     for (Entry entry : randomHistory().history) {
-      // Loading drops columns that say nothing, so compare with the form that a load leaves.
+      // Unpacking drops columns that say nothing, so compare with the form that it leaves.
       follower = Conversation.load(follower.save());
+      var _ = follower.content();
       ByteString before = follower.save();
       for (int i = 0; i < 1_000; i++) {
         ByteString bytes = mutate(entry.bytes(), random);
@@ -210,14 +211,66 @@ final class EncodingTest {
   }
 
   @Test
+  void aConversationSavedInFormatTwoStillLoads() {
+    Conversation loaded =
+        Conversation.load(
+            ByteString.fromHex(
+                "020b612e6578616d706c652f630220f76b051742af555ecb672c2ca2a7c3e46eb8796ff7147d343f"
+                    + "8ea935b5421aa10600010f616c69636540612e6578616d706c6503020f616c69636540612e657861"
+                    + "6d706c6501010010383e794d39d857bf86b53a113842127b010f616c69636540612e6578616d706c"
+                    + "6502010110875b9f3e4ab8fc3171313ded8b66c3ad020201000f616c69636540612e6578616d706c"
+                    + "6505000101060005d0010e00069b01000200000000020000000000020100010104626f6c64013101"
+                    + "0101003402010f616c69636540612e6578616d706c6505000201020168690101000101011a6c2aac"
+                    + "97"));
+    for (Conversation copy : List.of(loaded, Conversation.load(loaded.save()))) {
+      Attributes bold = Attributes.of("bold", "1");
+      assertThat(copy.spans(1))
+          .containsExactly(new Span("ello", bold), new Span("!", Attributes.NONE));
+      assertThat(copy.spans(2)).containsExactly(new Span("hi", bold));
+      assertThat(copy.lengthAt(1, 1)).isEqualTo("hello".length());
+    }
+  }
+
+  /** The host is saved and loaded again and again. Its follower and the editors never are. */
+  @Test
+  void messagesAtRestAreSentAndEditedLikeAnyOther() throws Exception {
+    Host host = randomHistory();
+    RandomEdits edits = new RandomEdits(new Random(5), 10);
+    Editor stale = host.open(BOB);
+    Editor busy = host.open(ALICE);
+    busy.send(busy.local.addMessage(2, 0), busy.local.insert(2, 0, "x".repeat(40_000)));
+    for (int round = 0; round < 4; round++) {
+      for (int i = 0; i < 4_200; i++) {
+        busy.send(busy.local.insert(2, i, "k"));
+        busy.sync();
+      }
+      var _ = host.conversation.save();
+      if (round % 2 == 1) {
+        host.restart();
+      }
+      assertThat(host.conversation.freeze().document().content()).isEqualTo(busy.local.content());
+      assertThat(host.conversation.content()).isEqualTo(busy.local.content());
+      for (int i = 0; i < 20; i++) {
+        stale.send(edits.act(stale.local));
+      }
+      stale.deliverAll();
+      busy.receiveAll();
+    }
+    stale.leap();
+    assertThat(stale.local.content()).isEqualTo(host.follower.content());
+    assertThat(DocumentProto.Content.parseFrom(host.follower.content()).toByteString())
+        .isEqualTo(host.conversation.content());
+  }
+
+  @Test
   void aDamagedOrNewerSavedConversationIsNamedAsSuch() throws Exception {
     ByteString saved = randomHistory().conversation.save();
     for (int i = 0; i < saved.size(); i++) {
       byte[] damaged = saved.toByteArray();
-      damaged[i] ^= 2;
+      damaged[i] ^= 4;
       assertThatIllegalArgumentException()
           .isThrownBy(() -> Conversation.load(ByteString.copyFrom(damaged)))
-          .withMessageContaining(i == 0 ? "unknown format 0" : "damaged");
+          .withMessageContaining(i == 0 ? "unknown format 7" : "damaged");
       ByteString cut = saved.substring(0, i);
       assertThatIllegalArgumentException().isThrownBy(() -> Conversation.load(cut));
     }

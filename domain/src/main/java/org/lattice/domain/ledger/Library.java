@@ -40,6 +40,7 @@ public final class Library {
   private static final long IDLE_NANOS = 30 * SECOND;
 
   private static final long DOCUMENT_GAP_NANOS = 20 * SECOND;
+  private static final int RUSH_VERSIONS = 2048;
 
   private final Settings settings;
   private final Loop loop;
@@ -214,7 +215,11 @@ public final class Library {
 
   private void flush(Book book) {
     boolean due = loop.nanos() - book.documentStoredNanos >= DOCUMENT_GAP_NANOS;
-    write(book, new Store.Batch(), due && documentIsWorthStoring(book));
+    // Without a full block, a rush has ended, and no later write may come to store its document.
+    boolean afterRush =
+        book.version - book.storedDocumentVersion >= RUSH_VERSIONS
+            && !Segment.isFull(book.tailEntries, book.tailBytes);
+    write(book, new Store.Batch(), (due || afterRush) && documentIsWorthStoring(book));
   }
 
   private void write(Book book, Store.Batch batch, boolean withDocument) {

@@ -1,0 +1,13 @@
+package org.lattice.document;
+
+/** A stretch of a message's items, and what is known of it without looking inside. */
+abstract sealed class Extent permits Node, PackedItems {
+  /** Items, deleted ones included. */
+  int size;
+
+  /** Items that nobody has deleted. */
+  int live;
+
+  /** The largest stamp of any item. */
+  int newest;
+}
