@@ -17,10 +17,12 @@ locked() {
   ) 9>"$built/$1.lock"
 }
 
+# Two modules may download one file at once, and Maven 3.8 then trips over the partial file that
+# they share. Without resumption, each has its own.
 maven() {
   need mvn maven
   MAVEN_OPTS="-Djansi.noreset=true --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
-    mvn -B -ntp -f "$root/pom.xml" "$@"
+    mvn -B -ntp -Daether.connector.resumeDownloads=false -f "$root/pom.xml" "$@"
 }
 
 # Each build gets its own folder, laid out as the package is, so that building again does not
