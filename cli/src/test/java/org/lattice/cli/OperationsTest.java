@@ -209,6 +209,13 @@ class OperationsTest {
   }
 
   @Test
+  void statusNamesADomainThatWasInvitedButIsNotTrusted() {
+    alice.create("alpha.test/stranger", "eve@stranger.test").awaitSaved();
+
+    assertThat(on(0, "status").succeeds()).contains("until lattice trust add: stranger.test\n");
+  }
+
+  @Test
   void statusSaysWhenAChangeOfTrustHasNotReachedEveryNode() {
     String warning = "different keys or trust files";
     for (LocalNode node : alpha.nodes()) {

@@ -136,6 +136,11 @@ record DomainStatus(String domain, List<Answer> nodes) {
           peer.lastError());
     }
     text.append('\n').append(leader.peers().isEmpty() ? "No other domain is in touch.\n" : peers);
+    if (!leader.untrusted().isEmpty()) {
+      text.append("Invited, but sent nothing until lattice trust add: ")
+          .append(String.join(", ", leader.untrusted()))
+          .append('\n');
+    }
 
     if (!leader.stopped().isEmpty()) {
       Table stopped = new Table("STOPPED CONVERSATION", "WAITS FOR", "REASON");

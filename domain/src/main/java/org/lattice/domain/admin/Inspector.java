@@ -36,6 +36,7 @@ public final class Inspector {
   private static final int MOST_HEADS = 10_000;
   private static final int HEADS_PER_STEP = 128;
   private static final int MOST_STOPPED = 100;
+  private static final int MOST_UNTRUSTED = 20;
   private static final int PAGE_BYTES = 4 << 20;
 
   private final Domain domain;
@@ -44,13 +45,15 @@ public final class Inspector {
    * One node's state. Only the leader knows the peers.
    *
    * @param unreported the peers that a recovery from backup still waits for
+   * @param untrusted some of the domains that were invited, but have no trusted root
    */
   public record Status(
       ReplicatedLog.Status log,
       Counters counters,
       List<PeerStatus> peers,
       List<Stopped> stopped,
-      List<String> unreported) {}
+      List<String> unreported,
+      List<String> untrusted) {}
 
   /** {@code entries} counts those added to histories since this node started. */
   public record Counters(
@@ -74,7 +77,12 @@ public final class Inspector {
     Live live = domain.live();
     if (live == null) {
       return new Status(
-          domain.logStatus(), new Counters(0, 0, 0, 0, 0), List.of(), List.of(), List.of());
+          domain.logStatus(),
+          new Counters(0, 0, 0, 0, 0),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of());
     }
     Ledger ledger = live.ledger();
     List<Stopped> stopped = new ArrayList<>();
@@ -95,7 +103,25 @@ public final class Inspector {
             ledger.outboxBytes()),
         leader == null ? List.of() : leader.peers(),
         stopped,
-        live.leadership().health().getUnreportedList());
+        live.leadership().health().getUnreportedList(),
+        untrusted(ledger));
+  }
+
+  private static List<String> untrusted(Ledger ledger) {
+    List<String> names = new ArrayList<>();
+    ledger
+        .store()
+        .scan(
+            Keys.PEER.of(),
+            Keys.end(Keys.PEER.of()),
+            (key, _) -> {
+              String name = Keys.name(key, 1);
+              if (!ledger.trusts(name)) {
+                names.add(name);
+              }
+              return names.size() < MOST_UNTRUSTED;
+            });
+    return names;
   }
 
   public CompletableFuture<Head> head(String conversation) {

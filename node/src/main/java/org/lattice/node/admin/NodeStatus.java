@@ -13,6 +13,7 @@ import org.lattice.replication.Replica;
  * @param problems what an operator should look into
  * @param keysDigest of the signing keys and trust files, which should be the same on every node
  * @param unreported the peers that a recovery from backup still waits for
+ * @param untrusted some of the domains that were invited, but have no trusted root
  */
 public record NodeStatus(
     String domain,
@@ -29,7 +30,8 @@ public record NodeStatus(
     Replica.Figures log,
     List<PeerStatus> peers,
     List<Inspector.Stopped> stopped,
-    List<String> unreported) {
+    List<String> unreported,
+    List<String> untrusted) {
 
   static NodeStatus of(Machinery node) {
     Inspector.Status status = node.domain().inspector().status();
@@ -48,7 +50,8 @@ public record NodeStatus(
         node.log().figures(),
         status.peers(),
         status.stopped(),
-        status.unreported());
+        status.unreported(),
+        status.untrusted());
   }
 
   private static List<String> problemsOf(Machinery node) {

@@ -1,10 +1,12 @@
 package org.lattice.node.api;
 
+import com.google.common.collect.Sets;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.lattice.domain.Domain;
@@ -23,6 +25,9 @@ public final class UserApi {
 
   private static final String CONVERSATION = "/v1/conversations/{host}/{name}";
   private static final int MOST_WAITING_TO_RENDER = 64;
+
+  private static final Set<String> QUERY_NAMES =
+      Set.of("after", "format", "limit", "parent", "q", "version", "wait");
 
   /** Runs once the token has been checked. */
   interface Handler {
@@ -68,6 +73,12 @@ public final class UserApi {
 
   private static CompletableFuture<Response> serve(
       Call.Server server, Route route, Request request) {
+    // A misspelt "version" would otherwise be answered with the newest one.
+    Set<String> unknown = Sets.difference(request.queryNames(), QUERY_NAMES);
+    if (!unknown.isEmpty()) {
+      throw HttpException.badRequest(
+          "There is no query parameter " + unknown.iterator().next() + ".");
+    }
     return server
         .signIn()
         .authenticate(request)

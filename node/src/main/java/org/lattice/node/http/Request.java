@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -68,6 +69,10 @@ public final class Request {
   /** The path segment that matched {@code {name}} in the route. */
   public String parameter(String name) {
     return Objects.requireNonNull(parameters.get(name), name);
+  }
+
+  public Set<String> queryNames() {
+    return query.keySet();
   }
 
   public String query(String name) {

@@ -318,6 +318,7 @@ class HttpApiTest {
       {post, "{'text':'" + "x".repeat(300_000) + "'}", "400", "at most 262144 bytes"},
       {post, "{'spans':[{'text':'x','attributes':{'a b':'1'}}]}", "400", "attribute key"},
       {post, "{'spans':[{'text':'x','attributes':{'bold':null}}]}", "400", "is a string"},
+      {post + "?wiat=1", "{'text':'x'}", "400", "no query parameter wiat"},
       {post + "?wait=soon", "{'text':'x'}", "400", "wait must be"},
       {edit, "{'text':'x'}", "400", "version is missing"},
       {edit, "{'version':9,'text':'x'}", "400", "the newest is 1"},
