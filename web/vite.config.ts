@@ -1,11 +1,15 @@
 import { defineConfig } from "vitest/config";
 
+/** How long a browser test waits for any one thing. A busy machine may stall for many seconds. */
+const PATIENCE_MS = 90_000;
+
 const inBrowser = {
   globalSetup: "test/support/federation-setup.ts",
   fileParallelism: false,
-  testTimeout: 180_000,
-  hookTimeout: 180_000,
-  expect: { poll: { timeout: 30_000 } },
+  testTimeout: 6 * PATIENCE_MS,
+  hookTimeout: 2 * PATIENCE_MS,
+  provide: { patienceMs: PATIENCE_MS },
+  expect: { poll: { timeout: PATIENCE_MS } },
 };
 
 export default defineConfig({

@@ -33,13 +33,15 @@ test("the inbox shows what is new, and search finds the message", async () => {
     .toBe(0);
 
   await bob.page.goto("/#/");
+  await bob.reads("Work it out together");
   conversation.edit((edits) => {
     for (let i = 0; i < 300; i++) edits.post(i === 150 ? `The cause is ${word}` : `Filler ${i}`);
   });
   await expect.poll(() => entry.innerText()).toContain("unread");
   await bob.press("/");
   await bob.type(word);
-  await expect.poll(() => bob.page.locator(".entry").count()).toBe(1);
+  await bob.page.locator(`.entry[href$="q=${word}"]`).waitFor();
+  expect(await bob.page.locator(".entry").count()).toBe(1);
   await entry.click();
   await bob.page.locator("article", { hasText: word }).waitFor();
 });
@@ -53,6 +55,7 @@ test("coming back marks the messages that others have changed", async () => {
   const entry = bob.page.locator(`a[href^="#/${conversation.id}"]`);
   await Promise.all([bob.page.waitForResponse(/\/read$/), entry.click()]);
   await bob.page.goto("/#/");
+  await bob.reads("Work it out together");
   conversation.edit((edits) =>
     typeAt(7, " since")(edits, edits.document.messages[1] ?? expect.unreachable()),
   );
@@ -169,7 +172,7 @@ test("people from the inbox are suggested", async () => {
   await bob.button(CAROL).click();
   await bob.button("Start").click();
   await bob.button("People: 2").click();
-  await bob.type("alice@a");
+  await bob.page.getByLabel("Addresses to add").fill("alice@a");
   await bob.button(ALICE).click();
   await bob.press("Enter");
   await bob.page.getByLabel(`Role of ${ALICE}`).waitFor();

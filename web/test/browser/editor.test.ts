@@ -189,6 +189,8 @@ test("emoji next to emoji", async () => {
 test("undo among others", async () => {
   const { id } = await startConversation([BOB], (edits) => edits.post("Note: "));
   const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];
+  // A pause in typing would start a new step to undo, so Bob's clock stands still.
+  await bob.page.evaluate((nowMs) => void (Date.now = () => nowMs), Date.now());
   await bob.point(0, "Note: ");
   await bob.press("Control+z");
   await bob.type("the disk is full");

@@ -1,19 +1,8 @@
 // Goes through a whole incident, checks each screen's accessibility, and leaves pictures of them in
 // test-output/.
-import axe from "axe-core";
 import { expect, test } from "vitest";
 import { ALICE, BOB, CAROL, clientOf, saved } from "../support/federation";
 import { Person } from "../support/person";
-
-async function inspect(person: Person, name: string): Promise<void> {
-  await person.screenshot(name);
-  await person.page.evaluate(axe.source);
-  const { violations } = await person.page.evaluate<axe.AxeResults>("axe.run()");
-  const problems = violations.flatMap(({ id, nodes }) =>
-    nodes.map(({ html }) => `${name}: ${id}: ${html.slice(0, 120)}`),
-  );
-  expect.soft(problems).toEqual([]);
-}
 
 const EARLIER = [
   [ALICE, "On-call handover", "Quiet night. One disk alert on db-3, cleared."],
@@ -39,10 +28,10 @@ test("an incident, in light, in dark and on a phone", async () => {
     viewport: { width: 1280, height: 720 },
   });
   await alice.reads("Sign in to alpha.test");
-  await inspect(alice, "sign-in");
+  await alice.inspect("sign-in");
   await alice.signIn();
   await alice.reads("Work it out together");
-  await inspect(alice, "welcome");
+  await alice.inspect("welcome");
 
   await fillInbox();
 
@@ -52,10 +41,10 @@ test("an incident, in light, in dark and on a phone", async () => {
   await alice.type("Checkout errors in eu-west");
   await alice.press("Tab");
   await alice.type(`${BOB}, ${CAROL}`);
-  await inspect(alice, "new-conversation");
+  await alice.inspect("new-conversation");
   await alice.press("Enter");
   await alice.composer.waitFor();
-  await inspect(alice, "empty-conversation");
+  await alice.inspect("empty-conversation");
   await alice.type("## 12% of card payments fail since 09:14 UTC\n");
   await alice.type(
     "Calls to `/v2/charges` time out after 30 s. Wallets are **not** affected. Graphs are on the [payments board](example.org/board).\n",
@@ -90,46 +79,46 @@ test("an incident, in light, in dark and on a phone", async () => {
   await alice.reads("tell support");
   await alice.page.locator(".remote-selection").waitFor();
   await alice.hasStatus("Saved");
-  await inspect(alice, "conversation");
-  await inspect(bob, "conversation-dark");
-  await inspect(carol, "conversation-phone");
+  await alice.inspect("conversation");
+  await bob.inspect("conversation-dark");
+  await carol.inspect("conversation-phone");
   expect(await carol.page.evaluate(() => document.documentElement.scrollWidth)).toBe(390);
 
   await alice.press("Alt+ArrowUp", "Control+Shift+Enter");
   await alice.type("Please do.");
   await bob.reads("Please do.");
   await alice.press("Escape", "?");
-  await inspect(alice, "shortcuts");
+  await alice.inspect("shortcuts");
   await alice.press("Escape");
   await alice.choose("Account and settings", "Tokens and sign-ins");
   await alice.reads("This browser");
-  await inspect(alice, "tokens");
+  await alice.inspect("tokens");
   await alice.press("Escape");
   await alice.choose(1, "Reply privately");
-  await inspect(alice, "private-reply-dialog");
+  await alice.inspect("private-reply-dialog");
   await alice.press("Enter");
   await alice.reads("Only the people here");
   await alice.type("Can we mention your pool size in the postmortem?");
   await bob.page.locator(".private-reply", { hasText: "postmortem?" }).waitFor();
   await alice.page.getByLabel("Search").fill("pool");
   await alice.page.locator(".entry", { hasText: "Our connection pool" }).first().waitFor();
-  await inspect(alice, "private-reply-and-search");
+  await alice.inspect("private-reply-and-search");
 
   await bob.button("People: 3").click();
-  await inspect(bob, "people-dark");
+  await bob.inspect("people-dark");
   await bob.press("Escape");
   await bob.button("Conversation actions").click();
   await bob.page.getByRole("menuitem").first().waitFor();
-  await inspect(bob, "menu-dark");
+  await bob.inspect("menu-dark");
   await bob.press("Escape");
   await bob.button("Play back the history").click();
   await bob.reads(/Version \d+ of/);
-  await inspect(bob, "playback-dark");
+  await bob.inspect("playback-dark");
 
   await carol.button("People: 3").tap();
-  await inspect(carol, "people-phone");
+  await carol.inspect("people-phone");
   await carol.button("Close").tap();
   await carol.page.getByRole("link", { name: "Back to the inbox" }).tap();
   await carol.reads("Checkout errors in eu-west");
-  await inspect(carol, "inbox-phone");
+  await carol.inspect("inbox-phone");
 });

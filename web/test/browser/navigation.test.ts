@@ -23,7 +23,7 @@ test("a reply off the screen is pointed out until it has been seen", async () =>
   });
   await bob.hasInView("In plain sight");
   await bob.button("2 new above").waitFor();
-  await bob.screenshot("news-above");
+  await bob.inspect("news-above");
   await bob.button("2 new above").click();
   await bob.hasInView("Half way");
 
@@ -52,7 +52,7 @@ test("search marks its words, and leads from match to match in the open conversa
   await bob.button("1 match below").waitFor();
   await expect.poll(() => marked("in-messages")).toEqual(["Failover"]);
   await expect.poll(() => marked("in-inbox")).toContain("Failover");
-  await bob.screenshot("matches");
+  await bob.inspect("matches");
 
   await bob.page.getByRole("searchbox").clear();
   await expect.poll(() => bob.page.locator(".matches").count()).toBe(0);

@@ -1,7 +1,16 @@
 import { expect, test } from "vitest";
 import { Status_State } from "../../src/client/generated/lattice/client_pb";
 import { crash, newProfile } from "../support/browser";
-import { ALICE, BOB, CAROL, freeze, homeOf, saved, startConversation } from "../support/federation";
+import {
+  ALICE,
+  BOB,
+  CAROL,
+  freeze,
+  homeOf,
+  join,
+  saved,
+  startConversation,
+} from "../support/federation";
 import { Person } from "../support/person";
 
 const startWith = (address: string) =>
@@ -15,7 +24,7 @@ test("while the host is down, typing is held, and it is saved with nobody there"
   await bob.type(" Still here.");
   await bob.hasStatus("Held by your server");
   await bob.reads("alpha.test is unreachable");
-  await bob.screenshot("host-unreachable");
+  await bob.inspect("host-unreachable");
   await bob.page.close();
 
   wake();
@@ -33,7 +42,7 @@ test("unsent typing survives a reload, and is saved once", async () => {
   await bob.type(" Typed offline.");
   await bob.hasStatus("On this device");
   await bob.reads("Your server is unreachable");
-  await bob.screenshot("offline");
+  await bob.inspect("offline");
   await bob.page.reload();
   await bob.reads("What you typed earlier is waiting");
   expect(await bob.page.locator(".kept-text").innerText()).toBe("Typed offline.");
@@ -167,7 +176,7 @@ test("someone removed with unsent edits is told, and can copy them", async () =>
   bob.linked = true;
   await bob.reads("You are no longer in this conversation");
   await bob.hasStatus("Not all saved");
-  await bob.screenshot("refused");
+  await bob.inspect("refused");
   expect(await bob.page.getByText("After Bob left").count()).toBe(0);
   await bob.page.goto("/");
   await bob.page.getByRole("button", { name: "Unsaved text" }).click();
@@ -207,18 +216,32 @@ test("after a refusal the text is kept, and typing carries on in the same messag
 test("the page says when its server is catching up, or has stopped a conversation", async () => {
   const { id } = await startWith(BOB);
   const bob = await Person.arrive(BOB, id, { cuttable: true });
-  const tell = (state: Status_State, reason = "") =>
-    bob.hear({
-      case: "status",
-      value: { conversation: id, state, version: 1200n, target: 40_000n, reason },
+  // Said again and again, because a reconnection would make the page forget it.
+  const noticesAfter = (state: Status_State, reason = "") =>
+    expect.poll(() => {
+      bob.hear({
+        case: "status",
+        value: { conversation: id, state, version: 1200n, target: 40_000n, reason },
+      });
+      return bob.page.locator(".notices").innerText();
     });
-  tell(Status_State.CATCHING_UP);
-  await bob.reads("1,200 of 40,000 edits");
-  await bob.screenshot("catching-up");
-  tell(Status_State.STOPPED, "The host is recovering from a backup.");
-  await bob.reads("The host is recovering from a backup.");
-  tell(Status_State.LIVE);
-  await expect.poll(() => bob.page.locator(".notice").count()).toBe(0);
+  await noticesAfter(Status_State.CATCHING_UP).toContain("1,200 of 40,000 edits");
+  await bob.inspect("catching-up");
+  await noticesAfter(Status_State.STOPPED, "It is recovering.").toContain("It is recovering.");
+  await noticesAfter(Status_State.LIVE).toBe("");
+});
+
+test("an invitation that came while the page was offline opens the conversation", async () => {
+  const conversation = await startConversation([], (edits) => edits.post("Join us."));
+  const bob = await Person.arrive(BOB, "", { cuttable: true });
+  await bob.page.goto(`/#/${conversation.id}`);
+  await bob.reads("you are not in it");
+  bob.linked = false;
+  conversation.edit((edits) => edits.setParticipant(BOB, "editor"));
+  await join(BOB, conversation.id);
+  await bob.reads("Your server is unreachable");
+  bob.linked = true;
+  await bob.sees("Join us.");
 });
 
 test("when its node stops answering, the page carries on through another", async () => {

@@ -1,5 +1,7 @@
 import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { openContext } from "../support/browser";
 import type { Person } from "../support/person";
 
 const KEY_GAP_MS = 130;
@@ -15,7 +17,7 @@ export function summary(samples: readonly number[]): string {
  * For each key, the time from the browser receiving it until the page has drawn the next frame.
  * Keys are sent on schedule, without waiting for the page.
  */
-export async function typingDelays({ page }: Person, seconds: number): Promise<number[]> {
+export async function typingDelays({ page }: { page: Page }, seconds: number): Promise<number[]> {
   const probe = await page.evaluateHandle(() => {
     const delays: number[] = [];
     const onKey = ({ timeStamp }: Event) =>
@@ -34,6 +36,17 @@ export async function typingDelays({ page }: Person, seconds: number): Promise<n
   }
   await Promise.all(presses);
   return probe.evaluate((stop) => stop());
+}
+
+/** The same in a bare text field. Run beside the app, it shows what the machine alone costs. */
+export async function bareTypingDelays(seconds: number): Promise<number[]> {
+  const context = await openContext(undefined, {});
+  const page = await context.newPage();
+  await page.setContent("<textarea></textarea>");
+  await page.locator("textarea").click();
+  const delays = await typingDelays({ page }, seconds);
+  await context.close();
+  return delays;
 }
 
 /** The time between the page's frames while the wheel turns. At 60 frames a second it is 17 ms. */

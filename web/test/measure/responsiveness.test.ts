@@ -1,10 +1,11 @@
 // Prints how the page responds under load: npm run measure. It checks results, never times.
 import { expect, onTestFinished, test } from "vitest";
+import { newProfile } from "../support/browser";
 import { randomFrom } from "../support/documents";
 import { ALICE, BOB, CAROL, startConversation } from "../support/federation";
 import { Person } from "../support/person";
 import { randomText, startHotLoad } from "./hot-load";
-import { measure, scrollingFrames, summary, typingDelays } from "./probes";
+import { bareTypingDelays, measure, scrollingFrames, summary, typingDelays } from "./probes";
 
 const TYPISTS = [
   ALICE,
@@ -20,12 +21,12 @@ const TYPISTS = [
 const report = (what: string, result: string) => process.stdout.write(`${what}: ${result}\n`);
 const typedKeys = (text: string | undefined) => text?.match(/Q/g)?.length ?? 0;
 
-test("with hot.json's load", { timeout: 400_000 }, async () => {
+test("with hot.json's load", async () => {
   const conversation = await startConversation([BOB, ...TYPISTS.slice(1)], (edits) =>
     edits.post(`start ${randomText(5000)}`),
   );
   const shared = conversation.document?.messages[0];
-  const bob = await Person.arrive(BOB, conversation.id);
+  const bob = await Person.arrive(BOB, conversation.id, { profile: newProfile() });
   await bob.point(0, "start ");
   const stop = await startHotLoad(conversation, TYPISTS);
   onTestFinished(stop);
@@ -37,12 +38,16 @@ test("with hot.json's load", { timeout: 400_000 }, async () => {
     ["second minute", 60],
   ] as const) {
     const [version, startMs] = [conversation.version, Date.now()];
-    const typed = await measure(bob, () => typingDelays(bob, seconds));
+    const [typed, bare] = await Promise.all([
+      measure(bob, () => typingDelays(bob, seconds)),
+      bareTypingDelays(seconds),
+    ]);
     const rate = Math.round((1000 * (conversation.version - version)) / (Date.now() - startMs));
     report(
       `hot, ${phase}, typing in the shared message`,
       `${typed.text}; ${rate} deltas/s; ${shared?.items.length ?? 0} characters`,
     );
+    report(`hot, ${phase}, typing in a bare text field`, summary(bare));
     keys += typed.samples;
   }
   await bob.screenshot("hot");
@@ -72,7 +77,7 @@ test("with 10,000 messages", async () => {
       if (!isReply) top = id;
     }
   });
-  const bob = await Person.arrive(BOB, conversation.id);
+  const bob = await Person.arrive(BOB, conversation.id, { profile: newProfile() });
   const opens: number[] = [];
   for (let i = 0; i < 5; i++) {
     await bob.page.reload({ waitUntil: "commit" });

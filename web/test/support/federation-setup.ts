@@ -20,6 +20,7 @@ export interface Domain {
 declare module "vitest" {
   interface ProvidedContext {
     domains: Domain[];
+    patienceMs: number;
   }
 }
 

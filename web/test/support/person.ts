@@ -1,3 +1,4 @@
+import axe from "axe-core";
 import {
   type BrowserContext,
   type BrowserContextOptions,
@@ -5,7 +6,7 @@ import {
   type Page,
   type WebSocketRoute,
 } from "playwright-core";
-import { expect, onTestFinished } from "vitest";
+import { expect, inject, onTestFinished } from "vitest";
 import { openContext } from "./browser";
 import { frameOf, type ServerKind } from "./fake-node";
 import { credentialsOf, homeOf, passwordOf } from "./federation";
@@ -22,7 +23,7 @@ export interface Options extends BrowserContextOptions {
 export class Person {
   /** While false, a cuttable person's sockets carry nothing, and nobody is told. */
   linked = true;
-  private socket: WebSocketRoute | undefined;
+  private readonly sockets = new Set<WebSocketRoute>();
 
   private constructor(
     readonly address: string,
@@ -38,6 +39,7 @@ export class Person {
       permissions: ["clipboard-read", "clipboard-write"],
       ...options,
     });
+    context.setDefaultTimeout(inject("patienceMs"));
     const errors: string[] = [];
     context.on("weberror", (event) => errors.push(event.error().stack ?? ""));
     const person = new Person(address, context, await context.newPage());
@@ -196,7 +198,7 @@ export class Person {
 
   /** Gives a cuttable person a message as if from their server. */
   hear(kind: ServerKind): void {
-    this.socket?.send(Buffer.from(frameOf(kind)));
+    for (const socket of this.sockets) socket.send(Buffer.from(frameOf(kind)));
   }
 
   async screenshot(name: string): Promise<void> {
@@ -204,6 +206,17 @@ export class Person {
       path: `test-output/${name}.png`,
       caret: "initial",
     });
+  }
+
+  /** Takes a picture of the screen, and checks its accessibility. */
+  async inspect(name: string): Promise<void> {
+    await this.screenshot(name);
+    await this.page.evaluate(axe.source);
+    const { violations } = await this.page.evaluate<axe.AxeResults>("axe.run()");
+    const problems = violations.flatMap(({ id, nodes }) =>
+      nodes.map(({ html }) => `${name}: ${id}: ${html.slice(0, 120)}`),
+    );
+    expect.soft(problems).toEqual([]);
   }
 
   private async restoreSignIn(): Promise<void> {
@@ -217,13 +230,16 @@ export class Person {
 
   private async interceptSockets(): Promise<void> {
     await this.context.routeWebSocket(/./, (socket) => {
-      this.socket = socket;
+      this.sockets.add(socket);
       const server = socket.connectToServer();
       // A socket that has lost a message stays dead, as a real one would.
       let alive = true;
       socket.onMessage((message) => (alive &&= this.linked) && server.send(message));
       server.onMessage((message) => (alive &&= this.linked) && socket.send(message));
-      socket.onClose(() => void (alive && this.linked && server.close()));
+      socket.onClose(() => {
+        this.sockets.delete(socket);
+        if (alive && this.linked) void server.close();
+      });
     });
   }
 }

@@ -60,6 +60,16 @@ export class Session {
     this.inbox.refresh();
   }
 
+  /** Calls back when a conversation that passes the test has changed, or may have unnoticed. */
+  watch(test: (id: string) => boolean, changed: () => void): () => void {
+    const { client } = this;
+    const stops = [
+      client.inboxChanges.subscribe((id) => test(id) && changed()),
+      client.stateChanges.subscribe(() => client.state === "connected" && changed()),
+    ];
+    return () => stops.forEach((stop) => stop());
+  }
+
   /** The others join as editors. */
   startConversation(others: readonly string[], attributes: Record<string, string>): Conversation {
     const conversation = this.client.create();

@@ -30,8 +30,9 @@ export function ConversationPage({ id, route }: { id: string; route: Route }) {
     useCallback(() => stage?.refresh(), [stage]),
   );
   useLayoutEffect(() => {
-    const unsubscribe = session.client.inboxChanges.subscribe(
-      (changed) => changed === id && conversation.reopen(),
+    const unsubscribe = session.watch(
+      (changed) => changed === id,
+      () => conversation.reopen(),
     );
     conversation.reopen();
     return () => {

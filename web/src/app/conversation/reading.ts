@@ -95,9 +95,9 @@ export function useMarkRead({ session }: Stage, conversation: Conversation): voi
 
 export function usePrivateReplies(stage: Stage, { id }: Conversation): void {
   useEffect(() => {
-    const { api, client } = stage.session;
+    const { session } = stage;
     const throttle = new Throttle(PRIVATE_REPLIES_GAP_MS, async () => {
-      const page = await api.inbox({ parent: id, limit: 100 }).catch(() => undefined);
+      const page = await session.api.inbox({ parent: id, limit: 100 }).catch(() => undefined);
       if (!page || (page.conversations.length === 0 && stage.privateReplies.value.size === 0))
         return;
       stage.privateReplies.value = Map.groupBy(
@@ -106,8 +106,9 @@ export function usePrivateReplies(stage: Stage, { id }: Conversation): void {
       );
     });
     throttle.request();
-    const unsubscribe = client.inboxChanges.subscribe(
-      (changed) => changed !== id && throttle.request(),
+    const unsubscribe = session.watch(
+      (changed) => changed !== id,
+      () => throttle.request(),
     );
     return () => {
       unsubscribe();

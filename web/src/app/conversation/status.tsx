@@ -1,7 +1,7 @@
 import { CloudCheck, CloudUpload, Laptop, Server, TriangleAlert } from "lucide-preact";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
-import { type Conversation, domainOf, hostOf } from "../../client";
+import { type Conversation, domainOf, hostOf, type SaveState } from "../../client";
 import { useSession } from "../account/session";
 import { RefusedItem } from "../shell/refused-dialog";
 import { useLive } from "./use-changes";
@@ -20,10 +20,20 @@ function useLasting(condition: boolean): boolean {
   return condition && lasting;
 }
 
+/** Unlike `useLive` it does not wait for a quiet frame, so "Saved" is never out of date. */
+function useSaveState(conversation: Conversation): SaveState {
+  const [state, setState] = useState(conversation.saveState);
+  useLayoutEffect(() => {
+    setState(conversation.saveState);
+    return conversation.changes.subscribe(() => setState(conversation.saveState));
+  }, [conversation]);
+  return state;
+}
+
 export function SaveStatus({ conversation }: { conversation: Conversation }) {
   const session = useSession();
   useLive(conversation);
-  const state = conversation.saveState;
+  const state = useSaveState(conversation);
   const { failed, writing } = session.store;
   const held = useLasting(state === "held");
   const stored = useLasting(state === "device" && (failed.value || !writing.value));
