@@ -1,17 +1,15 @@
 package org.lattice.client;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.lattice.document.Delta;
+import org.lattice.document.EncodedOp;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
-import org.lattice.document.Ops;
 import org.lattice.document.Step;
-import org.lattice.document.proto.DocumentProto;
 
 /**
  * Packs a writer's operations into numbered, chained deltas. The delta under construction takes
@@ -25,7 +23,7 @@ final class Draft {
   private static final int MERGE_BYTES = 32 << 10;
 
   private final Writer writer;
-  private final List<Op> ops = new ArrayList<>();
+  private final List<EncodedOp> ops = new ArrayList<>();
 
   /** How many operations each sealed delta has, from the first that is not confirmed. */
   private final Deque<Integer> unconfirmed = new ArrayDeque<>(0);
@@ -43,14 +41,12 @@ final class Draft {
 
   /** Adds one edit, made at the given version, keeping it in one delta if it fits in one. */
   void add(List<Op> edit, long version, ByteString hash) {
-    int[] sizes = new int[edit.size()];
+    EncodedOp[] encoded = new EncodedOp[edit.size()];
     long editBytes = 0;
     long editItems = 0;
-    for (int i = 0; i < sizes.length; i++) {
-      sizes[i] =
-          CodedOutputStream.computeMessageSize(
-              DocumentProto.Delta.OPS_FIELD_NUMBER, Ops.encode(edit.get(i)));
-      editBytes += sizes[i];
+    for (int i = 0; i < encoded.length; i++) {
+      encoded[i] = new EncodedOp(edit.get(i));
+      editBytes += encoded[i].bytes();
       editItems += touchedItems(edit.get(i));
     }
     if (version != baseVersion || !fits(editBytes, editItems, MERGE_BYTES)) {
@@ -58,13 +54,13 @@ final class Draft {
     }
     baseVersion = version;
     baseHash = hash;
-    for (int i = 0; i < sizes.length; i++) {
+    for (int i = 0; i < encoded.length; i++) {
       long items = touchedItems(edit.get(i));
-      if (!fits(sizes[i], items, MAX_BYTES)) {
+      if (!fits(encoded[i].bytes(), items, MAX_BYTES)) {
         seal();
       }
-      ops.add(edit.get(i));
-      bytes += sizes[i];
+      ops.add(encoded[i]);
+      bytes += encoded[i].bytes();
       touchedItems += items;
     }
   }
@@ -74,7 +70,7 @@ final class Draft {
     if (ops.isEmpty()) {
       return;
     }
-    Delta delta = Delta.of(writer.id(), ++lastNumber, baseVersion, baseHash, lastLink, ops);
+    Delta delta = Delta.join(writer.id(), ++lastNumber, baseVersion, baseHash, lastLink, ops);
     lastLink = delta.link();
     unconfirmed.add(ops.size());
     ops.clear();

@@ -107,7 +107,7 @@ final class Branch extends Node {
       recent = null;
     }
     if (!insertion.stamp.isUnsaved()) {
-      insertion.stamp.view().addSeen(this, count);
+      insertion.stamp.view().addSeen(this, index, count);
     }
     return count;
   }

@@ -2,6 +2,8 @@ package org.lattice.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
@@ -30,6 +32,10 @@ public final class Delta {
 
   /** Reads the rest of the reader's current message. */
   Delta(CanonicalReader in) {
+    this(in, null);
+  }
+
+  private Delta(CanonicalReader in, @Nullable List<Op> knownOps) {
     array = in.array();
     start = in.position();
     end = in.limit();
@@ -49,8 +55,12 @@ public final class Delta {
     baseHashEnd = in.position();
     int previousBytes = in.skip(DocumentProto.Delta.PREVIOUS_FIELD_NUMBER);
     opsStart = in.position();
-    ops = in.ops(DocumentProto.Delta.OPS_FIELD_NUMBER);
-    in.leave(end);
+    if (knownOps == null) {
+      ops = in.ops(DocumentProto.Delta.OPS_FIELD_NUMBER);
+      in.leave(end);
+    } else {
+      ops = knownOps;
+    }
     Valid.address(writer.author());
     Valid.integer("a writer id", writer.id(), 1);
     Valid.integer("a delta number", number, 1);
@@ -84,18 +94,36 @@ public final class Delta {
       ByteString baseHash,
       ByteString previous,
       List<Op> ops) {
-    DocumentProto.Delta.Builder out =
+    return join(
+        writer, number, baseVersion, baseHash, previous, Lists.transform(ops, EncodedOp::new));
+  }
+
+  /** As {@link #of}, from operations that are encoded already. */
+  public static Delta join(
+      WriterId writer,
+      long number,
+      long baseVersion,
+      ByteString baseHash,
+      ByteString previous,
+      List<EncodedOp> encoded) {
+    byte[][] parts = new byte[1 + encoded.size()][];
+    parts[0] =
         DocumentProto.Delta.newBuilder()
             .setAuthor(writer.author())
             .setWriter(writer.id())
             .setNumber(number)
             .setBaseVersion(baseVersion)
             .setBaseHash(baseHash)
-            .setPrevious(previous);
-    for (Op op : ops) {
-      out.addOps(Ops.encode(op));
+            .setPrevious(previous)
+            .build()
+            .toByteArray();
+    Op[] ops = new Op[encoded.size()];
+    for (int i = 0; i < ops.length; i++) {
+      EncodedOp next = encoded.get(i);
+      ops[i] = next.op;
+      parts[1 + i] = next.field;
     }
-    return new Delta(new CanonicalReader(out.build().toByteArray()));
+    return new Delta(new CanonicalReader(Bytes.concat(parts)), List.of(ops));
   }
 
   public WriterId writer() {

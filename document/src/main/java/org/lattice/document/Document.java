@@ -74,6 +74,11 @@ public abstract sealed class Document
         position += leaf.live;
         continue;
       }
+      if (leaf.isPlainText() && position >= from && position + leaf.size <= end) {
+        text.append(leaf.plainText());
+        position += leaf.size;
+        continue;
+      }
       for (int i = 0; i < leaf.size && position < end; i++) {
         if (leaf.item(i) >= 0 && position++ >= from) {
           text.appendCodePoint(leaf.item(i));

@@ -69,6 +69,12 @@ final class Landing {
       if (!findSaved()) {
         throw doesNotFit();
       }
+      if (!deleted && wanted.isEmpty() && leaf.isPlainText()) {
+        int end = leaf.afterSeen(index, left, remote.view());
+        index = Math.min(end, leaf.size);
+        left = end - index;
+        continue;
+      }
       int from = index;
       int most = from + Math.min(left, leaf.size - from);
       Attributes own = leaf.attributes(from);

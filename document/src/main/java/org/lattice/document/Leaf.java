@@ -97,35 +97,39 @@ final class Leaf extends Node {
     return versions.length == 0;
   }
 
-  /** How many items from {@code from} on the view sees. */
-  int countSeen(int from, View view) {
-    if (isUniform()) {
-      return view.sees(newest, onlyWriter) ? size - from : 0;
-    }
-    int base = view.base();
-    int writer = view.writer();
-    int unseen = 0;
-    for (int i = from; i < size; i++) {
-      unseen += unseen(i, base, writer);
-    }
-    return size - from - unseen;
-  }
-
-  /** The position directly after the view's {@code count}th item, where it misses only some. */
+  /**
+   * The position directly after the view's {@code count}th item from {@code from} on. If there are
+   * too few, it counts on past the end as if all items there were seen.
+   */
   int afterSeen(int from, int count, View view) {
+    int end = from + count;
+    if (newest <= view.base() || isUniform()) {
+      return view.sees(newest, onlyWriter) ? end : size + count;
+    }
+    // The inner loop of a rebase: View.sees without branches, which would be unpredictable.
     int base = view.base();
     int writer = view.writer();
-    int end = from + count;
-    for (int i = from; i < end; i++) {
-      end += unseen(i, base, writer);
+    for (int i = from, stop; i < (stop = Math.min(end, size)); ) {
+      for (; i < stop; i++) {
+        int other = writers[i] ^ writer;
+        end += ((base - versions[i]) & (other | -other)) >>> 31;
+      }
     }
     return end;
   }
 
-  /** 1 or 0: the opposite of {@link View#sees} without branches, which would be unpredictable. */
-  private int unseen(int index, int base, int writer) {
-    int other = writers[index] ^ writer;
-    return ((base - versions[index]) & (other | -other)) >>> 31;
+  /** Where the stretch of seen, or else of unseen, items that starts at {@code from} ends. */
+  int stretchEnd(int from, View view, boolean seen) {
+    if (newest <= view.base() || isUniform()) {
+      return view.sees(newest, onlyWriter) == seen ? size : from;
+    }
+    int base = view.base();
+    int writer = view.writer();
+    int end = from;
+    while (end < size && (versions[end] <= base || writers[end] == writer) == seen) {
+      end++;
+    }
+    return end;
   }
 
   /** The position directly after the {@code count}th live item, which must be here. */
@@ -173,26 +177,23 @@ final class Leaf extends Node {
     }
     size += count;
     newest = Math.max(newest, stamp.version());
-    if (count > 1
-        && isPlainText()
-        && marks == null
-        && isUniform()
-        && insertion.takePlain(latin, position, count)) {
+    int end = position + count;
+    if (!isUniform()) {
+      Arrays.fill(versions, position, end, stamp.version());
+      Arrays.fill(writers, position, end, stamp.writer());
+    }
+    if (marks != null) {
+      Arrays.fill(marks, position, end, null);
+    }
+    if (isPlainText() && insertion.takePlain(latin, position, count)) {
       live += count;
       return count;
     }
-    for (int i = position; i < position + count; i++) {
+    for (int i = position; i < end; i++) {
       int item = insertion.next();
       live += item >= 0 ? 1 : 0;
       setItem(i, item);
       setAttributes(i, insertion.attributes);
-      if (!isUniform()) {
-        versions[i] = stamp.version();
-        writers[i] = stamp.writer();
-      }
-      if (marks != null) {
-        marks[i] = null;
-      }
     }
     return count;
   }

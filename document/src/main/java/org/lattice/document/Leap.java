@@ -50,12 +50,11 @@ public final class Leap {
     boolean seen = true;
     int count = 0;
     for (Leaf leaf : message.items.leaves()) {
-      if (seen && leaf.newest <= view.base()) {
-        count += leaf.size;
-        continue;
-      }
-      for (int i = 0; i < leaf.size; i++, count++) {
-        if (view.sees(leaf.version(i), leaf.writer(i)) != seen) {
+      for (int at = 0; at < leaf.size; ) {
+        int end = leaf.stretchEnd(at, view, seen);
+        count += end - at;
+        at = end;
+        if (end < leaf.size) {
           out.addCounts(count);
           count = 0;
           seen = !seen;

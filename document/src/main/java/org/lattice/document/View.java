@@ -1,5 +1,6 @@
 package org.lattice.document;
 
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The items that positions count: those stamped at or before a base, and one writer's own. Walks
  * skip every subtree with no stamp after the base.
  *
- * <p>A view can remember how many items it sees in each branch. Other writers' inserts never change
- * those counts, so a backlog on one base shares a single walk.
+ * <p>A view can remember how many items it sees in each subtree. Other writers' inserts never
+ * change those counts, so a backlog on one base shares a single walk.
  */
 final class View {
   /** The writer of a view that sees nothing after its base. */
@@ -26,7 +27,9 @@ final class View {
   private final int writer;
   private boolean remembers;
   private int listedReads;
-  private @Nullable IdentityHashMap<Object, Integer> seenByBranch;
+
+  /** For each branch, the items seen in each child, or -1 where they are not counted yet. */
+  private @Nullable IdentityHashMap<Object, int[]> seenByBranch;
 
   /** During a walk: the seen items still to pass. */
   private int remaining;
@@ -57,66 +60,75 @@ final class View {
     return seenByBranch == null ? 0 : seenByBranch.size();
   }
 
-  void addSeen(Branch branch, int count) {
-    if (seenByBranch != null) {
-      seenByBranch.computeIfPresent(branch.identity(), (_, seen) -> seen + count);
+  void addSeen(Branch branch, int child, int count) {
+    int[] seen = seenByBranch == null ? null : seenByBranch.get(branch.identity());
+    if (seen != null && seen.length == branch.childCount() && seen[child] >= 0) {
+      seen[child] += count;
     }
+  }
+
+  /** A branch only ever gains children, so their number tells whether one has split. */
+  private int[] remembered(Branch branch) {
+    if (seenByBranch == null) {
+      seenByBranch = new IdentityHashMap<>();
+    }
+    int[] seen = seenByBranch.get(branch.identity());
+    if (seen == null || seen.length != branch.childCount()) {
+      seen = new int[branch.childCount()];
+      Arrays.fill(seen, -1);
+      seenByBranch.put(branch.identity(), seen);
+    }
+    return seen;
   }
 
   /** The position directly after the {@code count}th seen item from {@code from} on. */
   int after(Node root, int from, int count) {
+    if (count > root.size - from) {
+      return NOT_FOUND;
+    }
     remaining = count;
     return count == 0 ? from : walk(root, from);
   }
 
   private int walk(Node node, int from) {
-    if (node instanceof Branch branch) {
-      return remembers && from == 0 ? walkWhole(branch) : walkBranch(branch, from);
-    }
-    return walkLeaf((Leaf) node, from);
-  }
-
-  private int walkWhole(Branch branch) {
-    Integer seen = seenByBranch == null ? null : seenByBranch.get(branch.identity());
-    if (seen != null && seen < remaining) {
-      remaining -= seen;
-      return NOT_FOUND;
-    }
-    int before = remaining;
-    int found = walkBranch(branch, 0);
-    if (found == NOT_FOUND) {
-      if (seenByBranch == null) {
-        seenByBranch = new IdentityHashMap<>();
-      }
-      seenByBranch.put(branch.identity(), before - remaining);
-    }
-    return found;
+    return node instanceof Branch branch ? walkBranch(branch, from) : walkLeaf((Leaf) node, from);
   }
 
   private int walkBranch(Branch branch, int from) {
     RecentInserts recent = from == 0 ? countRecent(branch) : null;
+    int[] seen = remembers && recent == null ? remembered(branch) : null;
     int entered = 0;
-    for (int i = 0, start = 0; i < branch.childCount(); start += branch.size(i++)) {
-      int skipped = Math.max(from - start, 0);
-      int items = branch.size(i) - skipped;
-      if (items <= 0) {
+    for (int i = 0, start = 0, size; i < branch.childCount(); i++, start += size) {
+      size = branch.size(i);
+      int skipped = from > start ? from - start : 0;
+      if (skipped >= size) {
         continue;
       }
+      int known = -1;
       if (branch.newest(i) <= base) {
-        if (items >= remaining) {
+        known = size - skipped;
+        if (known >= remaining) {
           return start + skipped + remaining;
         }
-        remaining -= items;
-      } else if (recent != null && recent.knows(i, base) && items - recent.unseen(i) < remaining) {
-        remaining -= items - recent.unseen(i);
-      } else {
-        if (++entered == BUSY_CHILDREN && !remembers && branch.recent() == null) {
-          branch.startListingInserts();
-        }
-        int found = walk(branch.child(i), skipped);
-        if (found != NOT_FOUND) {
-          return start + found;
-        }
+      } else if (seen != null && skipped == 0) {
+        known = seen[i];
+      } else if (recent != null && recent.knows(i, base)) {
+        known = size - recent.unseen(i);
+      }
+      if (known >= 0 && known < remaining) {
+        remaining -= known;
+        continue;
+      }
+      if (++entered == BUSY_CHILDREN && !remembers && branch.recent() == null) {
+        branch.startListingInserts();
+      }
+      int before = remaining;
+      int found = walk(branch.child(i), skipped);
+      if (found != NOT_FOUND) {
+        return start + found;
+      }
+      if (seen != null && skipped == 0) {
+        seen[i] = before - remaining;
       }
     }
     return NOT_FOUND;
@@ -133,23 +145,19 @@ final class View {
   }
 
   private int walkLeaf(Leaf leaf, int from) {
-    int seen = leaf.countSeen(from, this);
-    if (seen < remaining) {
-      remaining -= seen;
-      return NOT_FOUND;
+    int end = leaf.afterSeen(from, remaining, this);
+    if (end <= leaf.size) {
+      return end;
     }
-    return seen == leaf.size - from ? from + remaining : leaf.afterSeen(from, remaining, this);
+    remaining = end - leaf.size;
+    return NOT_FOUND;
   }
 
   /** The first unseen item from {@code from} up to {@code to}, or else {@code to}. */
   int firstUnseen(Node node, int from, int to) {
     switch (node) {
       case Leaf leaf -> {
-        for (int i = from; i < to; i++) {
-          if (!sees(leaf.version(i), leaf.writer(i))) {
-            return i;
-          }
-        }
+        return Math.min(leaf.stretchEnd(from, this, true), to);
       }
       case Branch branch -> {
         for (int i = 0, start = 0; start < to; start += branch.size(i++)) {

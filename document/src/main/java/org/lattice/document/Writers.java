@@ -16,7 +16,7 @@ final class Writers {
   private static final int STALE_VERSIONS = 256;
 
   private static final int WRITER_BYTES = 280;
-  private static final int REMEMBERED_BRANCH_BYTES = 32;
+  private static final int REMEMBERED_BRANCH_BYTES = 144;
 
   /** A writer's last delta. The index stands for the writer in stamps. */
   static final class Writer {

@@ -151,6 +151,7 @@ final class EncodingTest {
         Entry rebuilt = rebuild(bytes);
         if (rebuilt != null && rebuilt.bytes().equals(bytes)) {
           assertThat(Entry.parse(bytes).ops()).isEqualTo(rebuilt.ops());
+          assertThat(Entry.parse(bytes).delta().ops()).isEqualTo(rebuilt.delta().ops());
           accepted++;
         } else {
           assertThatExceptionOfType(MalformedException.class).isThrownBy(() -> Entry.parse(bytes));
@@ -173,7 +174,6 @@ final class EncodingTest {
               in.getBaseHash(),
               in.getPrevious(),
               ops);
-      assertThat(delta.ops()).isEqualTo(ops);
       List<Op> rebased = Ops.decodeAll(entry.getRebasedList());
       return Entry.of(delta, rebased.isEmpty() ? ops : rebased, entry.getTimeMs());
     } catch (InvalidProtocolBufferException | MalformedException | IllegalArgumentException _) {
