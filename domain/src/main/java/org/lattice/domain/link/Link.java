@@ -39,6 +39,7 @@ public final class Link {
   private final Delays delays = new Delays();
   private final Losses losses = new Losses();
   private final Pacer pacer;
+  private final Throughput answered;
   private final Bulk.Queue urgentJobs;
   private final Bulk.Queue ordinaryJobs;
   private final Alarm silence;
@@ -66,6 +67,7 @@ public final class Link {
     this.loop = loop;
     long now = loop.nanos();
     this.pacer = new Pacer(1 << 20, 0.5, now);
+    this.answered = new Throughput(SECOND, now);
     this.urgentJobs = new Bulk.Queue(pacer, true);
     this.ordinaryJobs = new Bulk.Queue(pacer, false);
     this.silence = new Alarm(loop, this::stillSilent);
@@ -92,11 +94,16 @@ public final class Link {
   }
 
   /**
-   * So much has gone unanswered, for so long, that more should not be sent unasked. Bytes alone
-   * would not do: a busy link sends them within any hiccup, and what is held back must be pulled.
+   * So much has gone unanswered that more should not be sent unasked. A busy link gets more rope:
+   * it would use up a fixed amount within any hiccup, and what is held back must then be pulled.
    */
   public boolean doubtful() {
-    return unansweredBytes >= DOUBTFUL_BYTES && unansweredFor(1);
+    if (unansweredBytes < DOUBTFUL_BYTES) {
+      return false;
+    }
+    long now = loop.nanos();
+    long patience = timeoutNanos() + now - links.readUpToNanos();
+    return unansweredBytes >= DOUBTFUL_BYTES + 2 * answered.bytesPerSecond(now) * patience / SECOND;
   }
 
   /** Whether the peer has been away, or has had a new leader, since that time. */
@@ -239,10 +246,11 @@ public final class Link {
   /** A greeting also means that the peer has a new leader, who knows nothing of what we sent. */
   void heard(boolean greeting) {
     expecting = false;
+    long now = loop.nanos();
+    answered.add(unansweredBytes, now);
     unansweredBytes = 0;
     askedAtBytes = 0;
     silence.clear();
-    long now = loop.nanos();
     if (!reachable || (greeting && now - lastBackNanos > SHORTEST_PROBE_GAP_NANOS)) {
       reachable = true;
       lastBackNanos = now;
@@ -278,15 +286,12 @@ public final class Link {
     }
     askedAtBytes = unansweredBytes;
     packet.setWantsReply(true);
-    if (unansweredBytes >= ABSENT_AFTER_BYTES && unansweredFor(4)) {
+    // The answer may be among the frames that this node has yet to read.
+    long waited = links.readUpToNanos() - askedNanos;
+    if (unansweredBytes >= ABSENT_AFTER_BYTES && waited > 4 * timeoutNanos()) {
       reachable = false;
       silence.after(0);
     }
-  }
-
-  /** The answer may be among the frames that this node has yet to read. */
-  private boolean unansweredFor(int timeouts) {
-    return askedAtBytes > 0 && links.readUpToNanos() - askedNanos > timeouts * timeoutNanos();
   }
 
   private void stillSilent() {

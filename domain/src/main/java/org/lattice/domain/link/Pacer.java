@@ -19,9 +19,12 @@ final class Pacer {
   private static final long LONG_AGO_NANOS = 3600 * SECOND;
   private static final int BURST_BYTES = 32 << 10;
   private static final double CUT = 0.8;
-  private static final double DEEP_CUT = 0.5;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
+  /** A sender that is short of CPU must not bank a rate that the link has never been tried at. */
+  private static final double MOST_AHEAD_OF_USE = 1.5;
+
+  private final Throughput used;
   private final double firstRate;
   private final double growthPerRoundTrip;
 
@@ -37,6 +40,7 @@ final class Pacer {
   private long lastReportNanos;
 
   Pacer(double firstBytesPerSecond, double growthPerRoundTrip, long now) {
+    this.used = new Throughput(100 * MILLI, now);
     this.firstRate = firstBytesPerSecond;
     this.growthPerRoundTrip = growthPerRoundTrip;
     this.rate = firstRate;
@@ -74,6 +78,7 @@ final class Pacer {
   }
 
   void sent(long bytes, long now) {
+    used.add(bytes, now);
     frameBytes = Math.min(bytes, BURST_BYTES);
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
@@ -92,12 +97,12 @@ final class Pacer {
     boolean limiting = now - lastLimitedNanos < 2 * roundTrip;
     if (limiting && queue > tolerated) {
       if (now - lastCutNanos > roundTrip + queue) {
-        // A long queue must drain before the receiver takes it for the link's usual delay.
-        double cut = queue > 8 * tolerated ? DEEP_CUT : CUT;
-        rate = Math.max(LEAST_BYTES_PER_SECOND, rate * cut);
+        rate = Math.max(LEAST_BYTES_PER_SECOND, rate * CUT);
+        // A lower rate alone would drain the queue only slowly.
+        readyNanos = now + Math.max(0, readyNanos - now) + Math.min(queue - tolerated, roundTrip);
         lastCutNanos = now;
       }
-    } else if (limiting) {
+    } else if (limiting && rate < MOST_AHEAD_OF_USE * used.bytesPerSecond(now)) {
       double boldness =
           Math.min(1, (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS);
       double roundTrips = Math.min(1, (double) (now - lastReportNanos) / roundTrip);

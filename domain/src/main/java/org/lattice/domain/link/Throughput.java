@@ -1,0 +1,29 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+/** The recent rate of a stream of bytes. Each byte's weight fades exponentially. */
+final class Throughput {
+  private final double memoryNanos;
+  private double bytes;
+  private long lastNanos;
+
+  Throughput(long memoryNanos, long now) {
+    this.memoryNanos = memoryNanos;
+    this.lastNanos = now;
+  }
+
+  void add(long more, long now) {
+    bytes = faded(now) + more;
+    lastNanos = now;
+  }
+
+  double bytesPerSecond(long now) {
+    return faded(now) * SECOND / memoryNanos;
+  }
+
+  private double faded(long now) {
+    // The same on every machine, unlike Math's, so that a simulation replays anywhere.
+    return bytes * StrictMath.exp((lastNanos - now) / memoryNanos);
+  }
+}
