@@ -74,8 +74,8 @@ public abstract sealed class Document
         position += leaf.live;
         continue;
       }
-      if (leaf.isPlainText() && position >= from && position + leaf.size <= end) {
-        text.append(leaf.plainText());
+      if (leaf.live == leaf.size && position >= from && position + leaf.size <= end) {
+        text.append(leaf.text(0, leaf.size));
         position += leaf.size;
         continue;
       }

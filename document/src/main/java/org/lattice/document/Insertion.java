@@ -1,5 +1,7 @@
 package org.lattice.document;
 
+import java.util.Arrays;
+
 /** Items on their way into a tree, which takes them a leaf at a time. */
 final class Insertion {
   final Attributes attributes;
@@ -28,9 +30,13 @@ final class Insertion {
     return remaining;
   }
 
-  /** Takes the next items in one go if they are live, Latin-1 and without attributes. */
-  boolean takePlain(byte[] target, int at, int count) {
-    if (text.isEmpty() || !attributes.isEmpty()) {
+  boolean isDeleted() {
+    return text.isEmpty();
+  }
+
+  /** Takes the next items in one go if they are all live and Latin-1. */
+  boolean takeLatin(byte[] target, int at, int count) {
+    if (isDeleted()) {
       return false;
     }
     int bits = 0;
@@ -47,14 +53,16 @@ final class Insertion {
     return true;
   }
 
-  /** The next item, as a {@link Leaf} holds it. */
-  int next() {
-    remaining--;
-    if (text.isEmpty()) {
-      return Leaf.deletedAt(stamp.version());
+  /** Takes the next items, as a {@link Leaf}'s wide column holds them. */
+  void take(int[] target, int at, int count) {
+    remaining -= count;
+    if (isDeleted()) {
+      Arrays.fill(target, at, at + count, Leaf.deletedAt(stamp.version()));
+      return;
     }
-    int codePoint = text.codePointAt(nextChar);
-    nextChar += Character.charCount(codePoint);
-    return codePoint;
+    for (int i = at; i < at + count; i++) {
+      target[i] = text.codePointAt(nextChar);
+      nextChar += Character.charCount(target[i]);
+    }
   }
 }

@@ -37,6 +37,22 @@ final class ItemTree {
     this.attributeWeight = attributeWeight;
   }
 
+  /** Fills one leaf after another, which is much quicker than inserting. */
+  static ItemTree of(List<Insertion> pieces) {
+    List<Leaf> leaves = new ArrayList<>(List.of(new Leaf()));
+    long attributeWeight = 0;
+    for (Insertion piece : pieces) {
+      attributeWeight += (long) piece.remaining() * piece.attributes.weight();
+      while (piece.remaining() > 0) {
+        if (leaves.getLast().isFull()) {
+          leaves.add(new Leaf());
+        }
+        leaves.getLast().insert(leaves.getLast().size, piece);
+      }
+    }
+    return new ItemTree(Branch.above(leaves), attributeWeight);
+  }
+
   /** Only for reading, from what {@link #freeze} gave. */
   ItemTree(Extent frozen) {
     top = frozen;
@@ -235,11 +251,6 @@ final class ItemTree {
     Formatting formatting = new Formatting(format, stamp);
     attributeWeight +=
         root().update(start, end, (leaf, from, to) -> leaf.format(from, to, formatting));
-  }
-
-  /** Adds items at the end of a tree that is being built. */
-  void append(Insertion insertion) {
-    insert(top.size, insertion);
   }
 
   private void insert(int position, Insertion insertion) {

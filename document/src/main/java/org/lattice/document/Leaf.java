@@ -89,8 +89,31 @@ final class Leaf extends Node {
     return wide == null && attributes == null;
   }
 
-  String plainText() {
-    return new String(latin, 0, size, ISO_8859_1);
+  /** Of items that are all live. */
+  String text(int from, int to) {
+    return wide == null
+        ? new String(latin, from, to - from, ISO_8859_1)
+        : new String(wide, from, to - from);
+  }
+
+  /** Where the items stop being like the one at {@code from}: deleted, or with its attributes. */
+  @SuppressWarnings("ReferenceEquality") // Ending too soon is harmless, and most are shared.
+  int alikeEnd(int from) {
+    if (live == 0) {
+      return size;
+    }
+    int end = live == size ? size : from + 1;
+    while (end < size && (item(end) ^ item(from)) >= 0) {
+      end++;
+    }
+    if (attributes != null && item(from) >= 0) {
+      for (int i = from + 1; i < end; i++) {
+        if (attributes[i] != attributes[from]) {
+          return i;
+        }
+      }
+    }
+    return end;
   }
 
   private boolean isUniform() {
@@ -185,16 +208,16 @@ final class Leaf extends Node {
     if (marks != null) {
       Arrays.fill(marks, position, end, null);
     }
-    if (isPlainText() && insertion.takePlain(latin, position, count)) {
-      live += count;
-      return count;
+    if (wide != null || !insertion.takeLatin(latin, position, count)) {
+      insertion.take(widened(), position, count);
     }
-    for (int i = position; i < end; i++) {
-      int item = insertion.next();
-      live += item >= 0 ? 1 : 0;
-      setItem(i, item);
-      setAttributes(i, insertion.attributes);
+    if (attributes == null && !insertion.attributes.isEmpty()) {
+      attributes = new Attributes[capacity];
     }
+    if (attributes != null) {
+      Arrays.fill(attributes, position, end, insertion.attributes);
+    }
+    live += insertion.isDeleted() ? 0 : count;
     return count;
   }
 
@@ -210,7 +233,7 @@ final class Leaf extends Node {
       if (item(i) >= 0) {
         live--;
         weight -= attributes(i).weight();
-        setItem(i, deletedAt(version));
+        widened()[i] = deletedAt(version);
         setAttributes(i, Attributes.NONE);
       }
     }
@@ -320,19 +343,15 @@ final class Leaf extends Node {
     }
   }
 
-  private void setItem(int index, int item) {
+  private int[] widened() {
     if (wide == null) {
-      if (item >>> 8 == 0) {
-        latin[index] = (byte) item;
-        return;
-      }
       wide = new int[capacity];
-      for (int i = 0; i < capacity; i++) {
+      for (int i = 0; i < size; i++) {
         wide[i] = latin[i] & 0xff;
       }
       latin = NO_BYTES;
     }
-    wide[index] = item;
+    return wide;
   }
 
   private void setAttributes(int index, Attributes value) {

@@ -75,19 +75,19 @@ public final class LocalConversation extends Document {
 
   private void loadMessage(DocumentProto.Message in) {
     checkArgument(find(in.getId()) == null, "message %s appears twice", in.getId());
-    Message message =
-        new Message(
-            new MessageInfo(
-                in.getId(), in.getParent(), in.getAuthor(), in.getTimeMs(), in.getDeleted()));
+    List<Insertion> pieces = new ArrayList<>();
+    long items = 0;
     for (DocumentProto.Run run : in.getRunsList()) {
-      checkArgument(
-          message.items.size() + Integer.toUnsignedLong(run.getDeleted()) <= Limits.MESSAGE_ITEMS,
-          "a message has too many items");
-      message.items.append(Insertion.ofDeleted(run.getDeleted(), remote));
-      message.items.append(
-          new Insertion(run.getText(), Ops.attributes(run.getAttributesList()), remote));
+      items += Integer.toUnsignedLong(run.getDeleted());
+      checkArgument(items <= Limits.MESSAGE_ITEMS, "a message has too many items");
+      pieces.add(Insertion.ofDeleted(run.getDeleted(), remote));
+      pieces.add(new Insertion(run.getText(), Ops.attributes(run.getAttributesList()), remote));
+      items += pieces.getLast().remaining();
     }
-    place(savedMessages++, message);
+    MessageInfo info =
+        new MessageInfo(
+            in.getId(), in.getParent(), in.getAuthor(), in.getTimeMs(), in.getDeleted());
+    place(savedMessages++, new Message(info, ItemTree.of(pieces)));
   }
 
   public Op.Edit insert(long message, int position, String text) {

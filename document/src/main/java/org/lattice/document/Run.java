@@ -27,22 +27,19 @@ record Run(int deleted, String text, Attributes attributes) {
     Attributes attributes = Attributes.NONE;
     int deleted = 0;
     for (Leaf leaf : items.leaves()) {
-      if (attributes.isEmpty() && leaf.isPlainText()) {
-        text.append(leaf.plainText());
-        continue;
-      }
-      for (int i = 0; i < leaf.size; i++) {
-        int item = leaf.item(i);
-        if (!text.isEmpty() && (item < 0 || !leaf.attributes(i).equals(attributes))) {
+      for (int from = 0, to; from < leaf.size; from = to) {
+        to = leaf.alikeEnd(from);
+        boolean live = leaf.item(from) >= 0;
+        if (!text.isEmpty() && !(live && leaf.attributes(from).equals(attributes))) {
           runs.add(new Run(deleted, text.toString(), attributes));
           text.setLength(0);
           deleted = 0;
         }
-        attributes = leaf.attributes(i);
-        if (item < 0) {
-          deleted++;
+        attributes = leaf.attributes(from);
+        if (live) {
+          text.append(leaf.text(from, to));
         } else {
-          text.appendCodePoint(item);
+          deleted += to - from;
         }
       }
     }
