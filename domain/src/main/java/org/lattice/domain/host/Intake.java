@@ -1,5 +1,6 @@
 package org.lattice.domain.host;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.ArrayList;
@@ -84,6 +85,11 @@ final class Intake implements Rounds.Source {
     /** The number up to which no delta is missing. */
     long received() {
       return received;
+    }
+
+    /** Short backlogs go first, so that most writers are soon live again. None waits for ever. */
+    private long dueNanos() {
+      return progressNanos + Math.min(received - proposed, 100) * 20 * MILLI;
     }
 
     boolean hasGap() {
@@ -196,11 +202,11 @@ final class Intake implements Rounds.Source {
 
   /** Each delta is pushed to every member, twice, so backlogs go at the pace of bulk traffic. */
   private void addBacklogs(List<Lane> backlogs, long budget) {
-    backlogs.sort((a, b) -> Long.signum(a.progressNanos - b.progressNanos));
+    backlogs.sort((a, b) -> Long.signum(a.dueNanos() - b.dueNanos()));
     // However many are behind, they must gain on what is being typed.
     long left = Math.max(SLICE_DELTAS, 3L * backlogs.size() / 2);
     for (Lane lane : backlogs) {
-      if (left <= 0 || budget <= 0 || !bulk.hasRoom()) {
+      if (left <= 0 || budget <= 0 || !bulk.hasRoom(office.rounds().gapNanos())) {
         return;
       }
       long before = lane.proposed;

@@ -1,7 +1,6 @@
 package org.lattice.domain.host;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,8 +11,6 @@ import java.util.function.BooleanSupplier;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
-import org.lattice.document.WriterId;
-import org.lattice.document.proto.DocumentProto;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Office;
@@ -120,18 +117,14 @@ public final class Reception implements Ledger.Listener {
   private boolean isRepeat(Link link, Submission submission) {
     Set<Intake.Lane> lanes = new LinkedHashSet<>();
     for (SubmittedDelta submitted : submission.getDeltasList().reversed()) {
-      DocumentProto.Delta delta;
+      Delta delta;
       try {
-        delta = DocumentProto.Delta.parseFrom(submitted.getDelta());
-      } catch (InvalidProtocolBufferException e) {
+        delta = Delta.parse(submitted.getDelta());
+      } catch (MalformedException e) {
         return false;
       }
-      Intake.Lane lane =
-          intake.find(
-              link.peer(),
-              submitted.getConversation(),
-              new WriterId(delta.getAuthor(), delta.getWriter()));
-      if (lane == null || delta.getNumber() > lane.received()) {
+      Intake.Lane lane = intake.find(link.peer(), submitted.getConversation(), delta.writer());
+      if (lane == null || delta.number() > lane.received()) {
         return false;
       }
       lanes.add(lane);

@@ -93,7 +93,7 @@ public final class Rounds {
   }
 
   /** The time from one round to the next, while there is work. */
-  long gapNanos() {
+  public long gapNanos() {
     return gapNanos;
   }
 

@@ -17,7 +17,6 @@ public final class Bulk {
   private static final int LEAST_FRAME_BYTES = 4 << 10;
   private static final int MOST_FRAME_BYTES = 48 << 10;
   private static final int FRAMES_PER_SECOND = 400;
-  private static final long HEAD_START_NANOS = 5 * MILLI;
   private static final long WATCH_NANOS = 50 * MILLI;
 
   /** A peer says itself what is urgent, so that must not shut out everything else. */
@@ -59,9 +58,12 @@ public final class Bulk {
     this.wake = new Alarm(loop, this::run);
   }
 
-  /** Whether work that will send much as live traffic may go ahead. It comes before the jobs. */
-  public boolean hasRoom() {
-    return shared.waitNanos(loop.nanos()) <= HEAD_START_NANOS;
+  /**
+   * Whether work that will send much as live traffic may go ahead. It comes before the jobs, and
+   * may take the pace up to its next chance.
+   */
+  public boolean hasRoom(long nextChanceNanos) {
+    return shared.waitNanos(loop.nanos()) <= nextChanceNanos;
   }
 
   /** Counts such traffic against the shared pace. */

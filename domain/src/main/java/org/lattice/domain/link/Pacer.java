@@ -18,7 +18,7 @@ final class Pacer {
   private static final long FORGET_NANOS = 10 * SECOND;
   private static final long LONG_AGO_NANOS = 3600 * SECOND;
   private static final int BURST_BYTES = 32 << 10;
-  private static final double CUT = 0.8;
+  private static final double CUT = 0.9;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
   /** A sender that is short of CPU must not bank a rate that the link has never been tried at. */
