@@ -12,6 +12,7 @@ import org.lattice.trust.folder.Issuer;
 import org.lattice.trust.folder.KeysException;
 import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.pki.Certificates;
+import org.lattice.trust.pki.NameLimits;
 import org.lattice.trust.pki.Subject.Role;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,12 +43,19 @@ public final class KeysCommand {
     @Option(names = "--relay", description = "For a relay, which needs no signing key.")
     private boolean relay;
 
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description =
+            "A name outside DOMAIN, or an IP address, that the root may certify. Repeatable.")
+    private String[] hosts = {};
+
     @Override
     void run(KeysFolder folder) throws KeysException {
       Issuer issuer =
           relay
-              ? Issuer.createRoot(folder, domain, InstantSource.system())
-              : Issuer.createDomain(folder, domain, InstantSource.system());
+              ? Issuer.createRoot(folder, domain, InstantSource.system(), hosts)
+              : Issuer.createDomain(folder, domain, InstantSource.system(), hosts);
       say("Created the keys of " + domain + " in " + folder.path() + ".");
       say("Root fingerprint: " + Certificates.fingerprint(issuer.root()));
       say("Send " + folder.rootFile() + " to those who should trust you.");
@@ -80,6 +88,11 @@ public final class KeysCommand {
           "Wrote %s: %s certificate %s, valid until %s."
               .formatted(
                   folder.tlsFile(name), role.label(), Certificates.serial(issued), expiry(issued)));
+      if (!NameLimits.permit(folder.root(), issued)) {
+        say("A --host is outside the names that keys init gave the root. Lattice's own programs");
+        say(
+            "accept this certificate, but browsers and other clients that trust root.pem will not.");
+      }
     }
   }
 

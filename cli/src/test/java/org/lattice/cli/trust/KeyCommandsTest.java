@@ -33,6 +33,23 @@ class KeyCommandsTest {
   }
 
   @Test
+  void aRootCertifiesOnlyItsOwnNamesAndThoseGivenAtTheStart() {
+    ok("c", "keys init c.example --host chat.example.net --host 192.0.2.1");
+    String warning = "outside the names";
+
+    assertThat(ok("a", "keys issue n --host chat.a.example")).doesNotContain(warning);
+    for (String host : List.of("bank.example", "nota.example", "192.0.2.1", "2001:db8::1")) {
+      assertThat(ok("a", "keys issue n --host " + host)).contains(warning);
+    }
+    assertThat(ok("c", "keys issue n --host chat.example.net --host 192.0.2.1"))
+        .doesNotContain(warning);
+    for (String host : List.of("example.net", "192.0.2.2", "2001:db8::1")) {
+      assertThat(ok("c", "keys issue n --host " + host)).contains(warning);
+    }
+    assertThat(fails("d", "keys init d.example --host http://x")).contains("neither a host name");
+  }
+
+  @Test
   void aNodeRunsFromAnExportWithoutTheRootKey() throws Exception {
     ok("a", "keys issue node0 --host chat.a.example --host 192.0.2.1");
     ok("a", "keys issue node1");

@@ -62,8 +62,11 @@ public final class FederationFolders {
     if (folder.exists()) {
       issuer = Issuer.open(folder, folder.rootKeyFile(), clock);
     } else {
+      String[] permitted = hosts.toArray(String[]::new);
       issuer =
-          relay ? Issuer.createRoot(folder, name, clock) : Issuer.createDomain(folder, name, clock);
+          relay
+              ? Issuer.createRoot(folder, name, clock, permitted)
+              : Issuer.createDomain(folder, name, clock, permitted);
     }
     List<String> present = folder.tlsNames();
     for (int i = 0; i < (relay ? 1 : NODES); i++) {

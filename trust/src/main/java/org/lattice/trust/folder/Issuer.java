@@ -52,17 +52,22 @@ public final class Issuer {
   }
 
   /** Makes a new domain's folder, with a root and a signing key. */
-  public static Issuer createDomain(KeysFolder folder, String domain, InstantSource clock)
-      throws KeysException {
-    Issuer issuer = createRoot(folder, domain, clock);
+  public static Issuer createDomain(
+      KeysFolder folder, String domain, InstantSource clock, String... hosts) throws KeysException {
+    Issuer issuer = createRoot(folder, domain, clock, hosts);
     issuer.rotate(BACKDATE.negated(), DEFAULT_LIFETIME);
     return issuer;
   }
 
-  /** Makes a new folder with a root alone, which is all that a relay needs. */
-  public static Issuer createRoot(KeysFolder folder, String name, InstantSource clock)
-      throws KeysException {
+  /**
+   * Makes a new folder with a root alone, which is all that a relay needs.
+   *
+   * @param hosts names outside its own, and IP addresses, for which TLS clients may trust the root
+   */
+  public static Issuer createRoot(
+      KeysFolder folder, String name, InstantSource clock, String... hosts) throws KeysException {
     KeysFolder.checkDomain(name);
+    checkHosts(List.of(hosts));
     for (Path file : List.of(folder.formatFile(), folder.rootFile(), folder.rootKeyFile())) {
       if (Files.exists(file)) {
         throw new KeysException(folder.path() + " already holds keys; they were left unchanged");
@@ -70,7 +75,7 @@ public final class Issuer {
     }
     Instant now = clock.instant();
     var terms = new Terms(BigInteger.ONE, now.minus(BACKDATE), now.plus(ROOT_LIFETIME));
-    Authority authority = Authority.create(name, KeyPairs.p256(), terms);
+    Authority authority = Authority.create(name, KeyPairs.p256(), terms, hosts);
     TextFiles.write(folder.rootKeyFile(), Pem.of(authority.root().key()), Access.OWNER);
     TextFiles.write(folder.rootFile(), Pem.of(authority.root().certificate()), Access.EVERYONE);
     var editor = new TrustEditor(folder);
@@ -140,11 +145,7 @@ public final class Issuer {
   public X509Certificate issueTls(Role role, String name, List<String> hosts, Duration lifetime)
       throws KeysException {
     Path file = folder.tlsFile(name);
-    for (String host : hosts) {
-      if (!InetAddresses.isInetAddress(host) && !Names.isDomain(host.toLowerCase(Locale.ROOT))) {
-        throw new KeysException("\"" + host + "\" is neither a host name nor an IP address");
-      }
-    }
+    checkHosts(hosts);
     try (var _ = new FolderLock(folder)) {
       var holder = new Holder(new Subject(role, folder.domain()), name, hosts);
       Credential tls = issue(holder, KeyPairs.p256(), clock.instant().minus(BACKDATE), lifetime);
@@ -162,6 +163,14 @@ public final class Issuer {
       }
       var list = new RevocationList(root(), authority.revocationList(revoked, clock.instant()));
       new TrustEditor(folder).keep(List.of(list));
+    }
+  }
+
+  private static void checkHosts(List<String> hosts) throws KeysException {
+    for (String host : hosts) {
+      if (!InetAddresses.isInetAddress(host) && !Names.isDomain(host.toLowerCase(Locale.ROOT))) {
+        throw new KeysException("\"" + host + "\" is neither a host name nor an IP address");
+      }
     }
   }
 

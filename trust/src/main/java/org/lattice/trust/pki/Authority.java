@@ -1,5 +1,6 @@
 package org.lattice.trust.pki;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.InetAddresses;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -55,15 +56,19 @@ public record Authority(Credential root) {
    */
   public record Holder(Subject subject, String name, List<String> hosts) {}
 
-  public static Authority create(String domain, KeyPair keys, Terms terms) {
+  /** TLS clients will trust it only for the domain, these further hosts, and names below them. */
+  public static Authority create(String domain, KeyPair keys, Terms terms, String... hosts) {
     // Lists and chains find their root by name, so no two roots should share one.
     byte[] keyHash = Hashes.sha256().digest(keys.getPublic().getEncoded());
     String name = "Lattice root " + HexFormat.of().formatHex(keyHash, 0, 8);
     var holder = new Holder(new Subject(Role.ROOT, domain), name, List.of());
+    var limits = NameLimits.of(Lists.asList(domain, hosts));
     try {
       X509v3CertificateBuilder builder =
           start(distinguishedName(holder), holder, keys.getPublic(), terms)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.nameConstraints, true, limits)
+              .addExtension(Extension.extendedKeyUsage, false, tlsOnly())
               .addExtension(
                   Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
       return new Authority(
@@ -87,8 +92,7 @@ public record Authority(Credential root) {
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(root.certificate().getPublicKey()));
       if (holder.subject().role() != Role.SIGNER) {
-        KeyPurposeId[] tls = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(tls));
+        builder.addExtension(Extension.extendedKeyUsage, false, tlsOnly());
       }
       return new Credential(keys.getPrivate(), List.of(finish(builder, root.key())));
     } catch (GeneralSecurityException | IOException e) {
@@ -140,6 +144,11 @@ public record Authority(Credential root) {
             Extension.subjectKeyIdentifier,
             false,
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private static ExtendedKeyUsage tlsOnly() {
+    return new ExtendedKeyUsage(
+        new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth});
   }
 
   private static X500Name distinguishedName(Holder holder) {
