@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,6 +34,9 @@ import org.lattice.protocol.proto.FederationProto;
  * commands, so every node reaches the same one, whenever it last flushed.
  */
 final class Application {
+  private static final String DISPLACED =
+      "The host's history has another edit in this one's place.";
+
   private final Ledger ledger;
   private final Book book;
   private final long index;
@@ -77,9 +81,22 @@ final class Application {
     if (cut != null) {
       long version = Math.max(cut.getGoodVersion(), book.checked);
       if (version < book.version) {
+        putBack(OwnDeltas.lostByCut(ledger, book, version));
         ledger.library().cut(book, version);
       }
     }
+  }
+
+  /** Held deltas whose answer is being cut are unanswered again. */
+  private void putBack(List<Delta> newestFirst) {
+    Set<WriterId> writers = new LinkedHashSet<>();
+    for (Delta delta : newestFirst) {
+      if (!alreadyRefused(delta, book.timeMillis)) {
+        book.outbox.putBack(delta);
+        writers.add(delta.writer());
+      }
+    }
+    writers.forEach(writer -> announce(listener -> listener.held(book, writer)));
   }
 
   private void order(Order order) {
@@ -149,7 +166,7 @@ final class Application {
       return false;
     }
     if (isLocal(refusal.getAuthor())) {
-      ledger.refusals().keepText(refusal, delta, timeMillis);
+      ledger.refusals().keepText(book, delta, refusal.getReason(), timeMillis);
     }
     announce(listener -> listener.refused(book, refusal));
     return true;
@@ -181,29 +198,12 @@ final class Application {
     }
     WriterId writer = delta.writer();
     long last = book.outbox.lastNumber(writer);
-    if (last == 0) {
-      last = lastSavedNumber(writer, hold);
-    }
-    if (delta.number() == last + 1) {
+    if (last == 0 ? OwnDeltas.continues(ledger, book, hold, delta) : delta.number() == last + 1) {
       touch();
       book.outbox.add(delta);
       ledger.meet(book.host());
       announce(listener -> listener.held(book, writer));
     }
-  }
-
-  private long lastSavedNumber(WriterId writer, Hold hold) {
-    long last = hold.getSeenNumber();
-    for (long seen = hold.getSeenVersion(); seen < book.version; ) {
-      Segment segment = ledger.histories().after(book, seen);
-      for (Version version : segment.versionsAfter(seen)) {
-        if (version.writer().equals(writer)) {
-          last = version.entry().delta().number();
-        }
-      }
-      seen = segment.end();
-    }
-    return last;
   }
 
   private void append(Append append) {
@@ -230,7 +230,9 @@ final class Application {
     extend(segment);
     if (!book.outbox.isEmpty()) {
       for (Version version : segment.versions()) {
-        book.outbox.saved(version.writer(), version.entry().delta().number());
+        for (Delta displaced : book.outbox.saved(version.entry().delta())) {
+          ledger.refusals().keepText(book, displaced, DISPLACED, book.timeMillis);
+        }
       }
     }
     if (book.stop != null) {
@@ -311,7 +313,8 @@ final class Application {
     List<Delta> refused = book.outbox.refused(writer, refusal.getNumber());
     touch();
     ledger.refusals().record(book, refusal);
-    refused.forEach(delta -> ledger.refusals().keepText(refusal, delta, book.timeMillis));
+    refused.forEach(
+        delta -> ledger.refusals().keepText(book, delta, refusal.getReason(), book.timeMillis));
     announce(listener -> listener.refused(book, refusal));
   }
 

@@ -37,6 +37,8 @@ public enum Keys {
   CHECKPOINT('j'),
   /** Author, conversation, writer, number: KeptRow. */
   KEPT('k'),
+  /** Conversation, author, writer: the link of the last delta before those in the outbox. */
+  LINK('l'),
   /** Address, conversation: the version that they have read. */
   READ('m'),
   /** Conversation, author, writer, number: a delta. */

@@ -1,13 +1,16 @@
 package org.lattice.domain.ledger;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
@@ -17,11 +20,18 @@ import org.lattice.platform.Store;
  * The deltas of one followed conversation that its host has not answered: for each writer, a run of
  * consecutive numbers. Most are answered long before the book is flushed, and never reach the
  * store.
+ *
+ * <p>A delta leaves when it appears in the history, which may yet fail its check. So each writer's
+ * last link is kept, by which {@link OwnDeltas} can tell the real ones there and put them back.
  */
 public final class Outbox {
   private final String conversation;
   private final Map<WriterId, Lane> lanes = new LinkedHashMap<>();
   private final List<byte[]> answeredRows = new ArrayList<>();
+
+  /** For {@link Keys#LINK}. Computed when the book is flushed, not for each keystroke. */
+  private final Map<WriterId, Supplier<ByteString>> links = new LinkedHashMap<>();
+
   private long bytes;
 
   private static final class Lane {
@@ -75,9 +85,43 @@ public final class Outbox {
     bytes += delta.bytes().size();
   }
 
-  /** The history now holds the writer's deltas up to this number. */
-  void saved(WriterId writer, long number) {
-    remove(writer, true, delta -> delta.number() <= number);
+  /** Returns a delta that has left, as its writer's first. */
+  void putBack(Delta delta) {
+    Lane lane = lanes.computeIfAbsent(delta.writer(), _ -> new Lane());
+    lane.deltas.addFirst(delta);
+    lane.storedNumber = 0;
+    bytes += delta.bytes().size();
+  }
+
+  /**
+   * The history now holds this delta. If it takes the place of another that is held, the writer's
+   * run no longer fits, and is removed and returned.
+   */
+  List<Delta> saved(Delta entered) {
+    Lane lane = lanes.get(entered.writer());
+    if (lane == null || entered.number() < lane.deltas.getFirst().number()) {
+      return List.of();
+    }
+    Delta first = lane.deltas.getFirst();
+    if (!first.equals(entered)) {
+      return refused(entered.writer(), first.number());
+    }
+    remove(entered.writer(), true, delta -> delta.number() == first.number());
+    return List.of();
+  }
+
+  /** Whether this is the delta that comes just before its writer's run, or that ended it. */
+  boolean leftLast(Store store, Delta delta) {
+    Lane lane = lanes.get(delta.writer());
+    if (lane != null) {
+      return OwnDeltas.follows(lane.deltas.getFirst(), delta);
+    }
+    Supplier<ByteString> link = links.get(delta.writer());
+    return Arrays.equals(
+        delta.link().toByteArray(),
+        link != null
+            ? link.get().toByteArray()
+            : store.get(Keys.LINK.of(conversation, delta.writer())));
   }
 
   /** Removes and returns the writer's deltas from this number on. */
@@ -100,6 +144,9 @@ public final class Outbox {
   void flush(Store.Batch batch) {
     answeredRows.forEach(batch::delete);
     answeredRows.clear();
+    links.forEach(
+        (writer, link) -> batch.put(Keys.LINK.of(conversation, writer), link.get().toByteArray()));
+    links.clear();
     for (Lane lane : lanes.values()) {
       for (Delta delta : lane.deltas.reversed()) {
         if (delta.number() <= lane.storedNumber) {
@@ -128,6 +175,8 @@ public final class Outbox {
     }
     if (deltas.isEmpty()) {
       lanes.remove(writer);
+      Delta last = removed.getLast();
+      links.put(writer, fromFront ? last::link : last::previous);
     }
     return removed;
   }

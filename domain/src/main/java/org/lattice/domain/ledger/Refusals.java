@@ -43,7 +43,7 @@ public final class Refusals {
         new Store.Batch().put(Keys.REFUSAL.of(book.id(), writer(refusal)), refusal.toByteArray()));
   }
 
-  void keepText(Refusal refusal, Delta delta, long timeMillis) {
+  void keepText(Book book, Delta delta, String reason, long timeMillis) {
     StringBuilder text = new StringBuilder();
     for (Op op : delta.ops()) {
       if (op instanceof Op.Edit edit) {
@@ -59,15 +59,14 @@ public final class Refusals {
     }
     KeptRow row =
         KeptRow.newBuilder()
-            .setConversation(refusal.getConversation())
-            .setWriter(refusal.getWriter())
-            .setReason(refusal.getReason())
+            .setConversation(book.id())
+            .setWriter(delta.writer().id())
+            .setReason(reason)
             .setText(text.toString())
             .setTimeMs(timeMillis)
             .build();
     byte[] key =
-        Keys.KEPT.of(
-            refusal.getAuthor(), refusal.getConversation(), refusal.getWriter(), delta.number());
+        Keys.KEPT.of(delta.writer().author(), book.id(), delta.writer().id(), delta.number());
     store.write(new Store.Batch().put(key, row.toByteArray()));
   }
 }

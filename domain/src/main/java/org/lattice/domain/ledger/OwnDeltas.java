@@ -1,0 +1,75 @@
+package org.lattice.domain.ledger;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LedgerProto.Hold;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+
+/**
+ * Finds this domain's deltas in followed history that may not have been checked. The host could
+ * have made up anything there, so a delta counts only if its writer's chain leads back to it from
+ * one that came from a client.
+ */
+final class OwnDeltas {
+  private OwnDeltas() {}
+
+  /** Whether a delta continues what the history holds of its writer. */
+  static boolean continues(Ledger ledger, Book book, Hold hold, Delta delta) {
+    long number = hold.getSeenNumber();
+    Delta last = null;
+    for (long seen = hold.getSeenVersion(); seen < book.version; ) {
+      Segment segment = ledger.histories().after(book, seen);
+      for (Version version : segment.versionsAfter(seen)) {
+        if (version.writer().equals(delta.writer())) {
+          Delta next = version.entry().delta();
+          if (next.number() != ++number || (last != null && !follows(next, last))) {
+            return false;
+          }
+          last = next;
+        }
+      }
+      seen = segment.end();
+    }
+    return last == null ? delta.number() == number + 1 : follows(delta, last);
+  }
+
+  /** The deltas that a cut after this version would lose: each writer's, newest first. */
+  static List<Delta> lostByCut(Ledger ledger, Book book, long cut) {
+    Map<WriterId, Deque<Delta>> runs = new LinkedHashMap<>();
+    long oldestBase = cut;
+    for (long end = book.version; end > oldestBase; ) {
+      Segment segment = ledger.histories().after(book, end - 1);
+      for (Version version : segment.versions().reversed()) {
+        if (!Names.domainOf(version.writer().author()).equals(ledger.domain())) {
+          continue;
+        }
+        Delta delta = version.entry().delta();
+        Deque<Delta> run = runs.get(delta.writer());
+        if (version.number() <= cut) {
+          // It stays saved, and what was found after the cut was only a replay of it.
+          while (run != null && !run.isEmpty() && run.getLast().number() <= delta.number()) {
+            run.removeLast();
+          }
+        } else if (run != null
+            ? follows(run.getLast(), delta)
+            : book.outbox.leftLast(ledger.store(), delta)) {
+          runs.computeIfAbsent(delta.writer(), _ -> new ArrayDeque<>()).add(delta);
+          oldestBase = Math.clamp(delta.baseVersion(), 0, oldestBase);
+        }
+      }
+      end = segment.after();
+    }
+    return runs.values().stream().flatMap(Deque::stream).toList();
+  }
+
+  static boolean follows(Delta delta, Delta earlier) {
+    return delta.number() == earlier.number() + 1 && delta.previous().equals(earlier.link());
+  }
+}
