@@ -58,6 +58,19 @@ machine inflates the measurement, and the simulation has no processor time with 
 Instead, each request that is rare between honest domains draws on one allowance for its link. The
 price is that a member can still slow a node with valid, costly work.
 
+**Held deltas are put back at a cut.** The outbox is cleared on unchecked history, so a block that
+failed later took held edits with it: five scripted stories each lost some. We weighed three cures.
+
+| Cure | Why or why not |
+|---|---|
+| Check a segment in full before logging it, if it answers the outbox | That is every keystroke's answer. The leader would load the document and verify signatures that the writer's node checks anyway. |
+| Keep answered deltas until some node has checked them | That is logged only when a conversation closes, so nearly every keystroke would become a stored row. |
+| Take the deltas back out of the history that is cut | Chosen. It costs one 16-byte row for each writer when a conversation is flushed. |
+
+The first form of the third idea was unsafe: a bad block can hold forgeries in our users' names, and we
+would have signed them. Hence the row, which is the link of the writer's last real delta. Only what
+chains back from it returns. None of the three was timed.
+
 **The audit is the follower's code.** `lattice verify` calls the same signature, key and replay checks,
 so the two cannot drift apart. It is therefore no independent check of them.
 

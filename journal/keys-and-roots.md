@@ -10,6 +10,11 @@ authority. An operator should have few files to carry, and a mistake in one must
 - **A root for each domain, scoped by whoever trusts it.** X.509 name constraints are set by the
   issuer, which is the party we guard against. So `trusted.pem` says what each root may name. Relays
   are scoped apart; otherwise any trusted domain could issue itself a relay certificate.
+- **The root has name constraints too, for its owner's browsers.** Without them, Chromium 156 and
+  OpenSSL 3.0 accepted our root's certificates for `bank.example` and `127.0.0.1`. With them both
+  refuse, and still accept the domain's own names. Only telling people not to import the root would
+  leave an intranet without a way in. A host outside the constraints gets a warning, not a refusal:
+  the JDK ignores an anchor's constraints, so such a certificate still serves siblings and tools.
 - **The chain is checked once, and time is judged later.** The JDK's validator runs at the
   certificate's own start date, and the result is kept as an expiry and a revocation time. A
   repeated hello then costs 0.8 µs, against about 3 ms for the first in a cold JVM.
