@@ -1,5 +1,7 @@
 package org.lattice.replication;
 
+import org.lattice.replication.log.NodeState;
+
 /**
  * The log that a domain's nodes share. An entry is applied only once a majority has it on disk.
  *
@@ -46,7 +48,12 @@ public interface ReplicatedLog {
    *     majority; it stays true through an ordinary election
    * @param state a few words for operators, such as "rebuilding: 1.2 of 3.0 GB"
    */
-  record Status(long term, int leader, boolean leading, boolean serving, String state) {}
+  record Status(long term, int leader, boolean leading, boolean serving, String state) {
+    /** How many restores and overrides came before this term. Each may have lost entries. */
+    public int era() {
+      return NodeState.eraOf(Math.toIntExact(term));
+    }
+  }
 
   /** Called on the loop, never from inside a call to the log. */
   interface StateMachine {

@@ -2,6 +2,9 @@ package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
@@ -9,6 +12,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Library;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
 
 /** The decisions that only an operator may take. */
 public final class Operator {
@@ -38,12 +42,19 @@ public final class Operator {
   }
 
   /**
-   * Takes edits again without waiting for the peers that have not reported since a restore. If one
-   * of them holds newer history, it will see a fork and stop that conversation.
+   * Takes edits again without waiting for the domains that have not reported since a restore. They
+   * become peers, so that they are called until they hear of the new epoch. One that holds newer
+   * history then stops that conversation.
    */
   public CompletableFuture<Void> overrideRecovery() {
     return domain.call(
-        live -> live.leadership().request(Stored.write(Stored.delete(Keys.RECOVERY.of()))));
+        live -> {
+          List<Row> rows = new ArrayList<>(List.of(Stored.delete(Keys.RECOVERY.of())));
+          for (String silent : live.ledger().unreported()) {
+            rows.add(Stored.put(Keys.PEER.of(silent), ByteString.EMPTY));
+          }
+          return live.leadership().request(Stored.write(rows));
+        });
   }
 
   /** Follows a stopped conversation again. It stops again if the host's history still conflicts. */

@@ -105,6 +105,17 @@ public final class Fetcher {
     }
   }
 
+  /** Asks, in no hurry, whether the host still has our history. {@code asking} gets the lack. */
+  void recheck(Book book, Consumer<Lack> asking) {
+    if (!book.forked() && book.version() > 0) {
+      Lack lack = lack(book);
+      lack.inquiry = true;
+      lack.recorded |= book.stop() != null;
+      pull(lack);
+      asking.accept(lack);
+    }
+  }
+
   public void appended(Book book) {
     Lack lack = lacks.get(book.id());
     if (lack != null) {
@@ -367,8 +378,10 @@ public final class Fetcher {
       }
       lack.target = Math.max(lack.target, head.getVersion());
       if (outcome.inquiry()) {
-        lack.inquiry = false;
-        reached.accept(head);
+        lack.inquiry = !agrees(outcome, head);
+        if (lack.urgent) {
+          reached.accept(head);
+        }
       }
     }
     if (head != null && lack.stalled() && lack.proposed == outcome.proposedAsked()) {
@@ -379,7 +392,7 @@ public final class Fetcher {
         retryLater(lack);
       }
     }
-    if (head != null && lack.recorded && lack.held >= lack.target) {
+    if (head != null && lack.recorded && !lack.inquiry && lack.held >= lack.target) {
       // The host no longer claims what was wrong.
       office
           .rounds()
@@ -389,6 +402,25 @@ public final class Fetcher {
       pull(lack);
     }
     closeIfSatisfied(lack);
+  }
+
+  /** Whether the host still has what we held when we asked. If not, it is asked again later. */
+  private boolean agrees(Pulls.Outcome outcome, Head head) {
+    Lack lack = outcome.lack();
+    Book book = office.book(lack.conversation);
+    long version = head.getVersion();
+    lack.disputed = forks.contradicts(book, head) ? version : 0;
+    if (lack.disputed > 0) {
+      fail(lack, host + " has another history up to version " + version);
+    } else if (version >= Math.min(outcome.proposedAsked(), book.version())) {
+      return true;
+    } else if (outcome.recovering()) {
+      lack.failures++;
+      retryLater(lack);
+    } else {
+      fail(lack, host + " has lost the versions after " + version);
+    }
+    return false;
   }
 
   private void dropBeyond(Lack lack, long version) {

@@ -11,6 +11,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Signatures;
+import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.SignedHead;
 import org.lattice.trust.Signer;
 
@@ -29,6 +30,14 @@ final class Forks {
 
   Forks(Office office) {
     this.office = office;
+  }
+
+  /** Whether the head names a version that we hold, with another hash. */
+  boolean contradicts(Book book, Head head) {
+    return !head.getHash().isEmpty()
+        && head.getVersion() > 0
+        && head.getVersion() <= book.version()
+        && !office.ledger().histories().hashAt(book, head.getVersion()).equals(head.getHash());
   }
 
   /** Returns false if the host did not sign the head. {@code proven} may run later. */

@@ -31,6 +31,9 @@ final class Lack {
   /** The peer must be asked for its head, even if nothing is known to be missing. */
   boolean inquiry;
 
+  /** A version for which the host has another hash, or 0. Its signed segment is the evidence. */
+  long disputed;
+
   /** A pull or a timer will look at it again. */
   boolean pulling;
 
@@ -70,11 +73,14 @@ final class Lack {
   /** What must be asked for: the holes between the segments that have arrived, then the rest. */
   List<Range> ranges() {
     List<Range> ranges = new ArrayList<>(1);
+    if (disputed > 0) {
+      ranges.add(range(disputed - 1, disputed));
+    }
     long have = proposed;
     for (Arrival arrival : arrived.values()) {
       if (arrival.segment().after() > have) {
         ranges.add(range(have, arrival.segment().after()));
-        if (ranges.size() == MOST_RANGES) {
+        if (ranges.size() >= MOST_RANGES) {
           return ranges;
         }
       }
@@ -100,6 +106,7 @@ final class Lack {
         .setConversation(conversation)
         .setAfter(after)
         .setThrough(through)
+        .setWantsHash(inquiry)
         .build();
   }
 }

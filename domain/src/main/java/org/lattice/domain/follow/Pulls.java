@@ -52,6 +52,7 @@ final class Pulls {
    * How a request ended for one conversation, beside how that stood when it was asked for.
    *
    * @param head null if the answer was lost, or stopped short of it
+   * @param recovering whether a low head may only mean that a restored host has not caught up yet
    * @param problem why a segment of the answer could not be read
    */
   record Outcome(
@@ -60,6 +61,7 @@ final class Pulls {
       long targetAsked,
       boolean inquiry,
       @Nullable Head head,
+      boolean recovering,
       @Nullable String problem) {}
 
   private static final class Request {
@@ -195,7 +197,8 @@ final class Pulls {
       if (!ranges.isEmpty()) {
         lack.pulling = true;
         pull.addAllRanges(ranges);
-        request.asked.add(new Outcome(lack, lack.proposed, lack.target, lack.inquiry, null, null));
+        request.asked.add(
+            new Outcome(lack, lack.proposed, lack.target, lack.inquiry, null, false, null));
       }
     }
     if (!request.asked.isEmpty()) {
@@ -222,6 +225,7 @@ final class Pulls {
               asked.targetAsked(),
               asked.inquiry(),
               heads.get(lack.conversation),
+              request.last != null && request.last.getRecovering(),
               request.problem));
       // The cursor cannot pass it, so it goes before those that were listed later.
       if (ordinary.contains(lack)) {

@@ -6,8 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -24,7 +22,7 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 /**
  * After a restore from backup, gets this domain's newer history back from its followers. They hold
  * it under our own signatures, so they can withhold it but not change it. No conversation takes
- * edits until every peer has reported, so no version is given out twice.
+ * edits until every trusted domain has reported, so no version is given out twice.
  */
 public final class Recovery implements Ledger.Listener {
   private static final long LOOK_NANOS = 100 * MILLI;
@@ -35,7 +33,6 @@ public final class Recovery implements Ledger.Listener {
   private final Holding holding;
   private final Alarm look;
   private final Map<String, Witness> witnesses = new LinkedHashMap<>();
-  private final Set<String> reported = new TreeSet<>();
   private boolean active;
 
   /** One follower's report: its list, page by page, and the history that the list shows we lack. */
@@ -63,23 +60,19 @@ public final class Recovery implements Ledger.Listener {
     this.links = links;
     this.holding = holding;
     this.look = new Alarm(office.loop(), this::look);
-    this.active = office.ledger().store().get(Keys.RECOVERY.of()) != null;
+    this.active = office.ledger().isRecovering();
     if (active) {
-      reported.addAll(Stored.names(office.ledger().store(), Keys.RECOVERY.of()));
-      reported.add(office.ledger().domain());
       look.after(0);
     }
   }
 
-  /** Any peer may have joined any conversation since the backup, so each waits for them all. */
+  /** Any domain may have joined any conversation since the backup, so each waits for them all. */
   public boolean takesEdits() {
     return !active;
   }
 
   public List<String> unreported() {
-    return active
-        ? office.ledger().peers().stream().filter(peer -> !reported.contains(peer)).toList()
-        : List.of();
+    return active ? office.ledger().unreported() : List.of();
   }
 
   public void receive(Link link, Packet packet) {
@@ -127,7 +120,7 @@ public final class Recovery implements Ledger.Listener {
   /** The recovery ends when its row goes, whether we or an operator deleted it. */
   @Override
   public void applied(Command command) {
-    if (active && office.ledger().store().get(Keys.RECOVERY.of()) == null) {
+    if (active && !office.ledger().isRecovering()) {
       active = false;
       witnesses.values().forEach(this::dismiss);
       witnesses.clear();
@@ -144,11 +137,7 @@ public final class Recovery implements Ledger.Listener {
       witness.askForMore();
       if (witness.listed && witness.fetcher.missing() == 0 && !witness.logged) {
         witness.logged = true;
-        office
-            .rounds()
-            .add(
-                Stored.write(Stored.put(Keys.RECOVERY.of(peer), ByteString.EMPTY)),
-                () -> reported.add(peer));
+        office.rounds().add(Stored.write(Stored.put(Keys.RECOVERY.of(peer), ByteString.EMPTY)));
       }
     }
     if (unreported.isEmpty()) {

@@ -7,6 +7,7 @@ import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.link.Bulk;
 import org.lattice.domain.link.Link;
+import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.History;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Pull;
@@ -79,10 +80,7 @@ public final class PullAnswer implements Bulk.Job {
     long readable = readable(book, link.peer());
     if (after < 0) {
       after = asked.getAfter();
-      last.addHeadsBuilder().setConversation(book.id()).setVersion(readable);
-      if (readable == 0) {
-        link.blame("asked for history that it may not read");
-      }
+      addHead(asked, book, readable);
     }
     long through = asked.getThrough() > 0 ? Math.min(asked.getThrough(), readable) : readable;
     int bytes = 0;
@@ -98,5 +96,17 @@ public final class PullAnswer implements Bulk.Job {
       after = -1;
     }
     return bytes;
+  }
+
+  private void addHead(Range asked, Book book, long readable) {
+    Head.Builder head = last.addHeadsBuilder().setConversation(book.id()).setVersion(readable);
+    if (readable < asked.getAfter() && office.ledger().isRecovering()) {
+      last.setRecovering(true);
+    } else if (readable == 0) {
+      link.blame("asked for history that it may not read");
+    }
+    if (readable > 0 && asked.getWantsHash()) {
+      head.setHash(office.ledger().histories().hashAt(book, readable));
+    }
   }
 }

@@ -87,7 +87,9 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     Admissions admissions = new Admissions(ledger.signers(), parts.keyring(), rounds);
     Chores chores = new Chores(scope, CHORE_SHARE);
     Signing signing = new Signing(scope, ledger.signers(), rounds);
-    this.office = new Office(scope, ledger, rounds, signing, admissions, chores, epoch(rounds));
+    // An operator's override may lose history as a restore does, and followers must hear of it.
+    long epoch = epoch(rounds) + parts.log().status().era();
+    this.office = new Office(scope, ledger, rounds, signing, admissions, chores, epoch);
     this.links = new Links(scope, relay, parts.keyring(), chores, this);
     this.holding = new Holding(office);
     this.recovery = new Recovery(office, links, holding);
@@ -321,8 +323,9 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   /** Calls peers that are newly trusted, and forgets silent domains that we share nothing with. */
   private void sweep() {
     ledger.peers().forEach(this::host);
+    List<String> awaited = recovery.unreported();
     for (Link link : List.copyOf(links.all())) {
-      if (link.lost() && !ledger.isPeer(link.peer())) {
+      if (link.lost() && !ledger.isPeer(link.peer()) && !awaited.contains(link.peer())) {
         Host host = hosts.remove(link.peer());
         if (host != null) {
           host.tracker().close();

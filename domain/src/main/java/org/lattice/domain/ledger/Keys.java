@@ -23,7 +23,7 @@ public enum Keys {
   CHANGE('c'),
   /** Conversation: this node's checked document, at some version of the stored history. */
   DOCUMENT('d'),
-  /** No parts: a Position that gives this domain's epoch. */
+  /** No parts: a Position whose epoch, plus the log's era, is this domain's epoch. */
   EPOCH('e'),
   /** Host: the Position up to which we hold its changes. */
   CURSOR('f'),

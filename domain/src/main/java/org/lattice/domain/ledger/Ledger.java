@@ -169,6 +169,25 @@ public final class Ledger {
     return trust.domains().contains(other);
   }
 
+  /** Whether the domain was restored from a backup, and its conversations take no edits yet. */
+  public boolean isRecovering() {
+    return store.get(Keys.RECOVERY.of()) != null;
+  }
+
+  /**
+   * The domains whose report a recovery lacks, in order. A backup cannot know whom the domain met
+   * later, so every trusted one counts.
+   */
+  public List<String> unreported() {
+    if (!isRecovering()) {
+      return List.of();
+    }
+    Set<String> awaited = new TreeSet<>(trust.domains());
+    awaited.remove(domain);
+    Stored.names(store, Keys.RECOVERY.of()).forEach(awaited::remove);
+    return List.copyOf(awaited);
+  }
+
   public Set<Book> booksWithOutbox() {
     return outboxes.keySet();
   }

@@ -76,12 +76,20 @@ final class Crowd {
     largePaste = dice.oneIn(12) ? dice.scaled(20_000, 600_000) : 0;
   }
 
-  /** Each domain hosts one conversation with everyone in it, so that all have met. */
+  /**
+   * Each domain hosts one conversation. In most runs everyone is in it. In the rest the domains
+   * first meet through invitations, which the first backups know nothing of.
+   */
   void gather() {
+    boolean strangers = dice.oneIn(4);
     for (SimulatedDomain domain : world.domains()) {
       String id = domain.name() + "/all";
       conversations.add(id);
-      devices.get(addresses.indexOf("ann@" + domain.name())).create(id, addresses);
+      List<String> members =
+          addresses.stream()
+              .filter(address -> !strangers || Names.domainOf(address).equals(domain.name()))
+              .toList();
+      devices.get(addresses.indexOf("ann@" + domain.name())).create(id, members);
       world.federation().await(id + " exists", () -> world.checker().history(id).head() > 0);
     }
     devices.forEach(device -> device.open(dice.pick(conversations)));

@@ -83,6 +83,26 @@ class RestoredHostTest extends Story {
   }
 
   @Test
+  void editsWaitForADomainThatWasFirstMetAfterTheBackup() {
+    ByteString backup = backUp(host);
+    federation.linkDown(B);
+    alice.edit(edit -> edit.setParticipant(CAROL, Role.EDITOR));
+    type(alice, "tail");
+    federation.await("only c.test has it", () -> checker.history(PAD).stored(C) == 2);
+    federation.linkDown(C);
+    host.restore(backup, 3);
+    federation.heal(B);
+
+    type(bob, "early");
+    federation.runFor(Duration.ofMinutes(3));
+    assertThat(bob.saveState()).isEqualTo(SaveState.HELD);
+    assertThat(host.leader().domain().inspector().status().unreported()).containsExactly(C);
+
+    federation.heal(C);
+    awaitText(bob, ">earlytail");
+  }
+
+  @Test
   void aConversationCreatedAfterTheBackupComesBack() {
     ByteString backup = backUp(host);
     OpenConversation newer = federation.user(ALICE).create("newer", "new", List.of(BOB));
