@@ -58,6 +58,8 @@ export class Connection {
   private activeAt = performance.now();
   /** Waiting only to let busier clients reconnect first. */
   private givingWay = false;
+  /** The idle stand at the back of a node's queue, and leaving it would waste the node's work. */
+  private queueMs = 0;
   private open = false;
   private failures = 0;
   private silenceMs = WELCOME_TIMEOUT_MS;
@@ -102,9 +104,7 @@ export class Connection {
   private connect(socket = this.dial(this.nodes[0])): void {
     this.socket = socket;
     this.givingWay = false;
-    // The idle stand at the back of the node's queue, and leaving it would waste the node's work.
-    const queueMs = this.failures === 1 ? this.idleMs() / IDLE_PER_PATIENCE : 0;
-    this.silenceMs = WELCOME_TIMEOUT_MS + queueMs;
+    this.silenceMs = WELCOME_TIMEOUT_MS + this.queueMs;
     this.awaitFrame();
   }
 
@@ -196,6 +196,9 @@ export class Connection {
   private fail(dropped = false): void {
     this.nodes = [...this.nodes.slice(1), ...this.nodes.slice(0, 1)];
     const rounds = Math.floor(++this.failures / this.nodes.length);
+    if (this.state === "connected") {
+      this.queueMs = dropped || this.spare ? this.idleMs() / IDLE_PER_PATIENCE : 0;
+    }
     const givingWay = dropped && rounds === 0 && this.state === "connected";
     const turnMs = givingWay ? Math.floor(this.idleMs() / IDLE_PER_TURN) : 0;
     const waitMs =

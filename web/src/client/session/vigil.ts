@@ -1,8 +1,9 @@
 const DOUBT_MEMORY_MS = 20_000;
-const MAX_DOUBLINGS = 3;
+const DOUBT_MS = 600;
+const MAX_DOUBTS = 5;
 
 /**
- * Holds a node to the promises in its frames. Each doubt doubles the allowance for a while, so a
+ * Holds a node to the promises in its frames. Each doubt lengthens the allowance for a while, so a
  * busy node or a poor network causes few.
  */
 export class Vigil {
@@ -32,12 +33,12 @@ export class Vigil {
   }
 
   private expect(promisedMs: number): void {
-    const allowedMs = promisedMs * 2 ** this.doubts;
-    if (allowedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
+    const allowedMs = promisedMs + this.doubts * DOUBT_MS;
+    if (promisedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
     clearTimeout(this.timer);
     this.dueAt = performance.now() + allowedMs;
     this.timer = setTimeout(() => {
-      this.doubts = Math.min(this.doubts + 1, MAX_DOUBLINGS);
+      this.doubts = Math.min(this.doubts + 1, MAX_DOUBTS);
       this.doubtedAt = performance.now();
       this.overdue();
     }, allowedMs);

@@ -139,7 +139,11 @@ final class Connection {
   private void fail(String reason) {
     long now = loop.nanos();
     boolean stable = attempt != null && attempt.welcomed && now - attempt.welcomedAt > STABLE_NANOS;
-    if (stable) {
+    // Silence ends at another moment for each client, but a node drops all of them at once.
+    boolean inCrowd = stable && vigil.untilSilent(now) > 0;
+    if (inCrowd) {
+      redial.lost(now - activeAt);
+    } else if (stable) {
       redial.reset();
     }
     Attempt next = spare;
@@ -149,8 +153,7 @@ final class Connection {
     if (next != null) {
       await(next);
     } else {
-      // Silence ends at another moment for each client, but a node drops all of them at once.
-      givingWay = stable && vigil.untilSilent(now) > 0;
+      givingWay = inCrowd;
       setTimer(givingWay ? Redial.turnNanos(now - activeAt, loop.random()) : waitNanos, this::dial);
     }
     listener.disconnected(reason);
@@ -167,7 +170,7 @@ final class Connection {
   private void await(Attempt next) {
     attempt = next;
     setTimer(
-        redial.handshakeNanos(loop.nanos() - activeAt),
+        redial.handshakeNanos(),
         () -> {
           redial.timedOut();
           fail("the node did not answer");

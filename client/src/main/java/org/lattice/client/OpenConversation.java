@@ -343,7 +343,9 @@ public final class OpenConversation {
 
   private void closed(Closed.Cause cause) {
     end();
-    listener.closed(cause);
+    // A reload after a refusal does not tell the server that we once had it.
+    boolean removed = cause == Closed.Cause.NOT_FOUND && version > 0;
+    listener.closed(removed ? Closed.Cause.REMOVED : cause);
   }
 
   private void end() {

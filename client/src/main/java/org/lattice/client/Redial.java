@@ -22,6 +22,7 @@ final class Redial {
 
   private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
   private static final long LONG_IDLE_NANOS = TimeUnit.SECONDS.toNanos(50);
+  private static final long LEAST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
   private static final int IDLE_PER_TURN = 100;
   private static final int IDLE_PER_PATIENCE = 5;
   private static final int MAX_LEARNED_NODES = 64;
@@ -30,6 +31,7 @@ final class Redial {
   private int index;
   private int failures;
   private int timeouts;
+  private long queueNanos;
 
   Redial(List<URI> nodes) {
     checkArgument(!nodes.isEmpty(), "a client needs the URL of at least one node");
@@ -48,17 +50,21 @@ final class Redial {
   }
 
   /**
-   * How long to wait after losing a node. All its clients lose it at once, and the next node takes
-   * them as they come, so those that have been idle longest go last.
+   * How long to wait after a node has dropped this client. It may have dropped them all, and the
+   * next takes them as they come, so those that have been idle longest go last.
    */
   static long turnNanos(long idleNanos, RandomGenerator random) {
     long nanos = Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_TURN;
     return nanos / 2 + random.nextLong(nanos / 2 + 1);
   }
 
-  /** The idle stand at the back of that queue, and leaving it would waste the node's work. */
-  long handshakeNanos(long idleNanos) {
-    long queueNanos = failures == 1 ? Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_PATIENCE : 0;
+  /** A working connection was lost. Leaving the next node's queue would waste its work. */
+  void lost(long idleNanos) {
+    reset();
+    queueNanos = Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_PATIENCE + LEAST_QUEUE_NANOS;
+  }
+
+  long handshakeNanos() {
     int doublings = Math.min(timeouts / nodes.size(), MAX_HANDSHAKE_DOUBLINGS);
     return (FIRST_HANDSHAKE_NANOS << doublings) + queueNanos;
   }
@@ -71,6 +77,7 @@ final class Redial {
   void reset() {
     failures = 0;
     timeouts = 0;
+    queueNanos = 0;
   }
 
   /** Moves on to the next node, and returns how long to wait before trying it. */

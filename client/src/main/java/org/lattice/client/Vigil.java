@@ -7,12 +7,13 @@ import org.lattice.protocol.proto.ClientProto.Welcome;
 
 /**
  * Holds a node to its promises. One that is <i>overdue</i> is worth trying another for. One that is
- * <i>silent</i> has failed. Each doubt doubles the allowance for a while, so a busy node or a poor
- * network causes few.
+ * <i>silent</i> has failed. Each doubt lengthens the allowance for a while, so a busy node or a
+ * poor network causes few.
  */
 final class Vigil {
   private static final long DOUBT_MEMORY_NANOS = SECONDS.toNanos(20);
-  private static final int MAX_DOUBLINGS = 3;
+  private static final long DOUBT_NANOS = MILLISECONDS.toNanos(600);
+  private static final int MAX_DOUBTS = 5;
 
   private long silenceNanos;
   private long answerNanos;
@@ -42,19 +43,21 @@ final class Vigil {
   }
 
   void submitted(long now) {
-    if (answerNanos > 0 && (answerNanos << doubts) < untilOverdue(now)) {
+    if (answerNanos > 0 && answerNanos + doubts * DOUBT_NANOS < untilOverdue(now)) {
       promisedAt = now;
       promiseNanos = answerNanos;
     }
   }
 
   void doubted(long now) {
-    doubts = Math.min(doubts + 1, MAX_DOUBLINGS);
+    doubts = Math.min(doubts + 1, MAX_DOUBTS);
     doubtedAt = now;
   }
 
   long untilOverdue(long now) {
-    return promiseNanos == 0 ? Long.MAX_VALUE : promisedAt + (promiseNanos << doubts) - now;
+    return promiseNanos == 0
+        ? Long.MAX_VALUE
+        : promisedAt + promiseNanos + doubts * DOUBT_NANOS - now;
   }
 
   long untilSilent(long now) {

@@ -105,7 +105,7 @@ class SavingTest {
     bob.client.connect();
     world.settle();
 
-    assertThat(bob.events).containsExactly("closed NOT_FOUND", "refused not_participant");
+    assertThat(bob.events).containsExactly("closed REMOVED", "refused not_participant");
     assertThat(bob.refused.getFirst().text()).isEqualTo("my last words");
     assertThat(bob.text()).isEqualTo("my last words");
     assertThat(bob.conversation.saveState()).isNotEqualTo(SaveState.SAVED);

@@ -36,6 +36,7 @@ class FailoverTest extends Story {
     awaitSaved(startPad(BOB, CAROL));
     OpenConversation bob = onLeader(BOB, B).open(PAD);
     OpenConversation carol = onLeader(CAROL, C).open(PAD);
+    federation.runFor(ofSeconds(30));
     longestWait(bob, carol, 60);
 
     SimulatedNode leader = federation.domain(domain).leader();

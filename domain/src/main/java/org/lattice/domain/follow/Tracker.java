@@ -49,6 +49,10 @@ public final class Tracker {
   private long epoch;
   private long heard;
   private boolean listing;
+
+  /** An earlier leader's position is probably behind, so there is no need to wait for a hole. */
+  private boolean inherited;
+
   private @Nullable Position checkpoint;
   private long checkpointNanos;
 
@@ -70,6 +74,7 @@ public final class Tracker {
         row == null ? Position.getDefaultInstance() : Stored.parse(Position.parser(), row);
     this.epoch = stored.getEpoch();
     this.heard = stored.getIndex();
+    this.inherited = row != null;
     this.checkpointNanos = office.loop().nanos() - CHECKPOINT_NANOS;
   }
 
@@ -120,6 +125,10 @@ public final class Tracker {
 
   public void back() {
     question.askAgain();
+    if (inherited) {
+      inherited = false;
+      ask();
+    }
   }
 
   /**

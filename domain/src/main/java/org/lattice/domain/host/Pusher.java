@@ -31,8 +31,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * Sends committed entries to their conversations' members: one signature for each round, and one
  * frame for each peer.
  *
- * <p>Nothing is queued or sent again. Each push says which stretch of the log it covers, and the
- * last position is repeated until the peer confirms it. A peer that sees a hole asks what changed.
+ * <p>Once a peer is met, nothing is queued or sent again. Each push says which stretch of the log
+ * it covers, and the last position is repeated until the peer confirms it. A peer that sees a hole
+ * asks what changed.
  */
 public final class Pusher implements Ledger.Listener, Signing.Batch {
   /** Past these sizes a change is only announced, and its members pull it at a safe pace. */
@@ -40,6 +41,7 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
 
   private static final int FRAME_BYTES = 128 << 10;
   private static final int REPEATED_BYTES = 4 << 10;
+  private static final int EARLY_BYTES = 256 << 10;
   private static final long LONGEST_REPEAT_NANOS = 10 * SECOND;
 
   private final Office office;
@@ -66,6 +68,11 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
     @Nullable Push last;
     Push.@Nullable Builder next;
     int nextBytes;
+
+    /** A new leader's pushes, until the peer answers its greeting. Pulling them would cost more. */
+    final List<Push> early = new ArrayList<>(0);
+
+    int earlyBytes;
 
     Feed(Link link) {
       this.link = link;
@@ -95,6 +102,11 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
         link.out().setPush(push);
         link.flush();
         repeat.after(Nanos.backoff(link.timeoutNanos(), 2 * repeats, LONGEST_REPEAT_NANOS));
+      } else if (link.lost()) {
+        early.clear();
+      } else if (earlyBytes < EARLY_BYTES) {
+        early.add(push);
+        earlyBytes += push.getSerializedSize();
       }
       link.expectReply();
     }
@@ -131,6 +143,10 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
     Feed feed = feed(link.peer());
     feed.confirmedIndex = -1;
     feed.repeats = 0;
+    List<Push> early = List.copyOf(feed.early);
+    feed.early.clear();
+    feed.earlyBytes = EARLY_BYTES;
+    early.forEach(feed::transmit);
     feed.last = null;
     feed.announce();
   }

@@ -9,9 +9,11 @@ import org.lattice.platform.Loop;
 /**
  * Frames from the relay, handled a few milliseconds' worth at a time. One read can bring a second
  * of work, and a leader that does it all at once stops committing, and is voted out for being busy.
+ * But while frames wait, they get as much time as everything else together.
  */
 final class Arrivals {
   private static final long SLICE_NANOS = 3 * MILLI;
+  private static final long LONGEST_SLICE_NANOS = 40 * MILLI;
   private static final long MOST_BYTES = 16 << 20;
   private static final int FRAME_OVERHEAD_BYTES = 100;
 
@@ -20,6 +22,7 @@ final class Arrivals {
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
   private long bytes;
   private boolean scheduled;
+  private long scheduledNanos;
 
   @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
   private record Frame(String from, byte[] bytes, long nanos) {
@@ -51,6 +54,7 @@ final class Arrivals {
   private void schedule() {
     if (!scheduled && !frames.isEmpty()) {
       scheduled = true;
+      scheduledNanos = loop.nanos();
       loop.execute(this::slice);
     }
   }
@@ -58,7 +62,8 @@ final class Arrivals {
   private void slice() {
     scheduled = false;
     long start = loop.nanos();
-    while (!frames.isEmpty() && loop.nanos() - start < SLICE_NANOS) {
+    long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, LONGEST_SLICE_NANOS);
+    while (!frames.isEmpty() && loop.nanos() - start < slice) {
       Frame frame = frames.remove();
       bytes -= frame.weight();
       handler.accept(frame.from(), frame.bytes());

@@ -115,9 +115,13 @@ public final class Link {
     return delays.roundTripNanos();
   }
 
-  /** When to give up on an answer that takes the peer a log round or two. */
+  /**
+   * When to give up on an answer that takes the peer a log round or two. It also has to wait behind
+   * the frames that this node has yet to read.
+   */
   public long timeoutNanos() {
-    return delays.roundTripNanos() + 4 * delays.variationNanos() + 50 * MILLI;
+    long unread = Math.max(0, loop.nanos() - links.readUpToNanos());
+    return delays.roundTripNanos() + 4 * delays.variationNanos() + 50 * MILLI + unread;
   }
 
   /** How long a frame may trail one that was sent after it. */
@@ -251,9 +255,10 @@ public final class Link {
     unansweredBytes = 0;
     askedAtBytes = 0;
     silence.clear();
-    if (!reachable || (greeting && now - lastBackNanos > SHORTEST_PROBE_GAP_NANOS)) {
+    if (!reachable
+        || (greeting && links.readUpToNanos() - lastBackNanos > SHORTEST_PROBE_GAP_NANOS)) {
       reachable = true;
-      lastBackNanos = now;
+      lastBackNanos = loop.nanos();
       links.back(this);
     }
   }

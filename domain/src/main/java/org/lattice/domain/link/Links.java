@@ -31,6 +31,7 @@ public final class Links implements RelayPort.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final int MOST_STRANGERS = 1024;
   private static final long GREETING_GAP_NANOS = 50 * MILLI;
+  private static final long REPLY_NANOS = 150 * MILLI;
 
   private final String domain;
   private final Loop loop;
@@ -115,9 +116,18 @@ public final class Links implements RelayPort.Receiver {
         if (met.wantsReply()) {
           sendTwice(from, seals.hello(false));
         }
-        to(from).heard(true);
+        // A reply to a greeting that has been answered already is no reason to send all again.
+        Long greeted = greetedNanos.get(from);
+        Link link = to(from);
+        link.heard(met.wantsReply() || greeted == null || !link.cameBackAfter(greeted));
       }
-      case Opened.Stranger _ -> greet(from);
+      case Opened.Stranger _ -> {
+        // The reply to an earlier greeting may be on its way, or among the frames still unread.
+        Long greeted = greetedNanos.get(from);
+        if (greeted == null || readUpToNanos() - greeted >= REPLY_NANOS) {
+          greet(from);
+        }
+      }
       case Opened.Rejected refusal -> {
         if (known != null) {
           known.blame(refusal.reason());

@@ -16,10 +16,14 @@ import org.lattice.protocol.proto.ClientProto.ServerFrame;
  * so those who would notice a failure find it soon, and the idle stay cheap.
  */
 final class Heartbeats {
-  /** A client on a paused node must have moved to another within 5 s. */
-  static final int SILENCE_MILLIS = 3600;
-
+  static final int SILENCE_MILLIS = 12_000;
   static final int ANSWER_MILLIS = 650;
+
+  /** Up to 2,400 idle clients find a paused node within 3 s. More than that take longer. */
+  private static final long IDLE_GAP_NANOS = 2400 * MILLI;
+
+  private static final long GAP_PER_IDLE_CLIENT_NANOS = MILLI;
+  private static final long LONGEST_GAP_NANOS = 10 * SECOND;
 
   private static final long BATCH_NANOS = 50 * MILLI;
   private static final int WRITES_PER_TURN = 64;
@@ -32,10 +36,10 @@ final class Heartbeats {
   private final Alarm alarm;
   private final List<Pulse> pulses =
       List.of(
-          new Pulse(0, 400, ANSWER_MILLIS),
-          new Pulse(1, 800, 1100),
-          new Pulse(2, 1600, 2000),
-          new Pulse(3, 2400, 3000));
+          new Pulse(0, 400 * MILLI, 250 * MILLI),
+          new Pulse(1, 800 * MILLI, 300 * MILLI),
+          new Pulse(2, 1600 * MILLI, 400 * MILLI),
+          new Pulse(3, IDLE_GAP_NANOS, 600 * MILLI));
 
   /** How late heartbeats have lately been. A busy node promises less, and so keeps its clients. */
   private long latenessNanos;
@@ -46,20 +50,21 @@ final class Heartbeats {
   /** The sessions that have one gap between frames, longest without a frame first. */
   static final class Pulse {
     private final int rank;
-    private final long gapNanos;
-    private final int promiseMillis;
+    private final long slackNanos;
     private final LinkedHashSet<Session> sessions = new LinkedHashSet<>();
+    private long gapNanos;
     private ByteString promise = ByteString.EMPTY;
 
-    private Pulse(int rank, int gapMillis, int promiseMillis) {
+    private Pulse(int rank, long gapNanos, long slackNanos) {
       this.rank = rank;
-      this.gapNanos = gapMillis * MILLI;
-      this.promiseMillis = promiseMillis;
+      this.gapNanos = gapNanos;
+      this.slackNanos = slackNanos;
       allowFor(0);
     }
 
     private void allowFor(long latenessNanos) {
-      int millis = (int) Math.min(SILENCE_MILLIS, promiseMillis + 3 * latenessNanos / MILLI);
+      long nanos = gapNanos + slackNanos + 3 * latenessNanos;
+      int millis = (int) Math.min(SILENCE_MILLIS, nanos / MILLI);
       promise = ServerFrame.newBuilder().setNextMs(millis).build().toByteString();
     }
   }
@@ -124,6 +129,7 @@ final class Heartbeats {
 
   private void beat() {
     long now = loop.nanos();
+    budgetTheIdle();
     int writes = 0;
     for (Pulse pulse : pulses) {
       Pulse slower = pulses.get(Math.min(pulse.rank + 1, pulses.size() - 1));
@@ -138,6 +144,15 @@ final class Heartbeats {
         write(session, slower, now);
       }
     }
+  }
+
+  private void budgetTheIdle() {
+    Pulse idle = pulses.getLast();
+    long wanted = idle.sessions.size() * GAP_PER_IDLE_CLIENT_NANOS;
+    // It shrinks slowly, so that nobody falls due much before those ahead in the line.
+    long least = Math.max(IDLE_GAP_NANOS, idle.gapNanos - BATCH_NANOS / 4);
+    idle.gapNanos = Math.clamp(wanted, least, LONGEST_GAP_NANOS);
+    idle.allowFor(latenessNanos);
   }
 
   private void noteLateness(long nanos, long now) {

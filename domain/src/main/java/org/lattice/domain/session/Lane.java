@@ -11,6 +11,7 @@ import org.lattice.domain.ledger.Book;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.schedule.Nanos;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto.Deferred;
@@ -32,6 +33,7 @@ final class Lane {
   private static final int WINDOW_DELTAS = 1024;
   private static final int WINDOW_BYTES = 1 << 20;
   private static final long RESEND_NANOS = 500 * MILLI;
+  private static final long LONGEST_RESEND_NANOS = 4 * SECOND;
   private static final long ORPHAN_NANOS = 3 * SECOND;
   private static final int DEFER_MILLIS = 1000;
 
@@ -51,6 +53,7 @@ final class Lane {
   private long sent;
   private long held;
   private long progressNanos;
+  private int resends;
 
   /** The first pending delta is not at or before this version. */
   private long searched;
@@ -142,6 +145,7 @@ final class Lane {
     }
     long now = Math.max(saved, book.outbox().lastNumber(writer));
     if (now > known) {
+      resends = 0;
       progressNanos = views.loop().nanos();
     }
     known = now;
@@ -167,7 +171,8 @@ final class Lane {
         && view.document() != null
         && book.unchecked() == 0) {
       defer(pending.firstKey(), "the writer's earlier deltas are missing");
-    } else if (sent > known && idle > RESEND_NANOS) {
+    } else if (sent > known && idle > Nanos.backoff(RESEND_NANOS, resends, LONGEST_RESEND_NANOS)) {
+      resends++; // A leader that is only slow would be slowed further.
       progressNanos = views.loop().nanos();
       sendAgain();
     } else {

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -24,9 +23,6 @@ import org.lattice.network.Transport;
 public final class HttpServer {
   public static final int MAX_BODY_BYTES = 4 << 20;
   private static final int MAX_CONNECTIONS = 20_000;
-
-  /** Each costs a handshake. When a sibling fails, its clients queue in the kernel, in order. */
-  private static final int ACCEPTS_PER_TURN = 2;
 
   /** A client that takes no bytes for this long, heartbeats included, is gone. */
   private static final int UNACKNOWLEDGED_MILLIS = 60_000;
@@ -59,9 +55,7 @@ public final class HttpServer {
     }
     ChannelFuture bound =
         Transport.server(loop.eventLoop())
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
+            .handler(new AcceptPace(loop))
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
             // One read a turn: a client that floods us gets no more attention than one that types.
             .childOption(

@@ -52,12 +52,12 @@ final class Election {
     alarm.set(scope.random().nextLong(Timing.RETRY, 3 * Timing.RETRY));
   }
 
-  void heardFrom(int leader) {
+  void heardFrom(int leader, boolean warm) {
     campaigning = false;
     waitedForInput = false;
     elections = 0;
     long now = scope.nanos();
-    long suspicion = patience.heard(now);
+    long suspicion = patience.heard(now, warm);
     // The other follower may have heard the leader a little earlier, and so campaign sooner.
     leaseEndNanos = now + suspicion - Timing.STAGGER;
     alarm.set(suspicion + stagger(leader));

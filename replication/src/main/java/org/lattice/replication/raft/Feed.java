@@ -147,7 +147,8 @@ final class Feed {
         .setFirstIndex(log.first())
         .setEverywhereIndex(leadership.everywhereIndex())
         .setAttempt(attempt)
-        .setBacked(leadership.isBacked());
+        .setBacked(leadership.isBacked())
+        .setWarm(leadership.isWarm());
   }
 
   private void send(Append.Builder append) {

@@ -21,6 +21,7 @@ final class Leadership {
   private final Alarm heartbeat;
   private final Runnable unfit;
   private final Runnable unanswered;
+  private final long startNanos;
   private long proposedNanos;
 
   /**
@@ -31,7 +32,8 @@ final class Leadership {
     this.parts = parts;
     this.unfit = unfit;
     this.unanswered = unanswered;
-    proposedNanos = parts.scope().nanos();
+    startNanos = parts.scope().nanos();
+    proposedNanos = startNanos;
     log = parts.log();
     term = parts.core().term();
     openingIndex = log.last();
@@ -84,6 +86,10 @@ final class Leadership {
 
   boolean isBacked() {
     return silentNanos() < Timing.SUSPICION;
+  }
+
+  boolean isWarm() {
+    return parts.scope().nanos() - startNanos >= Timing.WARM_UP;
   }
 
   boolean propose(ByteString payload, long applied) {

@@ -248,7 +248,7 @@ public final class Member {
       return;
     }
     followCore();
-    election.heardFrom(leader);
+    election.heardFrom(leader, append.getWarm());
     everywhereIndex = append.getEverywhereIndex();
     if (append.getBacked()) {
       renewContact(append.getCommitIndex());

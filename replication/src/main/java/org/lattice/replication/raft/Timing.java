@@ -16,6 +16,9 @@ final class Timing {
   /** The same, at most. */
   static final long SUSPICION = MILLISECONDS.toNanos(750);
 
+  /** For how long a new leader gets all of that. */
+  static final long WARM_UP = MILLISECONDS.toNanos(25_000);
+
   /** The head start of one follower over the other, which avoids split votes. */
   static final long STAGGER = MILLISECONDS.toNanos(100);
 
