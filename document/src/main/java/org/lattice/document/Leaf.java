@@ -129,16 +129,22 @@ final class Leaf extends Node {
     if (newest <= view.base() || isUniform()) {
       return view.sees(newest, onlyWriter) ? end : size + count;
     }
-    // The inner loop of a rebase: View.sees without branches, which would be unpredictable.
-    int base = view.base();
-    int writer = view.writer();
-    for (int i = from, stop; i < (stop = Math.min(end, size)); ) {
-      for (; i < stop; i++) {
-        int other = writers[i] ^ writer;
-        end += ((base - versions[i]) & (other | -other)) >>> 31;
-      }
+    for (int at = from; at < end && at < size; ) {
+      int stop = Math.min(end, size);
+      end += countUnseen(at, stop, view.base(), view.writer());
+      at = stop;
     }
     return end;
+  }
+
+  /** The inner loop of a rebase: {@link View#sees} without branches, which are unpredictable. */
+  private int countUnseen(int from, int to, int base, int writer) {
+    int unseen = 0;
+    for (int i = from; i < to; i++) {
+      int other = writers[i] ^ writer;
+      unseen += ((base - versions[i]) & (other | -other)) >>> 31;
+    }
+    return unseen;
   }
 
   /** Where the stretch of seen, or else of unseen, items that starts at {@code from} ends. */

@@ -167,7 +167,7 @@ public final class DocumentBenchmark {
         name,
         bytes.size(),
         () -> {
-          Conversation conversation = Conversation.load(saved);
+          Conversation conversation = unpacked(saved);
           List<Entry> entries = parse(bytes);
           return () -> replay(conversation, entries);
         });
@@ -195,7 +195,7 @@ public final class DocumentBenchmark {
         name + "order",
         1,
         () -> {
-          Conversation conversation = Conversation.load(saved);
+          Conversation conversation = unpacked(saved);
           return () -> conversation.order(delta, 0);
         });
   }
@@ -231,9 +231,9 @@ public final class DocumentBenchmark {
     Conversation conversation = new Typing().typeAtRandom(1_000_000).conversation;
     ByteString saved = conversation.save();
     time("1,000,000 versions: save " + saved.size() + " bytes", 1, () -> conversation::save);
-    time("1,000,000 versions: load", 1, () -> () -> Conversation.load(saved));
-    time("1,000,000 versions: content", 1, () -> Conversation.load(saved)::content);
-    heapOf("1,000,000 versions", 5, () -> Conversation.load(saved), conversation.weight());
+    time("1,000,000 versions: load and unpack", 1, () -> () -> unpacked(saved));
+    time("1,000,000 versions: content", 1, () -> unpacked(saved)::content);
+    heapOf("1,000,000 versions", 5, () -> unpacked(saved), conversation.weight());
   }
 
   private static void heap() throws Exception {
@@ -241,10 +241,17 @@ public final class DocumentBenchmark {
       Conversation conversation = new Typing().typeAtRandom(keystrokes).conversation;
       ByteString saved = conversation.save();
       String name = "1,000 characters and " + keystrokes + " scattered keystrokes";
-      heapOf(name, 20_000, () -> Conversation.load(saved), conversation.weight());
+      heapOf(name, 20_000, () -> unpacked(saved), conversation.weight());
       ByteString content = conversation.content();
       heapOf(name + ", client", 20_000, () -> LocalConversation.load(AUTHOR, content), 0);
     }
+  }
+
+  /** Reading an item makes the message's tree. */
+  private static Conversation unpacked(ByteString saved) {
+    Conversation conversation = Conversation.load(saved);
+    sink = conversation.attributesAt(MESSAGE, 0);
+    return conversation;
   }
 
   private static List<Entry> parse(List<ByteString> bytes) throws Exception {
