@@ -136,6 +136,15 @@ test("moves to a spare socket when the node leaves typing unanswered", async () 
   expect(node().submissions).toEqual(first.submissions);
 });
 
+test("a spare that is turned away goes on to the next node", async () => {
+  node().heartbeat(600);
+  await tick(600);
+  node().close();
+  await reconnect();
+  expect(client.nodes[0]).toBe("https://three.example");
+  expect(sockets.map((socket) => socket.closed)).toEqual([true, true, false]);
+});
+
 test("stays with an overdue node that speaks first, and then allows it longer", async () => {
   const first = node();
   first.heartbeat(600);

@@ -53,6 +53,8 @@ export class Connection {
   nodes: readonly string[];
   private socket: Socket | undefined;
   private spare: Socket | undefined;
+  /** The spare's place in `nodes`. */
+  private spareIndex = 0;
   private readonly vigil = new Vigil(() => this.doubt());
   /** When the user last typed, or was shown a change. */
   private activeAt = performance.now();
@@ -124,7 +126,7 @@ export class Connection {
     });
     for (const type of ["close", "error"] as const) {
       socket.addEventListener(type, () => {
-        if (this.spare === socket) this.spare = undefined;
+        if (this.spare === socket) this.dialSpare(this.spareIndex + 1);
         if (this.socket === socket) this.fail(true);
       });
     }
@@ -155,9 +157,12 @@ export class Connection {
   }
 
   private doubt(): void {
-    if (this.state === "connected" && this.nodes.length > 1 && !this.listener.isLoading()) {
-      this.spare = this.dial(this.nodes[1]);
-    }
+    if (this.state === "connected" && !this.listener.isLoading()) this.dialSpare(1);
+  }
+
+  private dialSpare(index: number): void {
+    this.spareIndex = index;
+    this.spare = index < this.nodes.length ? this.dial(this.nodes[index]) : undefined;
   }
 
   private takeSpare(): Socket | undefined {
@@ -194,7 +199,8 @@ export class Connection {
    * may have dropped them all, so those that have been idle longest go a moment later.
    */
   private fail(dropped = false): void {
-    this.nodes = [...this.nodes.slice(1), ...this.nodes.slice(0, 1)];
+    const next = this.spare ? this.spareIndex : 1;
+    this.nodes = [...this.nodes.slice(next), ...this.nodes.slice(0, next)];
     const rounds = Math.floor(++this.failures / this.nodes.length);
     if (this.state === "connected") {
       this.queueMs = dropped || this.spare ? this.idleMs() / IDLE_PER_PATIENCE : 0;

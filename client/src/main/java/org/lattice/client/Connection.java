@@ -151,6 +151,7 @@ final class Connection {
     stop();
     long waitNanos = redial.failed(loop.random());
     if (next != null) {
+      redial.use(next.node);
       await(next);
     } else {
       givingWay = inCrowd;
@@ -198,11 +199,14 @@ final class Connection {
     if (!doubting && vigil.untilOverdue(now) <= 0) {
       doubting = true;
       vigil.doubted(now);
-      if (!redial.nextNode().equals(redial.node())) {
-        spare = new Attempt(redial.nextNode());
-      }
+      dialSpareAfter(redial.node());
     }
     keepVigil();
+  }
+
+  private void dialSpareAfter(URI node) {
+    URI next = redial.after(node);
+    spare = next == null ? null : new Attempt(next);
   }
 
   private void endDoubt() {
@@ -331,7 +335,7 @@ final class Connection {
       if (attempt == this) {
         fail(reason);
       } else if (spare == this) {
-        spare = null;
+        dialSpareAfter(node);
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which node to try next, when, and for how long. Every node gets one attempt at once, since one
@@ -38,15 +39,21 @@ final class Redial {
     for (URI node : nodes) {
       checkArgument(isNode(node), "a node's URL must be http://HOST or https://HOST, not %s", node);
     }
-    this.nodes = List.copyOf(nodes);
+    this.nodes = nodes.stream().distinct().toList();
   }
 
   URI node() {
     return nodes.get(index);
   }
 
-  URI nextNode() {
-    return nodes.get((index + 1) % nodes.size());
+  /** The next node after this one, or null if that is the one in use. */
+  @Nullable URI after(URI node) {
+    int next = (nodes.indexOf(node) + 1) % nodes.size();
+    return next == index ? null : nodes.get(next);
+  }
+
+  void use(URI node) {
+    index = nodes.indexOf(node);
   }
 
   /**

@@ -120,14 +120,25 @@ class ConnectionTest {
   }
 
   @Test
-  void keepsAnOverdueNodeWhenTheNextIsDown() {
-    world.dead.add(NODES.get(1));
+  void keepsAnOverdueNodeWhenTheOthersAreDown() {
+    world.dead.addAll(NODES.subList(1, 3));
     bob.wire.receiver.received(heartbeat(600));
     world.pass(2000);
     ann.append("a");
     world.assertEveryoneSees("a");
-    assertThat(bob.dialled).containsExactly("n0", "n1");
+    assertThat(bob.dialled).containsExactly("n0", "n1", "n2");
     assertThat(bob.events).containsExactly("ann@a.test 2 at 2");
+  }
+
+  @Test
+  void aSpareThatIsTurnedAwayGoesOnToTheNextNode() {
+    world.dead.add(NODES.get(1));
+    bob.wire.receiver.received(heartbeat(600));
+    world.pass(700);
+    assertThat(bob.events).containsExactly("disconnected: the node was overdue");
+    bob.wire.cut();
+    world.settle();
+    assertThat(bob.dialled).containsExactly("n0", "n1", "n2", "n0");
   }
 
   @Test
