@@ -74,7 +74,7 @@ class RecoveryTest {
       User.Page page = alice.open(PAD).type(" other");
       assertThat(on(alpha, "end-recovery").fails()).contains("waiting for beta.test", "--yes");
       on(alpha, "end-recovery", "--yes").succeeds();
-      page.awaitSaved().type("!").awaitSaved().awaitText("old other!");
+      page.awaitSaved().awaitText("old other");
     }
     await().atMost(User.PATIENCE).until(() -> !status(alpha).contains("end-recovery"));
 

@@ -23,7 +23,8 @@ import org.lattice.protocol.proto.FederationProto.Push;
  *
  * <p>Two positions move forward. Up to {@code heard}, every change is held or known to the fetcher;
  * a hole before a push is closed by asking what changed. Up to {@code stored}, every change is
- * committed here; only that position is logged and confirmed, so a new leader starts from it.
+ * committed here; only that position is logged and confirmed, so a new leader starts from it. No
+ * position in a new epoch is stored until a {@link Survey} has found out what the host lost.
  */
 public final class Tracker {
   private static final long CHECKPOINT_NANOS = SECOND;
@@ -36,6 +37,7 @@ public final class Tracker {
   private final Link link;
   private final Fetcher fetcher;
   private final Question question;
+  private final Survey survey;
   private final Alarm gap;
   private final Alarm tick;
 
@@ -67,6 +69,7 @@ public final class Tracker {
     this.link = link;
     this.fetcher = fetcher;
     this.question = new Question(office.loop(), link);
+    this.survey = new Survey(office, link, fetcher);
     this.gap = new Alarm(office.loop(), this::ask);
     this.tick = new Alarm(office.loop(), this::tick);
     byte[] row = office.ledger().store().get(key());
@@ -113,6 +116,7 @@ public final class Tracker {
       epoch = through.getEpoch();
       heard = 0;
       early.clear();
+      survey.start();
     }
     page.getHeadsList().forEach(head -> fetcher.announced(head, false));
     heard = Math.max(heard, through.getIndex());
@@ -125,6 +129,7 @@ public final class Tracker {
 
   public void back() {
     question.askAgain();
+    survey.back();
     if (inherited) {
       inherited = false;
       ask();
@@ -151,6 +156,7 @@ public final class Tracker {
   public void close() {
     fetcher.reset();
     question.withdraw();
+    survey.close();
     gap.clear();
     epoch = 0;
     heard = 0;
@@ -169,7 +175,11 @@ public final class Tracker {
 
   /** Whether nothing is known or suspected to be missing. */
   public boolean isCaughtUp() {
-    return !listing && !question.isOpen() && early.isEmpty() && fetcher.missing() == 0;
+    return !listing
+        && !question.isOpen()
+        && early.isEmpty()
+        && survey.isDone()
+        && fetcher.missing() == 0;
   }
 
   private void advance() {
@@ -221,7 +231,7 @@ public final class Tracker {
     while (!due.isEmpty() && due.getFirst().met()) {
       due.removeFirst();
     }
-    if (due.isEmpty()) {
+    if (due.isEmpty() && survey.isDone()) {
       Position reached = checkpoint;
       checkpoint = null;
       checkpointNanos = now;

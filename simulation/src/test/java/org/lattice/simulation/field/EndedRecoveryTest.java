@@ -1,0 +1,155 @@
+package org.lattice.simulation.field;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.text;
+import static org.lattice.simulation.User.type;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
+import org.lattice.domain.admin.Inspector.Stopped;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.platform.Store;
+import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.SimulatedNode;
+
+/**
+ * An operator's override loses versions that a follower holds. That breaks promise 1, so no checker
+ * watches. The follower must find out by itself, with nobody typing.
+ */
+class EndedRecoveryTest {
+  private static final String ALICE = "alice@a.test";
+  private static final String BOB = "bob@b.test";
+  private static final String PAD = "a.test/pad";
+
+  private final Federation federation = Federation.of(1, "a.test", "b.test");
+  private final SimulatedDomain host = federation.domain("a.test");
+  private final SimulatedDomain follower = federation.domain("b.test");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void aNewBranchIsAForkWhetherShorterEqualOrLonger(int newVersions) {
+    OpenConversation bob = loseThreeVersions();
+    write(federation.user(ALICE).open(PAD), newVersions);
+
+    federation.heal(follower.name());
+
+    awaitFork();
+    federation.await("bob is told", () -> bob.status().getState() == Status.State.STOPPED);
+    assertThat(text(bob)).isEqualTo(">xxx");
+
+    follower.call(domain -> domain.operator().resume(PAD));
+    awaitFork();
+  }
+
+  @Test
+  void lostVersionsAreReportedBeforeAnyTakesTheirPlace() {
+    loseThreeVersions();
+
+    federation.heal(follower.name());
+
+    federation.await("it is stopped", () -> !stopped().isEmpty());
+    federation.runFor(Duration.ofMinutes(2));
+    assertThat(stopped()).containsExactly(new Stopped(PAD, lost(1), false));
+
+    write(federation.user(ALICE).open(PAD), 1);
+    awaitFork();
+  }
+
+  @Test
+  void conversationsThatTheHostNoLongerKnowsAreAllReportedDespiteARestart() {
+    var alice = federation.user(ALICE);
+    ByteString backup = backUp();
+    List<String> ids =
+        IntStream.range(0, 600)
+            .mapToObj(i -> alice.create("n" + i, ">", List.of(BOB)).id())
+            .toList();
+    federation.runFor(Duration.ofSeconds(10));
+    alice.client().disconnect();
+    restoreWithoutTheFollower(backup);
+    federation.runFor(Duration.ofMinutes(3));
+
+    federation.heal(follower.name());
+    federation.await("the first is stopped", () -> !stopped().isEmpty());
+    follower.nodes().forEach(SimulatedNode::restart);
+
+    federation.runFor(Duration.ofSeconds(30));
+    assertThat(stopped()).extracting(Stopped::reason).containsOnly(lost(0));
+    Store store = requireNonNull(follower.leader().domain().live()).ledger().store();
+    assertThat(Stored.names(store, Keys.STOPPED.of())).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @Test
+  void aHostThatProceedsOnOldDisksIsFoundOutToo() {
+    var user = federation.user(ALICE);
+    OpenConversation alice = user.create("pad", ">", List.of(BOB));
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    List<SimulatedStorage> old = host.nodes().stream().map(node -> node.storage().copy()).toList();
+    write(alice, 3);
+    federation.await("bob has them", () -> bob.version() == 4);
+    user.client().disconnect();
+    federation.linkDown(follower.name());
+    host.nodes().forEach(SimulatedNode::kill);
+    host.nodes().subList(0, 2).forEach(node -> node.restart(old.get(node.number())));
+    federation.runFor(Duration.ofSeconds(5));
+    host.nodes().getFirst().replica().proceedWithout(2);
+    write(federation.user(ALICE).open(PAD), 3);
+
+    federation.heal(follower.name());
+
+    awaitFork();
+  }
+
+  private OpenConversation loseThreeVersions() {
+    var user = federation.user(ALICE);
+    OpenConversation alice = user.create("pad", ">", List.of(BOB));
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    ByteString backup = backUp();
+    write(alice, 3);
+    federation.await("bob has them", () -> bob.version() == 4);
+    user.client().disconnect();
+    restoreWithoutTheFollower(backup);
+    return bob;
+  }
+
+  private ByteString backUp() {
+    return host.call(_ -> host.backUp(host.leader()));
+  }
+
+  private void restoreWithoutTheFollower(ByteString backup) {
+    federation.linkDown(follower.name());
+    host.restore(backup, 3);
+    host.call(domain -> domain.operator().overrideRecovery());
+  }
+
+  private void write(OpenConversation open, int versions) {
+    for (int i = 0; i < versions; i++) {
+      type(open, "x");
+    }
+    federation.await("they are saved", () -> open.saveState() == SaveState.SAVED);
+  }
+
+  private void awaitFork() {
+    federation.await(
+        "it is a fork", Duration.ofSeconds(10), () -> stopped().stream().anyMatch(Stopped::fork));
+  }
+
+  private List<Stopped> stopped() {
+    return follower.leader().domain().inspector().status().stopped();
+  }
+
+  private static String lost(int version) {
+    return "a.test has lost the versions after " + version;
+  }
+}
