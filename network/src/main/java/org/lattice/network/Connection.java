@@ -68,7 +68,7 @@ public final class Connection {
     sentSinceHeartbeat = true;
     if (!flushDue) {
       flushDue = true;
-      loop.atEndOfTurn(flush);
+      loop.firstAtEndOfTurn(flush);
     }
     return filling.writeInt(bytes);
   }
@@ -126,9 +126,11 @@ public final class Connection {
   }
 
   void flush() {
-    flushDue = false;
-    handOver();
-    channel.flush();
+    if (flushDue) {
+      flushDue = false;
+      handOver();
+      channel.flush();
+    }
   }
 
   private void handOver() {

@@ -10,6 +10,7 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -43,7 +44,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final RandomGenerator random = new SecureRandom();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tasksAnnounced = new AtomicBoolean();
-  private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
   private final Runnable endTurn = this::endTurn;
   private volatile boolean stopped;
   private boolean inTurn;
@@ -134,6 +135,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
     startTurn();
     endOfTurn.add(flush);
+  }
+
+  /** The same, for a write that many wait for: it goes before those to single clients. */
+  void firstAtEndOfTurn(Runnable flush) {
+    if (!stopped) {
+      startTurn();
+      endOfTurn.addFirst(flush);
+    }
   }
 
   /** Runs work on the loop and waits for it. What it throws goes to the caller and is not fatal. */

@@ -61,6 +61,15 @@ public final class TcpSiblings {
       }
 
       @Override
+      public void flush() {
+        for (Multiplexer link : links) {
+          if (link != null) {
+            link.connection().flush();
+          }
+        }
+      }
+
+      @Override
       public void listen(Receiver receiver) {
         receivers[channel] = receiver;
       }

@@ -7,6 +7,9 @@ package org.lattice.platform;
 public interface Siblings {
   void send(int node, byte[] message);
 
+  /** Writes what was sent now, instead of at the end of the turn. For before long work. */
+  default void flush() {}
+
   void listen(Receiver receiver);
 
   /** Called on the loop. */

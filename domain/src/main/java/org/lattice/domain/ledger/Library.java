@@ -31,7 +31,7 @@ import org.lattice.protocol.Segment;
  */
 public final class Library {
   private static final long TIDY_NANOS = 50 * MILLI;
-  private static final int BOOKS_PER_TIDY = 32;
+  private static final int BOOKS_PER_TIDY = 8;
   private static final int MOST_DIRTY_BOOKS = 8192;
   private static final long MOST_DIRTY_BYTES = 8 << 20;
   private static final int SHARED_MEMBER_LISTS = 256;
@@ -276,7 +276,7 @@ public final class Library {
     boolean evicting = evict();
     settled.accept(settledIndex());
     if (budget == 0 || evicting) {
-      tidy.after(2 * MILLI);
+      tidy.after(MILLI);
     } else if (!dirty.isEmpty()) {
       tidy.after(untilDue(dirty.getFirst()));
     } else if (!rotation.isEmpty()) {
@@ -288,7 +288,7 @@ public final class Library {
   private boolean evict() {
     long now = loop.nanos();
     boolean progressed = false;
-    for (int i = 0; i < 2 * BOOKS_PER_TIDY; i++) {
+    for (int i = 0; i < 8 * BOOKS_PER_TIDY; i++) {
       Book book = rotation.peek();
       boolean due = book != null && now - book.consideredNanos >= IDLE_NANOS;
       if (book == null || !(due || weight > settings.cacheBytes())) {

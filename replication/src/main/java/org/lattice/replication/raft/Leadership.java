@@ -100,6 +100,7 @@ final class Leadership {
     proposedNanos = parts.scope().nanos();
     parts.core().propose(payload);
     feeds.values().forEach(Feed::sendEntries);
+    parts.scope().flush();
     return true;
   }
 

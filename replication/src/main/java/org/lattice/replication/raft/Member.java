@@ -275,11 +275,12 @@ public final class Member {
       standing.holds(core.term(), following.held());
     }
     barriers.ask();
-    owner.advance();
-    // After applying, so that an entry proposed in response carries the commit.
+    // The siblings can work on the news while this node applies.
     if (leadership != null) {
       leadership.sendNews();
     }
+    scope.flush();
+    owner.advance();
     if (isServing()
         && NodeState.eraOf(parts.log().position(commitIndex()).term()) == parts.state().era()) {
       standing.endExcuse();

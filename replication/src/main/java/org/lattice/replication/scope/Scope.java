@@ -124,6 +124,10 @@ public final class Scope {
                 }));
   }
 
+  public void flush() {
+    world.siblings.flush();
+  }
+
   public void send(int node, Envelope.Builder message) {
     if (!ended) {
       world.siblings.send(node, message.setFormat(FORMAT).build().toByteArray());
