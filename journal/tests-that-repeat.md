@@ -1,0 +1,33 @@
+# Tests that give the same answer every time
+
+CI failed once on a seeded fuzz test: a damaged certificate was accepted. The mutations were seeded, but
+the certificate was not, because its root was a fresh P-256 key and ECDSA draws a nonce.
+
+**The cause was in the product.** Under 8 of 150 fresh roots, the same change got through: the byte that
+counts a signature's unused bits. The JDK clears that many bits and verifies the rest, which works if they
+were zero anyway. The fear was that a second encoding, and so a second signer id, could dodge a
+revocation. It could not: revocation goes by root and serial number. Such a certificate is now refused.
+
+| Option | Outcome |
+|---|---|
+| Give the test an Ed25519 root, which needs no nonce | Not taken: real roots are P-256. |
+| Seed the P-256 key and its nonce | Taken, with four seeds and a test aimed at that byte. |
+| Refuse the ECDSA twin (r, -s) too | Not taken: issuers write either form, so stored history would stop verifying. A test shows that revocation covers the twin. |
+
+**Is a seed enough elsewhere?** A JVM salts the order of `Set.of` and of identity hashes, which a replay
+inside one JVM may not show. So every simulated test ran in two JVMs with different `-XX:hashCode`, with a
+hash over the time and order of its events. All agreed but two of `FaultSimulationTest`. That was the
+probe's fault: their seeds run on several threads, and their totals were equal.
+
+**Tests on real sockets and processes** were repeated on 12 cores at a load average of 20 to 90, from
+3 to 227 times each. None of the Java ones failed. One browser test did, twice in two runs: it waited for
+"one entry" after a search, which was already true when its file happened to run first.
+
+Three hazards were closed without having been seen to fail:
+
+- Some tests chose ports from the ephemeral range, where any client socket may take one first.
+- The peer comparison's packages had no lock file.
+- Maven 3.8 shares a partial file between threads that download the same artifact.
+
+With ports reserved, modules are tested side by side. In one run that took 5.4 minutes, where the modules'
+own times add up to 9.0.
