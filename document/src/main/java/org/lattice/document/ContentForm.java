@@ -2,14 +2,15 @@ package org.lattice.document;
 
 import static com.google.protobuf.CodedOutputStream.computeBoolSize;
 import static com.google.protobuf.CodedOutputStream.computeStringSize;
-import static com.google.protobuf.CodedOutputStream.computeTagSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 import static com.google.protobuf.CodedOutputStream.computeUInt64Size;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.lattice.document.proto.DocumentProto.Content.MESSAGES_FIELD_NUMBER;
 import static org.lattice.document.proto.DocumentProto.Message.AUTHOR_FIELD_NUMBER;
 import static org.lattice.document.proto.DocumentProto.Message.DELETED_FIELD_NUMBER;
 import static org.lattice.document.proto.DocumentProto.Message.ID_FIELD_NUMBER;
 import static org.lattice.document.proto.DocumentProto.Message.PARENT_FIELD_NUMBER;
+import static org.lattice.document.proto.DocumentProto.Message.RUNS_FIELD_NUMBER;
 import static org.lattice.document.proto.DocumentProto.Message.TIME_MS_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
@@ -18,11 +19,15 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.lattice.document.proto.DocumentProto;
 
 /** Writes a document's {@code Content} around its messages' runs, which may be encoded already. */
 final class ContentForm {
+  private static final byte[] NO_BYTES = {};
+
   private ContentForm() {}
 
   static ByteString write(Document document) {
@@ -38,7 +43,7 @@ final class ContentForm {
     for (int i = 0; i < runs.length; i++) {
       runs[i] = messages.get(i).items.encodedRuns();
       int size = size(messages.get(i).info, runs[i]);
-      bytes += computeTagSize(MESSAGES_FIELD_NUMBER) + computeUInt32SizeNoTag(size) + size;
+      bytes += fieldBytes(size) + size;
     }
     byte[] content = new byte[bytes];
     CodedOutputStream out = CodedOutputStream.newInstance(content);
@@ -52,6 +57,59 @@ final class ContentForm {
     }
     out.checkNoSpaceLeft();
     return UnsafeByteOperations.unsafeWrap(content);
+  }
+
+  /** As the last field of a message. Every backspace starts a run, so there are very many. */
+  static ByteString encode(List<Run> runs) {
+    byte[][] texts = new byte[runs.size()][];
+    byte[][] attributes = new byte[runs.size()][];
+    int[] sizes = new int[runs.size()];
+    Map<Attributes, byte[]> encoded = new HashMap<>();
+    int bytes = 0;
+    for (int i = 0; i < sizes.length; i++) {
+      Run run = runs.get(i);
+      texts[i] = run.text().getBytes(UTF_8);
+      attributes[i] =
+          run.attributes().isEmpty()
+              ? NO_BYTES
+              : encoded.computeIfAbsent(run.attributes(), ContentForm::encode);
+      sizes[i] =
+          (run.deleted() == 0 ? 0 : fieldBytes(run.deleted()))
+              + (texts[i].length == 0 ? 0 : fieldBytes(texts[i].length) + texts[i].length)
+              + attributes[i].length;
+      bytes += fieldBytes(sizes[i]) + sizes[i];
+    }
+    byte[] all = new byte[bytes];
+    CodedOutputStream out = CodedOutputStream.newInstance(all);
+    try {
+      for (int i = 0; i < sizes.length; i++) {
+        out.writeTag(RUNS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        out.writeUInt32NoTag(sizes[i]);
+        if (runs.get(i).deleted() != 0) {
+          out.writeUInt32(DocumentProto.Run.DELETED_FIELD_NUMBER, runs.get(i).deleted());
+        }
+        if (texts[i].length != 0) {
+          out.writeByteArray(DocumentProto.Run.TEXT_FIELD_NUMBER, texts[i]);
+        }
+        out.writeRawBytes(attributes[i]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("a message's size was miscounted", e);
+    }
+    out.checkNoSpaceLeft();
+    return UnsafeByteOperations.unsafeWrap(all);
+  }
+
+  private static byte[] encode(Attributes attributes) {
+    return DocumentProto.Run.newBuilder()
+        .addAllAttributes(Ops.encode(attributes))
+        .build()
+        .toByteArray();
+  }
+
+  /** A one-byte tag, and a count or a length. */
+  private static int fieldBytes(int number) {
+    return 1 + computeUInt32SizeNoTag(number);
   }
 
   private static int size(MessageInfo info, ByteString runs) {

@@ -101,7 +101,7 @@ final class ItemTree {
   ByteString encodedRuns() {
     return top instanceof PackedItems packed && !packed.runs.isEmpty()
         ? packed.runs
-        : Run.encode(Run.of(this));
+        : ContentForm.encode(Run.of(this));
   }
 
   /** Items, deleted ones included. */

@@ -17,7 +17,7 @@ final class PackedItems extends Extent {
 
   private final ByteString leaves;
 
-  /** As {@link Run#encode} gives them, or empty if that was not worth keeping. */
+  /** As {@link ContentForm#encode} gives them, or empty if that was not worth keeping. */
   final ByteString runs;
 
   private PackedItems(int size, int live, int newest, ByteString leaves, ByteString runs) {

@@ -1,25 +1,10 @@
 package org.lattice.document;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.lattice.document.proto.DocumentProto;
 
 /** Deleted items, then live items that share their attributes. */
 record Run(int deleted, String text, Attributes attributes) {
-  /** As the last field of a content's message. */
-  static ByteString encode(List<Run> runs) {
-    DocumentProto.Message.Builder out = DocumentProto.Message.newBuilder();
-    for (Run run : runs) {
-      out.addRuns(
-          DocumentProto.Run.newBuilder()
-              .setDeleted(run.deleted)
-              .setText(run.text)
-              .addAllAttributes(Ops.encode(run.attributes)));
-    }
-    return out.build().toByteString();
-  }
-
   /** A message's items in as few runs as possible. */
   static List<Run> of(ItemTree items) {
     List<Run> runs = new ArrayList<>();

@@ -23,6 +23,7 @@ public final class NodeMain {
   public static void run(NodeConfig config) throws IOException {
     // A thread that has died has left its work undone, and the siblings can do without this node.
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> NettyLoop.halt(cause));
+    Thread.ofPlatform().name("rehearsal").daemon().start(() -> new Rehearsal().run());
     Node node = new Node(config);
     node.start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
