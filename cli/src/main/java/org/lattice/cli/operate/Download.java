@@ -1,6 +1,7 @@
 package org.lattice.cli.operate;
 
 import java.io.BufferedOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -12,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 
 /** Saves a stream as a new file that only its owner can read, and that exists only if whole. */
 final class Download {
+  private static final int SYNC_BYTES = 4 << 20;
+
   interface Source {
     void writeTo(OutputStream out) throws IOException;
   }
@@ -31,7 +34,7 @@ final class Download {
     partial.toFile().deleteOnExit();
     try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE);
         FileChannel entries = FileChannel.open(folder)) {
-      OutputStream out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
+      OutputStream out = new BufferedOutputStream(syncing(channel), SYNC_BYTES);
       source.writeTo(progress.writing(out));
       out.flush();
       channel.force(true);
@@ -41,5 +44,16 @@ final class Download {
     } finally {
       Files.deleteIfExists(partial);
     }
+  }
+
+  /** One sync of gigabytes at the end would hold up the log of a node on the same disk. */
+  private static OutputStream syncing(FileChannel channel) {
+    return new FilterOutputStream(Channels.newOutputStream(channel)) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        out.write(bytes, offset, length);
+        channel.force(false);
+      }
+    };
   }
 }
