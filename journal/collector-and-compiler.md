@@ -48,3 +48,32 @@ The expected price was slower code. It barely showed. One conversation at 2,000 
 A node's profile is flat: about a quarter kernel, an eighth Ed25519, and no Java method above 3%. It wakes
 for a little work at a time, with cold caches, and better code does not help that. So production keeps C2,
 and the launcher drops it only where there are more than two nodes to a core.
+
+## What the collector has to move
+
+Twelve equal domains at 6,000 keystrokes/s, each with other options, in one run. Cores of the leader:
+
+| Options | Cores | Longest pause |
+|---|---|---|
+| ZGC, as shipped | 0.70 | 2 ms |
+| With the full C2 | 0.68 | 4 ms |
+| Pre-touched; and with 2 GiB | 0.66; 0.65 | 1 ms |
+| Shenandoah, generational or not, with huge pages | 0.62-0.64 | 4 ms |
+| G1 with a 5 ms goal, or an 8 MB young generation | 0.62, 0.60 | 52, 34 ms |
+| Serial with 6-12 MB young | 0.62-0.63 | 487 ms |
+
+No option was worth more than a seventh. What gave it away was a setting meant to save work: writing books after
+20 s instead of 5 *raised* the leader from 0.69 to 0.82. The waiting entries were the cost. One loop over a host's
+writers decoded nearly every followed entry, and a decoded keystroke is some thirty objects. That loop now
+skips conversations without a local writer, and a lone entry keeps only its bytes once it has been shown.
+
+For the same reason a book now leaves memory after 30-60 s without use. In large-domain.json the cache held up to
+180,000, and collections took a quarter of a one-core machine.
+
+## The collector yields
+
+On one core a concurrent collection halves the loop's speed while it lasts, 0.15-0.6 s. Two follower domains
+took the same 12,000 edits/s, each node pinned to a core. From the host's keystroke to their readers, p99 was
+91-100 ms as shipped and 62-68 ms with the collector and the compiler at nice 10. The first domain was also being
+profiled for half of the run, so part of that gap may be the profiler's. An earlier try at 7,000 edits/s showed
+nothing, because its hosts were short of CPU.

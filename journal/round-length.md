@@ -24,6 +24,30 @@ only two unapplied rounds already makes them grow when they must.
 An idle leader proposes at once. Outbox entries and cursors start no round of their own for up to 24 ms,
 because the keystroke has already left for the host.
 
+## Stretching with load
+
+We guessed that most of a busy node's cost was fixed for each round or wake-up. Twelve equal domains at 6,000
+keystrokes/s, two for each setting, in one run; cores of a leader and of another node:
+
+| Round | Relay frames handled | Leader | Other |
+|---|---|---|---|
+| 6 ms | As they come | 0.69 | 0.34 |
+| 12 ms | As they come | 0.65 | 0.30 |
+| 6 ms | Every 6 ms | 0.65 | 0.35 |
+| 12 ms | Every 12 ms | 0.60 | 0.31 |
+| 24 ms | Every 24 ms | 0.54 | 0.28 |
+
+Wrong: even at 24 ms, 90 µs an edit remained, so the work went into the cost of each edit. Holding frames back
+was not kept. The floor is now 5 ms, and the gap grows once the loop is idle less than half of the time, which
+also thins out [signatures](one-signature-a-round.md). Starting to stretch at a quarter made no difference (p99
+123 ms both ways, four domains at 9,000 keystrokes/s).
+
+## Telling the siblings first
+
+One write a turn had a hidden price. The leader announced a commit after it had applied the entry and served its own
+clients, so the nodes worked one after the other. It now writes to its siblings before applying, and to the relay
+before any client. The same load, one run each on a busy machine: p50 88 to 67 ms, p99 157 to 123 ms, at the same CPU.
+
 ## Decoding once
 
 Every node at first decoded every followed entry in order to store it: 12.6% of a follower's Java time,

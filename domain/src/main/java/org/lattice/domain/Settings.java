@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param node this node's number in its domain
  * @param nodeUrls where clients reach each node
- * @param roundNanos under load, the gap between log entries
+ * @param roundNanos the least gap between log entries
  * @param flushNanos how long a changed conversation waits before it is written to the store
  * @param cacheBytes the memory for conversations that nobody has open
  */

@@ -1,5 +1,6 @@
 package org.lattice.protocol;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +42,48 @@ class SegmentTest {
           .extracting(Signatures.Claim::domain)
           .containsExactly("a.test", "b.test");
     }
+  }
+
+  @Test
+  void theBytesAreWhatTheSchemaSays() throws Exception {
+    typeUpTo(40);
+    for (Segment segment : List.of(history.segment(0, 1), history.segment(3, 5))) {
+      Run.Builder run = Run.newBuilder();
+      for (Version version : segment.versions()) {
+        SignedEntry.Builder entry = run.addEntriesBuilder().setEntry(version.entry().bytes());
+        if (version.number() == 5) {
+          entry.setProof(version.proof());
+        }
+      }
+      var expected =
+          FederationProto.Segment.newBuilder()
+              .setConversation(history.id())
+              .setAfter(segment.after())
+              .setAfterHash(history.hashAt(segment.after()))
+              .setRun(run.build().toByteString())
+              .setHead(segment.head());
+      assertThat(segment.bytes()).isEqualTo(expected.build().toByteString());
+    }
+  }
+
+  @Test
+  void aFieldMayNotComeTwice() {
+    ByteString again = FederationProto.Segment.newBuilder().setAfter(7).build().toByteString();
+
+    assertThatThrownBy(() -> Segment.parse(history.segment(0, 1).bytes().concat(again)))
+        .isInstanceOf(BadHistoryException.class)
+        .hasMessageContaining("out of order");
+  }
+
+  @Test
+  void aSegmentIsSignedAlikeWhetherOrNotItIsDecoded() {
+    typeUpTo(3);
+    Segment signed = history.segment(2, 3);
+    Segment unsigned = signed.prefix(3);
+    unsigned.forgetDecoded();
+
+    assertThat(unsigned.head()).isNull();
+    assertThat(unsigned.signed(requireNonNull(signed.head())).bytes()).isEqualTo(signed.bytes());
   }
 
   @Test

@@ -86,7 +86,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     Rounds rounds = new Rounds(scope, parts.log(), settings.roundNanos());
     Admissions admissions = new Admissions(ledger.signers(), parts.keyring(), rounds);
     Chores chores = new Chores(scope, CHORE_SHARE);
-    Signing signing = new Signing(scope, ledger.signers(), rounds);
+    Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
     // An operator's override may lose history as a restore does, and followers must hear of it.
     long epoch = epoch(rounds) + parts.log().status().era();
     this.office = new Office(scope, ledger, rounds, signing, admissions, chores, epoch);

@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.trust.MerkleTree;
@@ -15,7 +16,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
 public final class Signing {
   private final Loop loop;
   private final Signers signers;
-  private final Rounds rounds;
+  private final LongSupplier roundNanos;
   private final Alarm alarm;
   private List<Batch> waiting = new ArrayList<>();
   private boolean queued;
@@ -30,10 +31,10 @@ public final class Signing {
     void signed(MerkleTree tree, Proof stem);
   }
 
-  public Signing(Loop loop, Signers signers, Rounds rounds) {
+  public Signing(Loop loop, Signers signers, LongSupplier roundNanos) {
     this.loop = loop;
     this.signers = signers;
-    this.rounds = rounds;
+    this.roundNanos = roundNanos;
     this.alarm = new Alarm(loop, this::sign);
     this.lastNanos = loop.nanos() - patienceNanos();
   }
@@ -57,7 +58,7 @@ public final class Signing {
 
   /** A little more than a round, so that a punctual round comes first. */
   private long patienceNanos() {
-    return rounds.gapNanos() * 5 / 4;
+    return roundNanos.getAsLong() * 5 / 4;
   }
 
   private void queue() {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,5 +54,19 @@ class PacerTest {
     queues.sort(null);
     assertThat(sent / (capacity * (END_NANOS - SETTLED_NANOS) / SECOND)).isGreaterThan(0.7);
     assertThat(queues.get(queues.size() * 99 / 100)).isLessThan(10 * MILLI + roundTrip / 3);
+  }
+
+  @Test
+  void doesNotBankARateThatASlowSenderNeverTried() {
+    Pacer pacer = new Pacer(1 << 20, 0.2, 0);
+
+    // Bursts that are held back, and so look limited, but average 2 MB/s at most.
+    for (long now = 0; now < 10 * SECOND; now += 20 * MILLI) {
+      pacer.sent(40_000, now);
+      var _ = pacer.waitNanos(now);
+      pacer.reported(0, 80 * MILLI, now);
+    }
+
+    assertThat(pacer.bytesPerSecond()).isBetween(2e6, 4e6);
   }
 }

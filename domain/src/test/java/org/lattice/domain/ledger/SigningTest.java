@@ -1,0 +1,81 @@
+package org.lattice.domain.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.lattice.platform.Loop;
+import org.lattice.platform.simulated.MemoryStore;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.protocol.Leaves;
+import org.lattice.trust.MerkleTree;
+import org.lattice.trust.proto.TrustProto.Proof;
+import org.lattice.trust.testing.TestFederation;
+
+class SigningTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final Loop loop = scheduler.newProcess("node");
+  private final Signers signers =
+      new Signers(MemoryStore.opened(), new TestFederation(1).keyring("a.test"));
+  private final Signing signing = new Signing(loop, signers, () -> 8 * MILLI);
+
+  private final class Statement implements Signing.Batch {
+    final ByteString leaf = Leaves.head("a.test/pad", loop.random().nextLong(), ByteString.EMPTY);
+    @Nullable Proof proof;
+
+    @Override
+    public List<ByteString> leaves() {
+      return List.of(leaf);
+    }
+
+    @Override
+    public void signed(MerkleTree tree, Proof stem) {
+      proof = tree.proofs(stem).getFirst();
+      assertThat(signers.signatures().signed("a.test", leaf, proof)).isTrue();
+    }
+
+    ByteString signature() {
+      return requireNonNull(proof).getSignature();
+    }
+  }
+
+  @Test
+  void deltasLeaveAtOnceAfterALullAndOtherwiseWithTheNextHeads() {
+    Statement first = soon();
+    scheduler.runFor(Duration.ofMillis(1));
+    assertThat(first.proof).isNotNull();
+
+    Statement second = soon();
+    Statement third = soon();
+    scheduler.runFor(Duration.ofMillis(7));
+    assertThat(second.proof).isNull();
+
+    Statement heads = new Statement();
+    signing.now(heads);
+    scheduler.runFor(Duration.ofMillis(1));
+    assertThat(List.of(second.signature(), third.signature())).containsOnly(heads.signature());
+    assertThat(heads.signature()).isNotEqualTo(first.signature());
+  }
+
+  @Test
+  void deltasWaitLittleMoreThanARoundIfNoHeadsCome() {
+    soon();
+    scheduler.runFor(Duration.ofMillis(1));
+
+    Statement waiting = soon();
+    scheduler.runFor(Duration.ofMillis(10));
+
+    assertThat(waiting.proof).isNotNull();
+  }
+
+  private Statement soon() {
+    Statement statement = new Statement();
+    signing.soon(statement);
+    return statement;
+  }
+}
