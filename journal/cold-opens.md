@@ -1,0 +1,43 @@
+# Opening a long conversation after a restart
+
+## The problem
+
+`own/long-history.json` opens a conversation of a million versions: 1,057,000 items in 10,000 messages,
+and 1.75 MB of content. Just after a restart that took 410-790 ms, against a target of 200. We restarted
+a copy of that run's data with timers in the path. All times here are from a machine with a load of
+35-55 on 32 cores, so they are perhaps twice what a quiet one gives.
+
+| Where | First | At the end |
+|---|---|---|
+| Load the saved document | 78-161 ms | 15-43 ms |
+| A follower reads its first block, mostly linking zstd | 385-620 ms | 34 ms |
+| Encode the content | 145-230 ms | 97-162 ms, before runs were written by hand |
+| The host's saved document was behind by | 110,000 versions | 15,000-32,000, replayed from the log at the start |
+
+## What we did
+
+**Messages stay packed.** A saved message is bytes until something looks inside, and a resting one also
+holds its encoded runs. Loading reads 10,000 headers.
+
+We expected that to remove the encoding too, and the scenario got no faster: 523-1,166 ms. A profile
+showed why. Most of the text is in messages that were being typed in to the end, so they are not at rest
+and must be unpacked and encoded. Storing their runs would not help, since the versions after the save
+change them.
+
+**A node rehearses.** A log of class loading showed the largest step, which we had not suspected: the
+first use of zstd unpacks a library and links it through the foreign-function API, for about 350 ms, on
+the loop. A thread now writes, compresses, replays, saves and opens a made-up conversation while the
+node starts.
+
+**The end of a rush stores the document.** It was stored at most every 20 s, and only along with a
+block, so it stayed far behind once the typing stopped.
+
+**Runs are found and written by stretches**, without a call for each item or a builder for each run.
+
+**The client fills leaves in order** instead of inserting into a tree. Its load was also what delayed
+the bystanders of `own/large-messages.json` while large documents opened: the load tool's own schedule
+lag was 573 ms at p99, and a node's profile had three samples in admission.
+
+## Not tried
+
+Packing each leaf apart, so that a large message in use is unpacked only where it is edited.
