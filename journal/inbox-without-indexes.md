@@ -30,9 +30,15 @@ A filter is stamped with the history hash, so a change invalidates it without a 
 conversation out: access and matches always come from the checked document. An inverted index was not
 tried: it would not find parts of words, and must be updated as people type.
 
-The first search is still slow: it checks each conversation's signatures. We expected filters to make it
+We expected filters to make it
 quick after a restart, but the one restart that we timed, a kill seconds after the filters were written,
 took 9,000 ms again. The likely cause is that the store has no write-ahead log, and they are not in ours.
 
-The figures are from `ApiBenchmark`, on a machine with a load average of 40 to 80. The first row had three
+We blamed the slow first search on signatures. A profile gave them 5%, RocksDB 44%, and folding each filter
+bit by bit 13%. With filters folded by words, and a quieter machine, it took 3,600 ms. The rest is three or
+four store calls for each conversation, so the work was moved instead: listing an inbox of 500 or more starts
+making its filters, on a fifth of the loop. A search a minute later took 230 ms. Making filters for every
+conversation that goes quiet was rejected, since it would check all the followed history that nobody reads.
+
+The table's figures are from `ApiBenchmark`, on a machine with a load average of 40 to 80. The first row had three
 cores for all the processes.

@@ -26,8 +26,8 @@ in 1,000,000 versions took 5,750 ms. Documents now keep each writer's last versi
 
 Reading an earlier version has to play history, because deleted text is dropped from documents: 7,500 ms
 near version 1,000,000, every time. A playback now leaves checkpoints in the node's store, spaced so that
-they weigh about what the history does: 290 to 480 ms. The first playback on a node is no quicker. Writing
-checkpoints as people type would fix that, at a cost to every conversation for a call that few get.
+they weigh about what the history does: 290 to 480 ms. The first playback on a node was no quicker, until
+[stored documents became checkpoints too](calls-that-hold-the-loop.md#earlier-versions).
 
 All figures are medians of nine from `ApiBenchmark`, on a machine with a load average of 40 to 80. The
 earlier ones had three cores for all the processes.
