@@ -1,13 +1,8 @@
 package org.lattice.domain.follow;
 
-import static org.lattice.domain.schedule.Nanos.SECOND;
-
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
@@ -18,7 +13,6 @@ import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.domain.schedule.Allowance;
-import org.lattice.domain.schedule.Nanos;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -33,9 +27,7 @@ import org.lattice.protocol.proto.FederationProto.History;
 public final class Fetcher {
 
   private static final int SMALL_SEGMENT_BYTES = 4 << 10;
-  private static final int MOST_LACKS = 65_536;
   private static final int LOOK_BACKS_PER_SECOND = 32;
-  private static final long LONGEST_RETRY_NANOS = 30 * SECOND;
 
   private final Office office;
   private final Link link;
@@ -43,7 +35,7 @@ public final class Fetcher {
   private final Holding holding;
   private final Consumer<Head> reached;
   private final Pulls pulls;
-  private final Map<String, Lack> lacks = new LinkedHashMap<>();
+  private final Lacks lacks;
   private final SignerWait signerWait;
   private final Forks forks;
 
@@ -58,6 +50,7 @@ public final class Fetcher {
     this.holding = holding;
     this.reached = reached;
     this.pulls = new Pulls(office.loop(), link, holding, this::answered);
+    this.lacks = new Lacks(office.loop(), link, holding, pulls);
     this.signerWait = new SignerWait(office.loop(), link, holding, this::drain);
     this.forks = new Forks(office);
     this.lookBacks =
@@ -87,37 +80,37 @@ public final class Fetcher {
     }
     Book book = office.book(head.getConversation());
     if (head.getVersion() > book.version() && !book.forked()) {
-      Lack lack = lack(book);
+      Lack lack = lacks.of(book);
       lack.target = Math.max(lack.target, head.getVersion());
       lack.urgent |= live || book.pinned() || !book.outbox().isEmpty();
-      pull(lack);
+      lacks.pull(lack);
     }
     return true;
   }
 
   /** Asks the peer where a conversation stands, ahead of any backfill. */
   public void inquire(Book book) {
-    if (!book.forked() && hasRoomFor(book)) {
-      Lack lack = lack(book);
+    if (!book.forked() && lacks.hasRoomFor(book)) {
+      Lack lack = lacks.of(book);
       lack.urgent = true;
       lack.inquiry = true;
-      pull(lack);
+      lacks.pull(lack);
     }
   }
 
   /** Asks, in no hurry, whether the host still has our history. {@code asking} gets the lack. */
   void recheck(Book book, Consumer<Lack> asking) {
     if (!book.forked() && book.version() > 0) {
-      Lack lack = lack(book);
+      Lack lack = lacks.of(book);
       lack.inquiry = true;
       lack.recorded |= book.stop() != null;
-      pull(lack);
+      lacks.pull(lack);
       asking.accept(lack);
     }
   }
 
   public void appended(Book book) {
-    Lack lack = lacks.get(book.id());
+    Lack lack = lacks.find(book);
     if (lack != null) {
       lack.held = book.version();
       lack.recorded = false;
@@ -125,28 +118,28 @@ public final class Fetcher {
         lack.restart(book);
         drain(lack);
       }
-      closeIfSatisfied(lack);
+      lacks.closeIfSatisfied(lack);
     }
   }
 
   /** A segment that we logged did not apply. */
   public void misfit(Book book) {
-    Lack lack = lacks.get(book.id());
+    Lack lack = lacks.find(book);
     if (lack != null) {
       if (book.hosted() && lack.proposed > book.version()) {
         link.blame(book.id() + ": the history after version " + book.version() + " does not apply");
       }
       lack.restart(book);
-      retryLater(lack);
+      lacks.retryLater(lack);
     }
   }
 
   public void stopChanged(Book book) {
     var stop = book.stop();
     if (book.forked()) {
-      close(lacks.get(book.id()));
+      lacks.close(lacks.find(book));
     } else if (stop != null) {
-      Lack lack = lack(book);
+      Lack lack = lacks.of(book);
       lack.problem = stop.getReason();
       lack.recorded = true;
       lack.inquiry = true;
@@ -154,8 +147,8 @@ public final class Fetcher {
         lack.restart(book);
         lack.failures = Math.max(lack.failures, holding.cuts(book.id()));
       }
-      retryLater(lack);
-    } else if (!lacks.containsKey(book.id())) {
+      lacks.retryLater(lack);
+    } else if (lacks.find(book) == null) {
       inquire(book); // Pushes were ignored while it was stopped.
     }
   }
@@ -171,17 +164,17 @@ public final class Fetcher {
 
   /** Forgets everything, including answers that are on their way. */
   void reset() {
-    List.copyOf(lacks.values()).forEach(this::close);
+    List.copyOf(lacks.all()).forEach(lacks::close);
     pulls.reset();
   }
 
   public int missing() {
-    return lacks.size();
+    return lacks.all().size();
   }
 
   /** Whether it takes no more news until it has fetched some. */
   boolean isFull() {
-    return lacks.size() >= MOST_LACKS;
+    return lacks.isFull();
   }
 
   /** The versions being fetched for someone who waits. */
@@ -195,7 +188,7 @@ public final class Fetcher {
   }
 
   Collection<Lack> lacks() {
-    return lacks.values();
+    return lacks.all();
   }
 
   /** Returns what was wrong, if the segment could not be given to any conversation. */
@@ -211,21 +204,21 @@ public final class Fetcher {
       return "history of another host";
     }
     Book book = office.book(segment.conversation());
-    if (book.forked() || (!live && !hasRoomFor(book))) {
+    if (book.forked() || (!live && !lacks.hasRoomFor(book))) {
       return null;
     }
-    Lack lack = lack(book);
+    Lack lack = lacks.of(book);
     lack.target = Math.max(lack.target, segment.end());
     Lack.Arrival rival = lack.arrived.get(segment.after());
     if ((rival == null || rival.segment().end() <= segment.end())
         && holding.hasRoom(link.peer(), segment.after() <= lack.proposed)) {
-      release(rival);
+      lacks.release(rival);
       lack.arrived.put(segment.after(), holding.hold(link.peer(), segment, live));
     }
     drain(lack);
     if (live && lack.stalled()) {
       lack.urgent = true;
-      watchGap(lack);
+      lacks.watchGap(lack);
     }
     return null;
   }
@@ -248,14 +241,14 @@ public final class Fetcher {
         fail(lack, e.getMessage());
       }
       lack.signersAskedNanos = null;
-      release(lack.arrived.pollFirstEntry().getValue());
+      lacks.release(lack.arrived.pollFirstEntry().getValue());
     }
     if (lack.stalled() && lack.urgent) {
-      watchGap(lack);
+      lacks.watchGap(lack);
     } else if (lack.stalled()) {
-      pull(lack);
+      lacks.pull(lack);
     }
-    closeIfSatisfied(lack);
+    lacks.closeIfSatisfied(lack);
   }
 
   /** Returns false if the segment must wait for signer info. */
@@ -287,7 +280,7 @@ public final class Fetcher {
             "version " + segment.end() + " does not continue the history");
       }
       lack.failures++;
-      retryLater(lack);
+      lacks.retryLater(lack);
       return true;
     }
     // Checking here spares the siblings, when this node would have to check anyway.
@@ -316,54 +309,7 @@ public final class Fetcher {
                   .setStop(Stop.newBuilder().setReason(problem))
                   .build());
     }
-    retryLater(lack);
-  }
-
-  /** A hole is usually a frame that another overtook, so it gets a moment to close by itself. */
-  private void watchGap(Lack lack) {
-    long stalledAt = lack.proposed;
-    later(
-        lack,
-        link.reorderNanos(),
-        () -> {
-          if (lack.proposed == stalledAt) {
-            pull(lack);
-          } else if (lack.stalled()) {
-            watchGap(lack);
-          }
-        });
-  }
-
-  private void retryLater(Lack lack) {
-    later(
-        lack,
-        Nanos.backoff(link.timeoutNanos(), lack.failures, LONGEST_RETRY_NANOS),
-        () -> pull(lack));
-  }
-
-  private void later(Lack lack, long delayNanos, Runnable task) {
-    if (!lack.waitingOnTimer) {
-      lack.waitingOnTimer = true;
-      office
-          .loop()
-          .schedule(
-              delayNanos,
-              () -> {
-                lack.waitingOnTimer = false;
-                if (!lack.closed) {
-                  task.run();
-                  if (lack.inquiry) {
-                    pull(lack);
-                  }
-                }
-              });
-    }
-  }
-
-  private void pull(Lack lack) {
-    if (!lack.closed && !(lack.failures > 0 && lack.waitingOnTimer)) {
-      pulls.add(lack);
-    }
+    lacks.retryLater(lack);
   }
 
   private void answered(Pulls.Outcome outcome) {
@@ -374,7 +320,7 @@ public final class Fetcher {
     Head head = outcome.head();
     if (head != null) {
       if (lack.target == outcome.targetAsked() && head.getVersion() < lack.target) {
-        dropBeyond(lack, head.getVersion());
+        lacks.dropBeyond(lack, head.getVersion());
       }
       lack.target = Math.max(lack.target, head.getVersion());
       if (outcome.inquiry()) {
@@ -389,7 +335,7 @@ public final class Fetcher {
       if (problem != null) {
         fail(lack, problem);
       } else if (lack.failures++ > 0) {
-        retryLater(lack);
+        lacks.retryLater(lack);
       }
     }
     if (head != null && lack.recorded && !lack.inquiry && lack.held >= lack.target) {
@@ -399,9 +345,9 @@ public final class Fetcher {
           .add(Command.newBuilder().setConversation(lack.conversation).setResume(false).build());
     }
     if (lack.inquiry || lack.stalled()) {
-      pull(lack);
+      lacks.pull(lack);
     }
-    closeIfSatisfied(lack);
+    lacks.closeIfSatisfied(lack);
   }
 
   /** Whether the host still has what we held when we asked. If not, it is asked again later. */
@@ -416,18 +362,11 @@ public final class Fetcher {
       return true;
     } else if (outcome.recovering()) {
       lack.failures++;
-      retryLater(lack);
+      lacks.retryLater(lack);
     } else {
       fail(lack, host + " has lost the versions after " + version);
     }
     return false;
-  }
-
-  private void dropBeyond(Lack lack, long version) {
-    lack.target = Math.max(lack.proposed, version);
-    var beyond = lack.arrived.tailMap(lack.target, true);
-    new ArrayList<>(beyond.values()).forEach(this::release);
-    beyond.clear();
   }
 
   private boolean belongs(String conversation) {
@@ -436,33 +375,5 @@ public final class Fetcher {
     }
     link.blame("sent history of a conversation that it does not host");
     return false;
-  }
-
-  private boolean hasRoomFor(Book book) {
-    return !isFull() || lacks.containsKey(book.id());
-  }
-
-  private void release(Lack.@Nullable Arrival arrival) {
-    holding.release(link.peer(), arrival);
-  }
-
-  private Lack lack(Book book) {
-    return lacks.computeIfAbsent(book.id(), _ -> new Lack(book));
-  }
-
-  private void closeIfSatisfied(Lack lack) {
-    if (lack.satisfied()) {
-      close(lack);
-    }
-  }
-
-  private void close(@Nullable Lack lack) {
-    if (lack != null && !lack.closed) {
-      lack.closed = true;
-      lack.arrived.values().forEach(this::release);
-      lack.arrived.clear();
-      lacks.remove(lack.conversation);
-      pulls.remove(lack);
-    }
   }
 }
