@@ -1,6 +1,7 @@
 const DOUBT_MEMORY_MS = 20_000;
 const DOUBT_MS = 600;
 const MAX_DOUBTS = 5;
+const LATE_MS = 100;
 
 /**
  * Holds a node to the promises in its frames. Each doubt lengthens the allowance for a while, so a
@@ -32,12 +33,18 @@ export class Vigil {
     this.dueAt = Infinity;
   }
 
-  private expect(promisedMs: number): void {
+  private expect(promisedMs: number, excused = false): void {
     const allowedMs = promisedMs + this.doubts * DOUBT_MS;
     if (promisedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
     clearTimeout(this.timer);
     this.dueAt = performance.now() + allowedMs;
     this.timer = setTimeout(() => {
+      if (!excused && performance.now() - this.dueAt > LATE_MS) {
+        // This page was frozen itself, and frames may be waiting unread.
+        this.stop();
+        this.expect(DOUBT_MS, true);
+        return;
+      }
       this.doubts = Math.min(this.doubts + 1, MAX_DOUBTS);
       this.doubtedAt = performance.now();
       this.overdue();

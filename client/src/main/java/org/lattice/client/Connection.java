@@ -192,6 +192,9 @@ final class Connection {
   private void checkNode() {
     timer = null;
     long now = loop.nanos();
+    if (!doubting && Math.min(vigil.untilOverdue(now), vigil.untilSilent(now)) <= 0) {
+      vigil.woke(now, now - timerAt);
+    }
     if (vigil.untilSilent(now) <= 0) {
       fail("the node fell silent");
       return;

@@ -14,6 +14,7 @@ final class Vigil {
   private static final long DOUBT_MEMORY_NANOS = SECONDS.toNanos(20);
   private static final long DOUBT_NANOS = MILLISECONDS.toNanos(600);
   private static final int MAX_DOUBTS = 5;
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
 
   private long silenceNanos;
   private long answerNanos;
@@ -22,6 +23,7 @@ final class Vigil {
   private long promiseNanos;
   private int doubts;
   private long doubtedAt;
+  private boolean excused;
 
   void welcomed(Welcome welcome) {
     silenceNanos = nanos(welcome.getSilenceMs());
@@ -30,6 +32,7 @@ final class Vigil {
 
   /** Some bytes arrived. */
   void heard(long now) {
+    excused = false;
     heardAt = now;
     promisedAt = now;
     if (now - doubtedAt > DOUBT_MEMORY_NANOS) {
@@ -46,6 +49,16 @@ final class Vigil {
     if (answerNanos > 0 && answerNanos + doubts * DOUBT_NANOS < untilOverdue(now)) {
       promisedAt = now;
       promiseNanos = answerNanos;
+    }
+  }
+
+  /** If this client was frozen itself, frames may be waiting unread. That excuses a node once. */
+  void woke(long now, long lateNanos) {
+    if (lateNanos > LATE_NANOS && !excused) {
+      excused = true;
+      heardAt += lateNanos + DOUBT_NANOS;
+      promisedAt = now;
+      promiseNanos = Math.min(promiseNanos, DOUBT_NANOS);
     }
   }
 

@@ -120,7 +120,6 @@ final class Node {
     }
 
     loop.execute(domain::start);
-    server.shedCrowdsWhile(() -> config.nodes().size() > 1 && leads());
     server.listen(config.listening().clients(), keys.clients());
     siblings.start();
     keys.followChanges();

@@ -8,10 +8,13 @@ import static org.lattice.simulation.User.type;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Open;
@@ -55,6 +58,32 @@ class FailoverTest extends Story {
     assertThat(wait).isLessThan(ofMillis(limitMillis));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1500, 4000})
+  void aFreezeOfTheWholeMachineMovesNobody(int millis) {
+    awaitSaved(startPad(BOB));
+    List<String> disconnects = new ArrayList<>();
+    ClientListener watch = federation.observer().client(BOB);
+    User bob = federation.user(BOB, 0, notingDisconnects(watch, disconnects));
+    OpenConversation pad = bob.open(PAD);
+    federation.runFor(ofSeconds(30));
+    type(pad, "a");
+    awaitSaved(pad);
+    SimulatedNode leader = federation.domain(B).leader();
+    long term = leader.domain().logStatus().term();
+
+    bob.process().pause();
+    federation.domain(B).nodes().forEach(node -> node.process().pause());
+    federation.runFor(ofMillis(millis));
+    bob.process().resume();
+    federation.runFor(ofMillis(20));
+    federation.domain(B).nodes().forEach(node -> node.process().resume());
+    federation.runFor(ofSeconds(2));
+
+    assertThat(disconnects).isEmpty();
+    assertThat(leader.domain().logStatus().term()).isEqualTo(term);
+  }
+
   @Test
   void aClientThatStopsTypingIsSoonWrittenToRarely() {
     OpenConversation pad = startPad();
@@ -68,6 +97,20 @@ class FailoverTest extends Story {
     federation.runFor(ofSeconds(8));
 
     assertThat(reader.promises()).isEqualTo(List.of(650, 1100, 2000, 3000, 3000, 3000));
+  }
+
+  private static ClientListener notingDisconnects(ClientListener watch, List<String> reasons) {
+    return new ClientListener() {
+      @Override
+      public void sent(ClientMessage message) {
+        watch.sent(message);
+      }
+
+      @Override
+      public void disconnected(String reason) {
+        reasons.add(reason);
+      }
+    };
   }
 
   private User onLeader(String address, String domain) {

@@ -13,7 +13,6 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.Addresses;
@@ -31,16 +30,10 @@ public final class HttpServer {
   private final NettyLoop loop;
   private final Router router;
   private final Traffic traffic = new Traffic();
-  private BooleanSupplier mayShed = () -> false;
 
   public HttpServer(NettyLoop loop, Router router) {
     this.loop = loop;
     this.router = router;
-  }
-
-  /** While this holds, a crowd of new connections is turned away. Called before {@link #listen}. */
-  public void shedCrowdsWhile(BooleanSupplier condition) {
-    mayShed = condition;
   }
 
   public Traffic traffic() {
@@ -62,7 +55,7 @@ public final class HttpServer {
     }
     ChannelFuture bound =
         Transport.server(loop.eventLoop())
-            .handler(new AcceptPace(loop::nanos, traffic, mayShed))
+            .handler(new AcceptPace(loop::nanos))
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
             // One read a turn: a client that floods us gets no more attention than one that types.
             .childOption(

@@ -23,6 +23,7 @@ final class Leadership {
   private final Runnable unanswered;
   private final long startNanos;
   private long proposedNanos;
+  private long frozenNanos;
 
   /**
    * @param unfit runs if the leader has lost its majority, or its disk is far behind the others
@@ -117,11 +118,15 @@ final class Leadership {
 
   private void tick() {
     long committed = parts.core().commitIndex();
-    if (silentNanos() >= Timing.CONTACT
+    // Time for which this node was frozen itself says nothing about its followers.
+    long silent = silentNanos();
+    frozenNanos = Math.min(silent, frozenNanos + heartbeat.lateNanos());
+    silent -= silent < Timing.LONGEST_FREEZE ? frozenNanos : 0;
+    if (silent >= Timing.CONTACT
         || log.bytesBetween(log.durable(), committed) >= MAX_BACKLOG_BYTES / 2) {
       unfit.run();
     } else {
-      if (silentNanos() >= Timing.LEAST_SUSPICION && heartbeat.lateNanos() < Timing.STAGGER) {
+      if (silent >= Timing.LEAST_SUSPICION) {
         unanswered.run();
       }
       boolean busy = parts.scope().nanos() - proposedNanos < Timing.CONTACT;

@@ -10,7 +10,6 @@ import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Refused;
 import org.lattice.replication.proto.ReplicationProto.Resigned;
-import org.lattice.replication.scope.Alarm;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -39,14 +38,14 @@ public final class Member {
   private final Standing standing;
   private final Election election;
   private final Barriers barriers;
-  private final Alarm contactAlarm;
+
+  /** With a leader that has a majority. */
+  private final Contact contact;
+
   private @Nullable Leadership leadership;
   private @Nullable Following following;
   private boolean joined;
   private long everywhereIndex;
-
-  /** Until when the last sign of a leader with a majority counts. */
-  private long contactEndNanos;
 
   /** What was committed when contact began. */
   private long catchUpIndex;
@@ -63,8 +62,7 @@ public final class Member {
             parts,
             standing.nonce(),
             () -> leadership == null ? Barriers.NOT_LEADER : leadership.readIndex());
-    contactAlarm = new Alarm(scope, this::advance);
-    contactEndNanos = scope.nanos();
+    contact = new Contact(scope, this::advance);
     log.onDurable(this::advance);
   }
 
@@ -106,7 +104,7 @@ public final class Member {
   }
 
   private boolean hasContact() {
-    return scope.peers().isEmpty() || scope.nanos() - contactEndNanos < 0;
+    return scope.peers().isEmpty() || contact.holds();
   }
 
   public String describe() {
@@ -259,8 +257,7 @@ public final class Member {
     if (!hasContact()) {
       catchUpIndex = commitIndex;
     }
-    contactEndNanos = scope.nanos() + Timing.CONTACT;
-    contactAlarm.set(Timing.CONTACT);
+    contact.renew();
   }
 
   /** Draws the consequences of an event. */

@@ -25,6 +25,9 @@ final class Timing {
   /** The silence after which a leader resigns, and a node stops serving. */
   static final long CONTACT = MILLISECONDS.toNanos(1500);
 
+  /** The same, if the node was itself frozen meanwhile. */
+  static final long LONGEST_FREEZE = MILLISECONDS.toNanos(5000);
+
   /** The silence after which a leader keeps less log for a follower. */
   static final long EXPECTED = MILLISECONDS.toNanos(10_000);
 
