@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { NO_ATTRIBUTES } from "../../src/client";
 import { Status_State } from "../../src/client/generated/lattice/client_pb";
 import { crash, newProfile } from "../support/browser";
 import {
@@ -54,6 +55,28 @@ test("unsent typing survives a reload, and is saved once", async () => {
   await expect
     .poll(() => conversation.document?.messages[0]?.text)
     .toBe("Start. Typed offline. More.");
+});
+
+test("after missing hundreds of versions, offline typing and the caret stay in place", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" Offline");
+  await bob.reads("Your server is unreachable");
+  const message = conversation.document?.messages[0] ?? expect.unreachable();
+  const spans = [{ text: "x", attributes: NO_ATTRIBUTES }];
+  for (let i = 0; i < 400; i++)
+    conversation.edit((edits) => edits.insert(message, undefined, spans));
+  conversation.edit((edits) => edits.post("A reply.", message.id));
+  const missed = "x".repeat(400);
+  const witness = await join(BOB, conversation.id);
+  await expect.poll(() => witness.document?.messages.length).toBe(2);
+
+  bob.linked = true;
+  await bob.sees(`${missed}Start. Offline`, "A reply.");
+  await bob.type(" and back.");
+  await expect.poll(() => message.text).toBe(`${missed}Start. Offline and back.`);
 });
 
 test("what is on this device was synced to its disk, and survives a crash", async () => {
