@@ -17,10 +17,12 @@ from checker.recording import (
     Record,
     RecordingError,
     gather,
+    parse,
     read_all,
     scatter,
     slices,
 )
+from checker.sessions import Sessions
 from checker.views import Views
 
 
@@ -37,9 +39,13 @@ def check_recording(folder: Path, jobs: int) -> Findings:
         ProcessPoolExecutor(jobs, initializer=gc.disable) as pool,
     ):
         connections: Connections = defaultdict(list)
+        sessions = Sessions(findings)
         for found in pool.map(partial(scatter, Path(scratch)), parts):
-            for client, offsets in found.items():
-                connections[client] += offsets
+            for offset, line in found:
+                event = parse(line)
+                sessions.note(event)
+                if event["event"] == "disconnected":
+                    connections[event["client"]].append(offset)
         buckets = sorted(Path(scratch).iterdir(), key=_size, reverse=True)
         check = partial(_check_bucket, connections, Outages(faults, phases))
         for result in pool.map(check, buckets):
@@ -66,7 +72,7 @@ def _check_conversation(record: Record, outages: Outages, findings: Findings) ->
             "the run must reach its end, without --read-copies"
         )
     content_versions = {head.get("version", 0) for head in record.heads} | {
-        event.version for event in record.events if event.kind in ("snapshot", "document")
+        event.version for event in record.events if event.kind in ("snapshot", "leap", "document")
     }
     findings.totals["conversations"] += 1
     if history.replay(stored_entries(record, history.host), content_versions):

@@ -1,6 +1,6 @@
 """A conversation's document: participants, attributes and messages."""
 
-from checker.delta import Delta, domain_of
+from checker.delta import Delta, Writer, domain_of
 from checker.text import Attributes, DoesNotFitError, Stamp, Text, attribute_list, merged
 from checker.wire import Json, encode
 
@@ -49,6 +49,9 @@ class Document:
                 ],
             },
         )
+
+    def lacked(self, writer: Writer, after: int, version: int) -> dict[int, list[bool]]:
+        return {key: text.lacked(writer, after, version) for key, text in self._texts.items()}
 
     def _creates(self, delta: Delta) -> bool:
         author = delta.writer.author

@@ -15,6 +15,7 @@ class Promise(StrEnum):
     SAME_CONTENT = auto()
     AT_MOST_ONCE = auto()
     NO_GAP = auto()
+    TRUE_LEAP = auto()
     NEVER_BACK = auto()
     NO_FALSE_ACK = auto()
     CATCHES_UP = auto()
@@ -28,6 +29,7 @@ class Promise(StrEnum):
     VALID_HISTORY = auto()
     REBASE = auto()
     ACCESS = auto()
+    TOKENS_END = auto()
     TRUE_NOTICES = auto()
 
 

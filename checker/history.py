@@ -57,6 +57,13 @@ class History:
         applied = 0 < number <= self.last_number(writer)
         return self._versions[writer][number - 1] if applied else None
 
+    def number_at(self, writer: Writer, version: int) -> int:
+        return bisect_right(self._versions.get(writer, ()), version)
+
+    def lacked(self, writer: Writer, after: int, version: int) -> dict[int, list[bool]]:
+        """For each message's items at `version`, whether a writer that is at `after` lacks it."""
+        return self._document.lacked(writer, after, version)
+
     def is_participant(self, address: str, version: int) -> bool:
         return bisect_right(self._moves.get(address, ()), version) % 2 == 1
 

@@ -101,19 +101,19 @@ def slices(folder: Path) -> list[Slice]:
     return found
 
 
-def scatter(scratch: Path, part: Slice) -> Connections:
-    """Writes the slice's lines to their conversations' buckets, and returns its disconnections."""
+def scatter(scratch: Path, part: Slice) -> list[Line]:
+    """Writes the slice's lines to their conversations' buckets, and returns those of none."""
     buckets: dict[int, dict[bytes, list[Line]]] = defaultdict(lambda: defaultdict(list))
-    connections: Connections = defaultdict(list)
+    others: list[Line] = []
     for offset, line in _lines(part):
         if found := _CONVERSATION.search(line):
             buckets[zlib.crc32(found[1]) % BUCKETS][found[1]].append((offset, line))
-        elif (event := parse(line))["event"] == "disconnected":
-            connections[event["client"]].append(offset)
+        else:
+            others.append((offset, line))
     for bucket, lines in buckets.items():
         (scratch / str(bucket)).mkdir(exist_ok=True)
         (scratch / str(bucket) / f"{part.number:08}").write_bytes(pickle.dumps(dict(lines)))
-    return connections
+    return others
 
 
 def gather(bucket: Path, connections: Connections) -> Iterator[Record]:

@@ -111,6 +111,12 @@ class Text:
                 deleted = 0
         return [*runs, {"deleted": deleted}] if deleted else runs
 
+    def lacked(self, writer: Writer, after: int, version: int) -> list[bool]:
+        """For each item that existed at `version`, whether another inserted it after `after`."""
+        stamps = (item.stamp for block in self._blocks for item in block.items)
+        existing = (stamp for stamp in stamps if stamp.version <= version)
+        return [stamp.version > after and stamp.writer != writer for stamp in existing]
+
     def _gaps_of_unseen(self, writer: Writer, base_version: int) -> list[int]:
         """For each item that the writer had not seen, the number of seen items on its left."""
         gaps: list[int] = []

@@ -1,4 +1,4 @@
-"""Checks what clients were shown: the answers to Open, updates, notices and final documents."""
+"""Checks what clients were shown: the answers to Open, updates, leaps, notices and documents."""
 
 from bisect import bisect_left
 from collections import defaultdict
@@ -6,10 +6,11 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import accumulate
 
-from checker.delta import domain_of
+from checker.delta import Writer, domain_of
 from checker.findings import Findings, Promise
 from checker.history import History
 from checker.recording import CLOCK_SLACK_US, Event
+from checker.wire import Json
 
 
 class _Floor:
@@ -30,6 +31,7 @@ class _View:
 
     opens: list[Event] = field(default_factory=list)  # Unanswered, oldest first.
     version: int | None = None  # Where the next update must start; None if none may come.
+    resumed: Event | None = None  # The Open, if the last message received was its Resumed.
 
 
 class Views:
@@ -44,7 +46,7 @@ class Views:
         self._shown: dict[str, int] = defaultdict(int)  # To each client, on any connection.
         told: dict[str, list[tuple[int, int]]] = defaultdict(list)
         for event in events:
-            if event.kind in ("snapshot", "update", "saved"):
+            if event.kind in ("snapshot", "update", "leap", "saved"):
                 told[domain_of(event.address)].append((event.time_us, event.version))
         self._floors = {domain: _Floor(pairs) for domain, pairs in told.items()}
 
@@ -55,13 +57,17 @@ class Views:
             "snapshot": self._snapshot,
             "resumed": self._resumed,
             "update": self._update,
+            "leap": self._leap,
             "closed": self._closed,
             "status": self._status,
             "document": self._document,
         }
         for event in self._events:
+            view = self._views[event.client, event.connection]
             if handler := handlers.get(event.kind):
-                handler(event, self._views[event.client, event.connection])
+                handler(event, view)
+            if event.kind not in ("resumed", "open", "submit", "cursors"):
+                view.resumed = None
 
     def _open(self, event: Event, view: _View) -> None:
         view.opens.append(event)
@@ -94,6 +100,7 @@ class Views:
         fitting = [each for each in resumes if each.version == event.version]
         if asked := self._answered(event, view, fitting):
             self._check_hash(asked)
+        view.resumed = asked
         self._advance(event, view)
 
     def _update(self, event: Event, view: _View) -> None:
@@ -113,6 +120,27 @@ class Views:
             event,
             f"it follows version {start}, but the client was at {view.version}",
         )
+        self._follow(event, view, start)
+
+    def _leap(self, event: Event, view: _View) -> None:
+        history, after = self._history, event.body.get("after", 0)
+        self._findings.totals["leaps"] += 1
+        self._check_hash(event)
+        self._check_content(event, sha256(event.bytes_of("content")).digest())
+        problem = f"it follows version {after}, but the client was at {view.version}"
+        self._expect(Promise.NO_GAP, view.version == after < event.version, event, problem)
+        writer = Writer(event.address, view.resumed.body.get("writer", 0) if view.resumed else 0)
+        problem = "it is not straight after the Resumed of an Open that names a writer"
+        if self._expect(Promise.TRUE_LEAP, bool(writer.id), event, problem):
+            number = history.number_at(writer, event.version)
+            same = event.body.get("number", 0) == number
+            self._expect(Promise.TRUE_LEAP, same, event, f"it holds {number} of the writer's")
+            lacked = history.lacked(writer, after, event.version)
+            same = _describes(event.body.get("unseen", []), lacked)
+            self._expect(Promise.TRUE_LEAP, same, event, "the client lacks other items")
+        self._follow(event, view, after)
+
+    def _follow(self, event: Event, view: _View, start: int) -> None:
         allowed = all(self._may_follow(event, version) for version in range(start, event.version))
         self._expect(Promise.ACCESS, allowed, event, "it goes past its reader's removal")
         self._advance(event, view)
@@ -175,3 +203,15 @@ class Views:
     def _check_content(self, event: Event, content_hash: bytes) -> None:
         same = content_hash == self._history.content_hashes.get(event.version)
         self._expect(Promise.SAME_CONTENT, same, event, "the history gives another document")
+
+
+def _describes(unseen: list[Json], lacked: dict[int, list[bool]]) -> bool:
+    """A message, or the end of one, that `unseen` leaves out lacks nothing."""
+    counts = {each["message"]: each.get("counts", []) for each in unseen}
+    if len(counts) < len(unseen) or not counts.keys() <= lacked.keys():
+        return False
+    for message, items in lacked.items():
+        told = [turn % 2 == 1 for turn, n in enumerate(counts.get(message, [])) for _ in range(n)]
+        if told != items[: len(told)] or any(items[len(told) :]):
+            return False
+    return True

@@ -12,6 +12,7 @@ _ENUMS = {
 }
 
 # Each message's fields in number order, from 1. A capitalised type is a message; `*` repeats it.
+# `ints` is a packed list.
 _FIELDS = {
     "Delta": "author:text writer:int number:int base_version:int base_hash:bytes previous:bytes "
     "ops:*Op",
@@ -28,19 +29,22 @@ _FIELDS = {
     "Content": "participants:*Participant attributes:*Attribute messages:*Message",
     "Message": "id:int parent:int author:text time_ms:int deleted:int runs:*Run",
     "Run": "deleted:int text:text attributes:*Attribute",
+    "Unseen": "message:int counts:ints",
     "ClientFrame": "messages:*ClientMessage",
     "ClientMessage": "hello:Hello open:Open close:text submit:Submit",
     "Hello": "protocol:int token:text",
-    "Open": "conversation:text version:int hash:bytes create:int",
+    "Open": "conversation:text version:int hash:bytes create:int writer:int",
     "Submit": "conversation:text delta:bytes",
-    "ServerFrame": "messages:*ServerMessage",
+    "ServerFrame": "messages:*ServerMessage next_ms:int",
     "ServerMessage": "welcome:Welcome snapshot:Snapshot resumed:Resumed update:Update held:Held "
     "saved:Saved refused:Refused deferred:Deferred closed:Closed status:Status cursors:bytes "
-    "inbox_changed:text goodbye:Goodbye",
-    "Welcome": "address:text silence_ms:int nodes:*text",
+    "inbox_changed:text goodbye:Goodbye leap:Leap",
+    "Welcome": "address:text silence_ms:int nodes:*text answer_ms:int",
     "Snapshot": "conversation:text version:int hash:bytes content:bytes",
     "Resumed": "conversation:text version:int",
     "Update": "conversation:text version:int hash:bytes changes:*Change",
+    "Leap": "conversation:text after:int version:int hash:bytes content:bytes number:int "
+    "unseen:*Unseen",
     "Change": "author:text writer:int number:int time_ms:int ops:*Op",
     "Held": "conversation:text writer:int number:int",
     "Saved": "conversation:text writer:int number:int version:int hash:bytes",
@@ -116,14 +120,7 @@ def read(message: str, data: bytes) -> Json:
     at = 0
     while at < len(data):
         name, kind, repeated = schema[data[at]]
-        number = shift = 0
-        more = True
-        while more:
-            at += 1
-            number |= (data[at] & 0x7F) << shift
-            shift += 7
-            more = data[at] > 0x7F
-        at += 1
+        number, at = _read_varint(data, at + 1)
         element: object
         if kind == "int":
             element = number
@@ -134,6 +131,8 @@ def read(message: str, data: bytes) -> Json:
             at += number
             if kind == "text":
                 element = body.decode()
+            elif kind == "ints":
+                element = _read_packed(body)
             else:
                 element = body if kind == "bytes" else read(kind, body)
         if repeated:
@@ -141,3 +140,22 @@ def read(message: str, data: bytes) -> Json:
         else:
             value[name] = element
     return value
+
+
+def _read_varint(data: bytes, at: int) -> tuple[int, int]:
+    """Returns the number and the offset after it."""
+    number = shift = 0
+    while data[at] > 0x7F:
+        number |= (data[at] & 0x7F) << shift
+        shift += 7
+        at += 1
+    return number | data[at] << shift, at + 1
+
+
+def _read_packed(data: bytes) -> list[int]:
+    numbers = []
+    at = 0
+    while at < len(data):
+        number, at = _read_varint(data, at)
+        numbers.append(number)
+    return numbers

@@ -7,11 +7,12 @@ import secrets
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
-from random import Random
-from typing import Any
+from random import Random, choice
+from typing import Any, TextIO
 from urllib.request import ProxyHandler, Request, build_opener
 
 from checker.churn.editor import Account, Editor, Room, now_us
+from checker.churn.holder import Holder
 from checker.wire import Json
 
 ANSWER_DEADLINE_S = 120
@@ -34,6 +35,9 @@ class Domain:
         self._post("accounts", [{"name": name, "token": token}])
         return Account(f"{name}@{self.name}", token, self._urls)
 
+    def set_password(self, name: str) -> None:
+        self._post("accounts", [{"name": name, "password": secrets.token_hex(16)}])
+
     def history(self, conversation: str) -> Iterator[Json]:
         yield {"event": "head", "domain": self.name} | self._post("inspect", [conversation])[0]
         query = {"conversation": conversation, "after_version": 0, "limit": 2000}
@@ -42,9 +46,33 @@ class Domain:
             query["after_version"] = page["after_version"] + len(page["entries"])
 
     def _post(self, path: str, body: object) -> Any:
-        request = Request(f"{self._urls[0]}/admin/{path}", json.dumps(body).encode(), self._headers)
+        url = f"{choice(self._urls)}/admin/{path}"
+        request = Request(url, json.dumps(body).encode(), self._headers)
         with build_opener(ProxyHandler({})).open(request, timeout=60) as response:
             return json.loads(response.read() or "null")
+
+
+async def change_passwords(domain: Domain, log: TextIO, until_us: int) -> None:
+    """Again and again, changes the password of a new account that is connected to every node."""
+    while now_us() < until_us:
+        name = f"churn-{secrets.token_hex(4)}"
+        holders: list[Holder] = []
+        try:
+            account = await asyncio.to_thread(domain.add_account, name)
+            holders = [Holder(account, url, log) for url in account.node_urls]
+            await asyncio.gather(*(holder.connect() for holder in holders))
+            for holder in holders:
+                holder.note("password_changing", {})
+            await asyncio.to_thread(domain.set_password, name)
+            for holder in holders:
+                holder.note("password_changed", {})
+            await asyncio.gather(*(holder.outstay() for holder in holders))
+            await asyncio.gather(*(holder.connect() for holder in holders))
+        except OSError:
+            pass  # The node that was asked is out, so the change may or may not have happened.
+        for holder in holders:
+            holder.leave()
+        await asyncio.sleep(1)
 
 
 async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -> None:
@@ -64,7 +92,10 @@ async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -
             for account in accounts
         ]
         async with asyncio.timeout(seconds + ANSWER_DEADLINE_S):
-            await asyncio.gather(*(editor.run() for editor in editors))
+            await asyncio.gather(
+                *(editor.run() for editor in editors),
+                *(change_passwords(domain, log, end_us) for domain in domains),
+            )
     await asyncio.sleep(CONVERGE_S)
     with (folder / "histories-0.jsonl").open("w") as log:
         for room in rooms:

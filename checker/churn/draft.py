@@ -29,6 +29,13 @@ class Draft:
                 for op in change["ops"]:
                     self._count(op)
 
+    def leap(self, leap: Json) -> None:
+        self.version, self.hash = leap["version"], leap["hash"]
+        for message in read("Content", leap["content"]).get("messages", []):
+            self._lengths.setdefault(message["id"], 0)
+        for unseen in leap.get("unseen", []):
+            self._lengths[unseen["message"]] += sum(unseen.get("counts", [])[1::2])
+
     def random_delta(self, guests: list[str]) -> bytes:
         """`guests` are those whom it may add, remove or give a role."""
         ops = []
@@ -36,6 +43,17 @@ class Draft:
             ops.append(self._random_op(guests))
             self._count(ops[-1])
         return self.delta(ops)
+
+    def keystroke(self) -> bytes:
+        message = next(iter(self._lengths))
+        step = {"keep": self._random.randint(0, self._lengths[message]), "insert": {"text": "k"}}
+        op = {"edit": {"message": message, "steps": [step]}}
+        self._count(op)
+        return self.delta([op])
+
+    @property
+    def has_message(self) -> bool:
+        return bool(self._lengths)
 
     def delta(self, ops: list[Json]) -> bytes:
         self.number += 1

@@ -14,9 +14,18 @@ from checker.delta import Writer
 from checker.history import first_hash
 from checker.wire import Json, encode, read
 
+# Whoever is absent during a burst misses enough to get a Leap.
+MAX_ABSENCE_S = 4
+BURST_DELTAS = 300
+
 
 def now_us() -> int:
     return time.monotonic_ns() // 1000
+
+
+def note(log: TextIO, client: str, address: str, event: str, fields: Json) -> None:
+    line = {"event": event, "time_us": now_us(), "client": client, "address": address} | fields
+    print(json.dumps(line, default=lambda data: b64encode(data).decode()), file=log)
 
 
 @dataclass(frozen=True)
@@ -56,6 +65,8 @@ class Editor:
             except (OSError, asyncio.IncompleteReadError):
                 await asyncio.sleep(0.2)
             self._note("disconnected", {})
+            if self._random.random() < 0.4:
+                await asyncio.sleep(self._random.uniform(0, MAX_ABSENCE_S))
 
     def _create(self) -> None:
         empty = {"hash": first_hash(self._room.conversation)}
@@ -79,12 +90,18 @@ class Editor:
                 if listening.done():
                     return listening.result()
                 if self._draft and now_us() < self._room.until_us:
-                    delta = self._draft.random_delta(self._room.guests)
-                    self._unanswered[self._draft.writer, self._draft.number] = delta
-                    self._submit(socket, delta)
+                    self._type(socket, self._draft)
         finally:
             listening.cancel()
             socket.close()
+
+    def _type(self, socket: WebSocket, draft: Draft) -> None:
+        is_creator = self._account.address == self._room.creator
+        bursts = is_creator and draft.has_message and self._random.random() < 0.02
+        for _ in range(BURST_DELTAS if bursts else 1):
+            delta = draft.keystroke() if bursts else draft.random_delta(self._room.guests)
+            self._unanswered[draft.writer, draft.number] = delta
+            self._submit(socket, delta)
 
     def _open(self, socket: WebSocket) -> None:
         if self._draft and self._draft.version and self._random.random() < 0.3:
@@ -93,6 +110,8 @@ class Editor:
         if self._draft:
             version = self._draft.version
             request |= {"version": version, "hash": self._draft.hash, "create": version == 0}
+            if self._random.random() < 0.7:
+                request["writer"] = self._draft.writer.id
         self._send(socket, {"open": request})
 
     def _submit(self, socket: WebSocket, delta: bytes) -> None:
@@ -114,6 +133,8 @@ class Editor:
                 self._draft = Draft(self._account.address, snapshot, self._random)
             case {"update": update} if self._draft:
                 self._draft.update(update)
+            case {"leap": leap} if self._draft:
+                self._draft.leap(leap)
             case {"closed": _}:
                 self._draft = None
             case {"saved": {"writer": writer, "number": number}}:
@@ -129,6 +150,4 @@ class Editor:
 
     def _note(self, event: str, fields: Json) -> None:
         address = self._account.address
-        client = f"{self._room.conversation}:{address}"
-        line = {"event": event, "time_us": now_us(), "client": client, "address": address} | fields
-        print(json.dumps(line, default=lambda data: b64encode(data).decode()), file=self._log)
+        note(self._log, f"{self._room.conversation}:{address}", address, event, fields)

@@ -29,6 +29,8 @@ class WebSocket:
 
     def send(self, data: bytes) -> None:
         """Takes up to 64 KiB. The mask is zero, which leaves the data as it is."""
+        if self._writer.is_closing():
+            return  # `receive` reports it.
         length = bytes([0x80 | len(data)]) if len(data) < 126 else b"\xfe" + len(data).to_bytes(2)
         self._writer.write(bytes([_FINAL | _BINARY]) + length + bytes(4) + data)
 

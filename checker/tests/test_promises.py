@@ -235,10 +235,11 @@ class ChurnTest(RecordingTest):
 
     recording = "churn"
 
-    def test_passes_as_recorded_and_tests_every_promise(self) -> None:
+    def test_passes_as_recorded_and_tests_all_but_leaps_and_tokens(self) -> None:
         findings = self.check()
         self.assertFalse(findings.broken, findings.report())
-        self.assertEqual(set(findings.tested), set(Promise))
+        untested = set(Promise) - set(findings.tested)
+        self.assertEqual(untested, {Promise.TRUE_LEAP, Promise.TOKENS_END})
 
     def test_update_goes_past_a_removal(self) -> None:
         closed = next(it for it in self.all("closed") if it["closed"]["cause"] == "REMOVED")
@@ -261,6 +262,83 @@ class ChurnTest(RecordingTest):
     def test_resumption_is_from_elsewhere(self) -> None:
         self.last("resumed")["resumed"]["version"] = 1_000_000
         self.assert_breaks(Promise.NO_GAP)
+
+
+class LeapTest(RecordingTest):
+    """`checker.churn` again: a writer comes back with a leap, and an account's password changes."""
+
+    recording = "leap"
+
+    @property
+    def leap(self) -> Json:
+        leap: Json = self.last("leap")["leap"]
+        return leap
+
+    def test_passes_as_recorded_and_tests_leaps_and_tokens(self) -> None:
+        findings = self.check()
+        self.assertFalse(findings.broken, findings.report())
+        self.assertLessEqual({Promise.TRUE_LEAP, Promise.TOKENS_END}, set(findings.tested))
+
+    def test_leap_starts_elsewhere(self) -> None:
+        self.leap["after"] += 1
+        self.assert_breaks(Promise.NO_GAP)
+
+    def test_leap_has_another_hash(self) -> None:
+        self.leap["hash"] = OTHER_HASH
+        self.assert_breaks(Promise.ONE_ORDER)
+
+    def test_leap_has_another_document(self) -> None:
+        self.leap["content"] = ""
+        self.assert_breaks(Promise.SAME_CONTENT)
+
+    def test_leap_confirms_a_delta_too_many(self) -> None:
+        self.leap["number"] += 1
+        self.assert_breaks(Promise.TRUE_LEAP)
+
+    def test_leap_misplaces_an_item(self) -> None:
+        self.leap["unseen"][0]["counts"][0] += 1
+        self.assert_breaks(Promise.TRUE_LEAP)
+
+    def test_leap_leaves_out_a_message(self) -> None:
+        self.leap["unseen"].pop()
+        self.assert_breaks(Promise.TRUE_LEAP)
+
+    def test_leap_was_not_allowed(self) -> None:
+        for event in self.all("open"):
+            event["open"].pop("writer", None)
+        self.assert_breaks(Promise.TRUE_LEAP)
+
+    def test_leap_is_not_straight_after_resumed(self) -> None:
+        before = self.events[self.events.index(self.last("leap")) - 1]
+        self.add_after(before, status={"conversation": self.leap["conversation"]})
+        self.assert_breaks(Promise.TRUE_LEAP)
+
+    def test_stranger_is_sent_a_leap(self) -> None:
+        self.last("leap")["address"] = "eve@d0.test"
+        self.assert_breaks(Promise.ACCESS)
+
+    def test_ended_token_is_welcomed(self) -> None:
+        event = self.last("goodbye")
+        del event["goodbye"]
+        event["welcome"] = {"address": event["address"]}
+        self.assert_breaks(Promise.TOKENS_END)
+
+    def test_connection_outlives_its_token(self) -> None:
+        change = self.last("client", event="password_changed")
+        self.events.append(change | {"event": "still_served"})
+        self.assert_breaks(Promise.TOKENS_END)
+
+    def test_good_token_is_turned_away(self) -> None:
+        self.add_after(self.last("leap"), goodbye={"cause": "UNAUTHORIZED"})
+        self.assert_breaks(Promise.TOKENS_END)
+
+    def test_lawful_client_is_blamed(self) -> None:
+        self.add_after(self.last("leap"), goodbye={"cause": "BAD_REQUEST"})
+        self.assert_breaks(Promise.TRUE_NOTICES)
+
+    def test_client_is_welcomed_as_another(self) -> None:
+        self.last("welcome")["welcome"]["address"] = "eve@d0.test"
+        self.assert_breaks(Promise.TRUE_NOTICES)
 
 
 def changed(delta: bytes, /, **fields: object) -> bytes:
