@@ -17,6 +17,9 @@ Holds in ms, one run each, on twelve shared cores at a load average of 30 to 60:
 | Stream 10,000 versions | 15 | 6.3 | JSON for a block of changes |
 | Add 2,000 accounts | 19 | 8.1 | Checking the body; what is left is one log entry |
 
+Two later runs gave 2.9 and 21 ms for that stream, and 7.2 and 14 for the accounts. Loading a large document
+from the store is still one step: 17 and 34 ms on a node that had just started.
+
 ## Options
 
 - **Smaller steps on the loop.** Right for search and for lists of accounts. For encoding it would need a
