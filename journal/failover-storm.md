@@ -13,9 +13,54 @@ document, so it is now told `Resumed` at once, and nothing is loaded until the c
 the client types. Membership is checked then, before anything is shown. The load tool also now spreads a
 node's clients over both others.
 
-What is left is the new leader: it runs code that it has never compiled, takes half the dead node's clients,
-and has a backlog, on one thread. And a paused node's clients cannot know for 3.6 s. A shorter silence would
-need more heartbeats, which are already a write to every idle client every 2.4 s.
+## On one core, a failover fed itself
+
+With each node on a one-core machine, a killed leader stalled keystrokes for up to 83 s. Three guesses,
+all about the pacer falling to its floor, had cured nothing. So each node logged its queues and its
+threads' CPU twice a second, on four domains whose largest was as loaded as that run's victim. The old
+code stalled there for 8-30 s, and the pace was never cut. The twelve-domain run was not traced.
+
+| What the trace showed | Change |
+|---|---|
+| Frames from the relay got 3 ms of each turn, and turns took 50-100 ms. Up to 14,500 frames waited. | While frames wait, they get as long as everything else took. |
+| A new leader greeted a peer for each frame that it could not open. Greetings and replies waited in that queue, and each made its receiver send everything again: eight times a peer, and up to nine times the usual deltas. | A reply counts once, and a greeting by when it arrived. Timeouts add the age of the queue. |
+| Peers pulled, block by block, what the leader had ordered before they answered its greeting. | It keeps those pushes, up to 256 KiB. |
+| No client got in for five seconds. Each gave up after 1.5 s in the queue, and its handshake was then done for nobody. | A client that has lost a node waits 3 s, or up to 13 s if it is idle. |
+| A busy node took 40 clients a second. Netty's epoll transport accepts one connection a turn, unless told to ignore how many bytes that "read". | One for each 10 ms of the turn, up to eight. |
+| The compilers took nearly as much of the core as the loop, since a follower has never run a leader's code. | They now run at a lower priority. |
+
+The fifth was found last. Three earlier settings of the accept limit had "changed" it, and had done nothing.
+
+RUNS
+
+Turning the crowd away from the leader, for its follower to take, looked right: the leader took 40
+clients a second, while its follower took 190 and then stood idle. But the follower became the limit, and
+typists who were turned away went to the back of its queue. It was taken out.
+
+What is left is arithmetic. A client's TLS and WebSocket handshakes take about 2 ms of the loop on these
+machines, and more in the tunnel, so two busy nodes take about 250 clients a second. Clients therefore come
+in order of how lately they were active. One whose conversation wakes meanwhile waits its turn.
+
+## Noticing silence without paying for it
+
+A paused node's clients used to notice after 3.6 s. Heartbeats every 0.4 s would be 18,000 writes a second
+on the largest domain's nodes, and even at 2.4 s they were 70% of such a node's writes.
+
+So each frame promises the next. Typing keeps the promise at 650 ms and supplies the frames itself. After
+it stops, three heartbeats lead back to the idle gap, which grows to keep within 1,000 a second. An overdue
+client does not leave: it opens a spare socket, and keeps whichever node it hears first. A false alarm then
+costs one handshake, and a client with a poor network keeps its connection.
+
+The price is that an idle reader of a silent node, whose conversation wakes just then, waits up to 3 s, or
+8 s among 7,300 idle clients. A standing second connection, over which a sibling reports the failure, would
+remove that and the handshakes too. It doubles the sockets, and was not tried.
+
+Followers now miss a steady leader after 0.4 s instead of 0.75. At first that deposed the leader in two of three
+runs, within half a minute of its start, so a new leader gets the old patience for 25 s. In the simulation
+the worst keystroke waits 0.14-0.36 s when a leader is killed and 0.53-0.61 s when it is paused.
+
+Once the whole test machine froze for 1.5 s, and every node took that for its siblings' silence and sent
+all its clients away. Nodes and clients now leave their own freezes out of the count.
 
 ## Two bugs that only 100,000 seeds found
 
