@@ -31,7 +31,21 @@ code stalled there for 8-30 s, and the pace was never cut. The twelve-domain run
 
 The fifth was found last. Three earlier settings of the accept limit had "changed" it, and had done nothing.
 
-RUNS
+`own/failover.json`, one run a line. Each cell is the phase's p99 and its longest wait, in seconds. Other
+work made keystrokes cheaper meanwhile, so not all the gain is from these changes.
+
+| Code | Killed | Paused | Cut off |
+|---|---|---|---|
+| Before (6024bca) | 7.1, 13.3 | 11.9, 20.1; and 26 in the next phase | 17.2, 20.4 |
+| All but the fifth change | 1.8, 8.6 | 13.0, 22.9 | 5.3, 9.6 |
+| Nearly the same | 2.1, 11.6 | 2.4, 9.3 | 1.0, 5.0 |
+| All, and the leader turns a crowd away | 3.6, 9.3 | 3.3, 9.5 | 4.8, 10.1 |
+| **All** (c99955e) | 2.8, 5.3 | 2.6, 7.0 | 6.4, 12.9 |
+| The same | 2.8, 4.9 | 4.2, 11.1 | 5.7, 11.3 |
+
+Clients stay where a fault sent them, so the later columns depend on who leads next: the node that was cut
+off sent away 700 clients in the third line, and 2,800-3,400 in the lines around it. Accepting faster
+halved the longest wait after a kill, and raised its p99, because the new leader has less time left.
 
 Turning the crowd away from the leader, for its follower to take, looked right: the leader took 40
 clients a second, while its follower took 190 and then stood idle. But the follower became the limit, and

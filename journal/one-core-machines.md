@@ -50,12 +50,12 @@ The leader in `large-domain.json`, which it could not carry, before the changes 
 Only 8.5% of the loop's Java samples applied the log. Reading the relay took 39%, nearly half of that
 in submissions.
 
-## Still open
+## A killed leader
 
-Killing a loaded domain's leader stalls a fifth of the federation's actions for tens of seconds,
-although the election takes 0.3 s. The guess was that a writer with more than 16 unsent deltas moves to
+Killing a loaded domain's leader stalled a fifth of the federation's actions for tens of seconds,
+although the election took 0.3 s. The guess was that a writer with more than 16 unsent deltas moves to
 paced bulk, where its new keystrokes wait at the pace that a busy node allows. Letting a backlog always
 outrun typing (e493cde) did not cure it: in `federation-12.json --typists 0.5`, the p99 of the 30 s after
 the kill went from 51 s to 42 s, and the longest wait from 70 s to 83 s. In the first run the new leader's
-machine was 90% busy a minute later, with a third of that in its event loop. The next step is a flight
-recording of that node.
+machine was 90% busy a minute later, with a third of that in its event loop. [A trace of that node](failover-storm.md)
+found other causes.

@@ -32,7 +32,7 @@ absent after one timeout if 128 KiB have gone unanswered.
 **Backlogs could starve too.** On one-core machines a killed leader stalled a fifth of all typing for 45 s.
 By reading: a busy node's lag reads as a queue, the rate falls to its floor, and a writer with a backlog sends
 new keystrokes behind it, so at the floor the backlog barely shrinks. Such a keystroke now earns three times
-its size. That did not cure the stall, whose cause is still unknown. Having the host also admit a slice of every
+its size. That did not cure the stall, whose cause [lay elsewhere](failover-storm.md). Having the host also admit a slice of every
 backlog at least twice a second did not help either, and raised backfill-small.json's live p99 from 147 ms to
 626 ms on the same seed (commit e493cde), so that part was taken out again.
 
