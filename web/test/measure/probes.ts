@@ -2,15 +2,17 @@ import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { openContext } from "../support/browser";
+import { randomFrom } from "../support/documents";
 import type { Person } from "../support/person";
 
-const KEY_GAP_MS = 130;
+/** Uneven, as a person types, so that the page cannot fall into step with the keys. */
+const KEY_GAP_MS = { least: 60, most: 200 };
 const WHEEL_GAP_MS = 16;
 
 export function summary(samples: readonly number[]): string {
   const sorted = samples.toSorted((a, b) => a - b);
   const at = (share: number) => (sorted[Math.ceil(share * sorted.length) - 1] ?? NaN).toFixed(0);
-  return `p50 ${at(0.5)}, p99 ${at(0.99)}, max ${at(1)} ms (${sorted.length} samples)`;
+  return `p50 ${at(0.5)}, p90 ${at(0.9)}, p99 ${at(0.99)}, max ${at(1)} ms (${sorted.length} samples)`;
 }
 
 /**
@@ -30,9 +32,10 @@ export async function typingDelays({ page }: { page: Page }, seconds: number): P
     return () => (removeEventListener("keypress", onKey, true), delays);
   });
   const presses: Promise<void>[] = [];
-  for (let i = 0; i < (seconds * 1000) / KEY_GAP_MS; i++) {
+  const random = randomFrom(2);
+  for (let i = 0, end = Date.now() + seconds * 1000; Date.now() < end; i++) {
     presses.push(page.keyboard.press(i % 6 === 5 ? "Space" : "Q"));
-    await sleep(KEY_GAP_MS);
+    await sleep(KEY_GAP_MS.least + random(KEY_GAP_MS.most - KEY_GAP_MS.least));
   }
   await Promise.all(presses);
   return probe.evaluate((stop) => stop());
