@@ -33,12 +33,9 @@ time, and rebuilding only the near ones 2.5%.
 - **A window of rows.** Above 100 messages, only rows near the screen exist. The list places their
   elements itself, because moving or rebuilding the one in use would end a selection or composition.
 
-## What is left
+[web-frames.md](web-frames.md) has the later work on scrolling.
 
-Scrolling still drops frames when rows are created, each with its own ProseMirror view. Skipping
-unchanged rows and not laying out hidden buttons cut the longest frame callback from 52 ms to 28 ms
-(one trace each, machine load 98 and 117). Drawing rows as plain HTML until they are clicked is the
-next thing to try. It would need a second way to show cursors.
+## A wrong measurement
 
 The first load generator sent nothing, and gave a fine p99 of 39 ms. The measurement now prints the
 rate of deltas that really arrived beside each typing figure for the shared message.

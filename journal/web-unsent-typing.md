@@ -27,5 +27,16 @@ The old writer's text cannot be shown in its message until the host has rebased 
 has no stamps. A notice shows it meanwhile, read from the deltas. Positions compare only within one base
 version, so that reading may keep a letter that was later deleted; it never drops one.
 
-Writes use the browser's default durability. They outlive the tab, but the last moments before a power
-cut may be lost.
+## Reaching the disk
+
+The first version used the browser's default durability, on the guess that waiting for the disk would
+slow typing. Under `strace`, Chromium 156 made no `fsync` or `fdatasync` of its database during 100
+keys. So "On this device" was not true of a power cut.
+
+The guess was wrong: the page never waits for a write. With `durability: "strict"` the same 100 keys
+made 100 `fdatasync` calls, in another process. What a slow disk could do is queue transactions, and a
+closed tab loses those. So only one write is under way, and whatever is typed meanwhile goes into the
+next. Deleting saved deltas does not sync, because one that comes back is only sent again.
+
+The status waits for the write. A test holds the database busy and checks that the text shows and the
+status does not; another kills the browser. Neither cuts the power.
