@@ -44,5 +44,5 @@ otherwise held them for 250 ms while the person typed. Its first short runs look
 | Side by side, 45-60 s each | 27, 31, 33 | 30, 40, 39 |
 
 It was taken out, since it also delayed others' edits. What stayed is the method. Keys come at uneven
-gaps, and a bare text field is typed into meanwhile. That field's p99 was 12-18 ms in every run, so the
+gaps, and a bare text field is typed into meanwhile. That field's p99 was 12-28 ms in these runs, so the
 busy machine alone does not explain a slow app: it slows a thread that has work to do.
