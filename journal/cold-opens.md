@@ -38,6 +38,21 @@ block, so it stayed far behind once the typing stopped.
 the bystanders of `own/large-messages.json` while large documents opened: the load tool's own schedule
 lag was 573 ms at p99, and a node's profile had three samples in admission.
 
+## Result
+
+The copy, restarted twice on 16 free cores and opened through the Java client, from the request until the
+document is loaded:
+
+| First open on a node | Host | Follower |
+|---|---|---|
+| By a client that has loaded such a document before | 110, 121, 92, 120 ms | 142, 187, 136, 175 ms |
+| By a client that has just started | 197, 160 ms | 281, 248 ms |
+| Later opens | 56-69 ms | 53-60 ms |
+
+The scenario itself was run only on crowded cores, and there it got no better: 968-1,467 ms at a load of
+90, against 592-794 ms at the start at a load of about 40. We put that down to the crowding, and have
+not shown it. The scenario's clients are cold too.
+
 ## Not tried
 
 Packing each leaf apart, so that a large message in use is unpacked only where it is edited.

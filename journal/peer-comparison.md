@@ -32,3 +32,5 @@ deliveries is its own socket write. After 60 s the compiler still took 1-14% of 
 With eight returns in a row, on a machine whose load reached 108, the first took 2.0 s and the last
 four 0.57-0.82 s. In those four the client used 0.16-0.29 CPU-seconds and the three nodes 0.63-1.25.
 Lattice sends all 40,000 missed changes one by one, where Yjs sends one merged state.
+
+[leaps.md](leaps.md) has what came of that.
