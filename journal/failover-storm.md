@@ -26,7 +26,7 @@ code stalled there for 8-30 s, and the pace was never cut. The twelve-domain run
 | A new leader greeted a peer for each frame that it could not open. Greetings and replies waited in that queue, and each made its receiver send everything again: eight times a peer, and up to nine times the usual deltas. | A reply counts once, and a greeting by when it arrived. Timeouts add the age of the queue. |
 | Peers pulled, block by block, what the leader had ordered before they answered its greeting. | It keeps those pushes, up to 256 KiB. |
 | No client got in for five seconds. Each gave up after 1.5 s in the queue, and its handshake was then done for nobody. | A client that has lost a node waits 3 s, or up to 13 s if it is idle. |
-| A busy node took 40 clients a second. Netty's epoll transport accepts one connection a turn, unless told to ignore how many bytes that "read". | One for each 10 ms of the turn, up to eight. |
+| A busy node took 40 clients a second. Netty's epoll transport accepts one connection a turn, unless told to ignore how many bytes that "read". | More in longer turns, up to eight. |
 | The compilers took nearly as much of the core as the loop, since a follower has never run a leader's code. | They now run at a lower priority. |
 
 The fifth was found last. Three earlier settings of the accept limit had "changed" it, and had done nothing.
@@ -89,3 +89,15 @@ host took "one member" to mean itself, and never pushed.
 
 The second 100,000 had one failure, which lost nothing. A follower that had been waiting for signer info
 counted a long relay outage against the host, and reported the conversation as stopped.
+
+## How many to accept in a turn
+
+At first it was one for each 10 ms of the turn, chosen on machines where a handshake takes milliseconds. Without TLS
+turns stay near 2 ms, so that was still one a turn. After a kill on one machine the longest wait was 2.7 s, and we
+suspected the 2 s patience of a pull. Timing pulls, resumes and connections showed the connections: up to 1.8 s in the
+queue. Three kills in a row, five domains at 3,000 keystrokes/s, one run each; the longest wait after each:
+
+| One connection for each | First | Second | Third, with most clients on that node |
+|---|---|---|---|
+| 10 ms | 1.17 s | 1.32 s | 1.78 s |
+| **0.5 ms** | 0.74 s | 1.01 s | 1.43 s |

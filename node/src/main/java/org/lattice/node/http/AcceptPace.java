@@ -1,6 +1,6 @@
 package org.lattice.node.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * Longer turns take more, so that the queue moves however busy the node is.
  */
 final class AcceptPace extends ChannelInboundHandlerAdapter {
-  private static final long NANOS_PER_ACCEPT = MILLISECONDS.toNanos(10);
+  private static final long NANOS_PER_ACCEPT = MICROSECONDS.toNanos(500);
   private static final int MOST_PER_TURN = 8;
 
   private final LongSupplier clock;

@@ -1,6 +1,6 @@
 package org.lattice.node.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
@@ -13,9 +13,9 @@ class AcceptPaceTest {
   private final EmbeddedChannel server = new EmbeddedChannel(new AcceptPace(() -> nanos));
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "40, 4", "5000, 8"})
-  void longerTurnsAcceptMore(long turnMillis, int connections) {
-    nanos += MILLISECONDS.toNanos(turnMillis);
+  @CsvSource({"100, 1", "2000, 4", "5000000, 8"})
+  void longerTurnsAcceptMore(long turnMicros, int connections) {
+    nanos += MICROSECONDS.toNanos(turnMicros);
     server.pipeline().fireChannelReadComplete();
 
     DefaultMaxMessagesRecvByteBufAllocator reads = server.config().getRecvByteBufAllocator();
