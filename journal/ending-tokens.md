@@ -23,3 +23,8 @@ operator's `disable`, so that needs a conditional write first.
 
 A restore ends every token too, because a backup cannot know of later revocations. It cannot know of later
 passwords either, but ending those would lock everyone out until the operator had reset each one.
+
+A node at first believed its own store when that knew a token, and asked for the latest commit only when it did not.
+The independent checker paused a node, changed a password through a sibling, and then got a welcome and a saved edit
+out of the paused node with the old token, in 3 of 9 trials. Every hello now waits for the latest commit. A connection
+that was already open on such a node can still submit until that node has caught up.

@@ -25,10 +25,17 @@ final class RawClient implements ClientLink {
   private final Connection connection;
   private boolean closed;
 
+  /** Welcomed by its domain's leader. */
   RawClient(Federation federation, String address) {
+    this(federation, address, federation.domain(Names.domainOf(address)).leader());
+    federation.await("a welcome", () -> !received(ServerMessage::hasWelcome).isEmpty());
+  }
+
+  /** Has only said hello. */
+  RawClient(Federation federation, String address, SimulatedNode node) {
     String token = federation.account(address).token();
     watch = federation.observer().client(address);
-    connection = federation.domain(Names.domainOf(address)).leader().domain().connect(this);
+    connection = node.domain().connect(this);
     request(ClientMessage.newBuilder().setHello(Hello.newBuilder().setProtocol(1).setToken(token)));
   }
 

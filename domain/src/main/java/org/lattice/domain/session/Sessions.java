@@ -116,16 +116,14 @@ public final class Sessions implements Ledger.Listener {
     return heartbeats;
   }
 
+  /** The token may have been issued or ended a moment ago, through another node. */
   void signIn(Session session, String token) {
-    if (!welcome(session, token)) {
-      // It may have been issued a moment ago, through another node.
-      views.barrier(
-          () -> {
-            if (!session.isClosed() && !welcome(session, token)) {
-              session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token is not valid");
-            }
-          });
-    }
+    views.barrier(
+        () -> {
+          if (!session.isClosed() && !welcome(session, token)) {
+            session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token is not valid");
+          }
+        });
   }
 
   void flushSoon(Session session) {
