@@ -32,7 +32,15 @@ export class FakeNode implements Socket {
   }
 
   accept(nodes: string[]): void {
+    this.open();
+    this.welcome(nodes);
+  }
+
+  open(): void {
     this.events.emit("open");
+  }
+
+  welcome(nodes: string[]): void {
     this.tell({ case: "welcome", value: { silenceMs: 3000, nodes } });
   }
 

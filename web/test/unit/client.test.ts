@@ -300,3 +300,22 @@ function contentWith(text: string): Uint8Array {
   for (const run of changed.messages.flatMap(({ runs }) => runs)) run.text = text;
   return toBinary(ContentSchema, changed);
 }
+
+test("a large backlog waits for the welcome, since a node keeps only 1 MiB before it", async () => {
+  for (let i = 0; i < 12; i++) {
+    conversation.edit((edits) => typeAt(1, "x".repeat(100_000))(edits, message()));
+    await tick();
+  }
+  const backlog = node().submissions;
+  node().close();
+  await tick(1000);
+
+  node().open();
+  await tick();
+  expect(node().submissions.length).toBeGreaterThan(0);
+  expect(node().submissions.reduce((sum, delta) => sum + delta.length, 0)).toBeLessThan(1 << 20);
+
+  node().welcome(NODES);
+  await tick();
+  expect(node().submissions.map((delta) => delta.length)).toEqual(backlog.map((d) => d.length));
+});

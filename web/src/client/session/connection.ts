@@ -12,6 +12,9 @@ const IDLE_PER_TURN = 100;
 const IDLE_PER_PATIENCE = 5;
 /** A frame is sent once its deltas reach this size. */
 const FRAME_BYTES = 256 << 10;
+/** What a node keeps while it checks the token, counting a little more for each message. */
+const EARLY_BYTES = 1 << 20;
+const EARLY_BYTES_PER_MESSAGE = 64;
 
 export type Outgoing = NonNullable<MessageInitShape<typeof wire.ClientMessageSchema>["kind"]>;
 export type Incoming = wire.ServerMessage["kind"];
@@ -70,6 +73,9 @@ export class Connection {
   private timer: ReturnType<typeof setTimeout> | undefined;
   private queue: Outgoing[] = [];
   private queuedBytes = 0;
+  private earlyBytes = 0;
+  /** Frames that must wait for the welcome. */
+  private heldBack: Uint8Array<ArrayBuffer>[] = [];
 
   constructor(
     private readonly endpoint: Endpoint,
@@ -181,6 +187,7 @@ export class Connection {
     this.silenceMs = silenceMs;
     this.failures = 0;
     this.state = "connected";
+    for (const frame of this.heldBack.splice(0)) this.socket?.send(frame);
     this.listener.stateChanged();
   }
 
@@ -231,6 +238,8 @@ export class Connection {
     this.open = false;
     this.queue = [];
     this.queuedBytes = 0;
+    this.earlyBytes = 0;
+    this.heldBack = [];
     socket?.close();
     this.state = state;
     this.listener.stateChanged();
@@ -244,7 +253,10 @@ export class Connection {
     });
     this.queue = [];
     this.queuedBytes = 0;
-    this.socket?.send(toBinary(wire.ClientFrameSchema, frame));
+    const bytes = toBinary(wire.ClientFrameSchema, frame);
+    this.earlyBytes += bytes.length + EARLY_BYTES_PER_MESSAGE * frame.messages.length;
+    if (this.state !== "connected" && this.earlyBytes > EARLY_BYTES) this.heldBack.push(bytes);
+    else this.socket?.send(bytes);
   }
 
   private after(delayMs: number, action: () => void): void {
