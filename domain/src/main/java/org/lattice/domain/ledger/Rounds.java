@@ -25,6 +25,9 @@ public final class Rounds {
   /** With less idle time than this, the gap grows in inverse proportion to it. */
   private static final double EASY_IDLE_SHARE = 0.5;
 
+  /** A gap of one commit would keep a slow disk or a shared processor saturated. */
+  private static final int COMMITS_PER_GAP = 2;
+
   private static final int ROUND_BYTES = 2 << 20;
   private static final int BUSY_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
@@ -114,7 +117,8 @@ public final class Rounds {
     long longest = LONGEST_GAP_FACTOR * leastGapNanos;
     commitNanos += (Math.min(loop.nanos() - round.nanos(), longest) - commitNanos) / 16;
     double stretch = Math.min(LONGEST_GAP_FACTOR, EASY_IDLE_SHARE / (1 - load.share()));
-    gapNanos = Math.max(commitNanos, (long) (Math.max(1, stretch) * leastGapNanos));
+    long gap = Math.max(COMMITS_PER_GAP * commitNanos, (long) (stretch * leastGapNanos));
+    gapNanos = Math.clamp(gap, leastGapNanos, longest);
     batcher.setGapNanos(gapNanos);
     round.callbacks().forEach(Runnable::run);
     if (wanted) {
