@@ -135,6 +135,9 @@ public final class WebSocketTransport implements ClientTransport {
 
     @Override
     public void close() {
+      if (!channel.isOpen()) {
+        return; // It may never have been, as when the process is out of files.
+      }
       // From the front of the pipeline, which skips the closing handshakes and their waits.
       ChannelHandlerContext first = channel.pipeline().firstContext();
       var _ = first == null ? channel.close() : first.close();
