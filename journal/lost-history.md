@@ -44,3 +44,12 @@ refused deltas in that tail meanwhile, and a refusal is final, so we did not.
 The epoch now includes the log's era, which that command raises.
 
 The survey has not been timed on a large domain. It asks about 256 conversations in each round trip.
+
+## A deposed leader has lost nothing
+
+One seed in about 100,000 stopped an honest host's conversation for having "lost the versions after 0". The answer came
+from a leader that had been cut off and did not know it yet. An answer with less than the asker holds now waits for a
+commit, which such a leader never gets. Retrying at the follower would only have made it rarer.
+
+The same run had one failure that was the checker's. A client reopened a conversation just as its first view was being
+closed for a removal. The notice was true of that view, and was judged against the second open.

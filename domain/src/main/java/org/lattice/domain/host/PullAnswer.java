@@ -5,6 +5,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Bulk;
 import org.lattice.domain.link.Link;
 import org.lattice.protocol.proto.FederationProto.Head;
@@ -27,6 +28,7 @@ public final class PullAnswer implements Bulk.Job {
   private int range;
   private long after = -1;
   private int sentBytes;
+  private boolean hasLessThanAsker;
 
   private PullAnswer(Office office, Link link, Pull pull) {
     this.office = office;
@@ -70,7 +72,14 @@ public final class PullAnswer implements Bulk.Job {
       return true;
     }
     // Sent as live traffic, because without it the asker can only time out.
-    link.out().addHistories(last);
+    Runnable end = () -> link.out().addHistories(last);
+    if (hasLessThanAsker) {
+      // The asker will take versions for lost. A commit shows that this is no deposed leader's
+      // view.
+      office.rounds().add(Stored.write(List.of()), end);
+    } else {
+      end.run();
+    }
     return false;
   }
 
@@ -100,6 +109,7 @@ public final class PullAnswer implements Bulk.Job {
 
   private void addHead(Range asked, Book book, long readable) {
     Head.Builder head = last.addHeadsBuilder().setConversation(book.id()).setVersion(readable);
+    hasLessThanAsker |= readable < asked.getAfter();
     if (readable < asked.getAfter() && office.ledger().isRecovering()) {
       last.setRecovering(true);
     } else if (readable == 0) {
