@@ -59,3 +59,32 @@ outrun typing (e493cde) did not cure it: in `federation-12.json --typists 0.5`, 
 the kill went from 51 s to 42 s, and the longest wait from 70 s to 83 s. In the first run the new leader's
 machine was 90% busy a minute later, with a third of that in its event loop. [A trace of that node](failover-storm.md)
 found other causes.
+
+## From 720 ms to 150
+
+Once a round cost one signature and one frame, rounds stretched with load and heartbeats had a budget, the
+same scenarios ran again. Many changes lie between the columns, so none can be given its share.
+
+| Run | p99 before | After |
+|---|---|---|
+| `everyday.json` | 720 ms | 149 ms |
+| `hot.json`, each minute | 305, 209 ms | 149, 151 ms |
+| `federation-12.json`, eight domains return | Not caught up after 90 s | 44 s |
+
+`large-domain.json --typists 0.5` still fell behind on 40bf0d1. The tunnel, the machine's agent and the
+kernel took 35% of its leader's core and the host stole 15%, which left the JVM 53%. Heartbeats were 70%
+of its socket writes, which is why they got a budget.
+
+## Fifty domains took three tries
+
+The first put 73,000 clients and a relay shard on each of two eight-core machines, which had cores to
+spare. The `saved` p99 of each 5 s swung between 0.3 and 11 s, and clients disconnected by the hundred. It
+looked like nodes struggling with 49 peers, and `schedule_lag` stayed under 8 ms. But the one-core nodes
+that we sampled were 24-78% idle. On the first load machine the tunnel's process was using a whole core,
+and its interface had dropped 281,000 packets. So a kept schedule does not clear the load tool's
+machines: read their drop counters too.
+
+The second had 25,000 clients on each of six machines, and the relay apart. The same load then had a
+`saved` p99 of 124-187 ms in each worker's 5 s. As 37 domains went away, one worker stalled for 0.7 s and
+then died: the Java client closed a socket that had never been created, and Netty threw. We suspect that
+its 12,000 clients' spare sockets took it past its 20,000 open files, but the log does not say.
