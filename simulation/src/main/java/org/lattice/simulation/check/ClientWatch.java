@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.lattice.client.ClientListener;
 import org.lattice.document.Entry;
 import org.lattice.document.Names;
@@ -201,8 +200,9 @@ final class ClientWatch implements ClientListener {
     History history = checker.history(closed.getConversation());
     Long floor = floors.remove(history.id());
     Long position = positions.remove(history.id());
-    // With both, a second Open is on its way, and the notice may still be about the first.
-    long since = Stream.of(floor, position).filter(Objects::nonNull).min(Long::compare).orElse(0L);
+    // A removal may cross a second Open, and is then about the view that the client still has.
+    boolean ofView = floor == null || closed.getCause() == Closed.Cause.REMOVED;
+    long since = ofView && position != null ? position : floor != null ? floor : 0;
     boolean denied =
         closed.getCause() == Closed.Cause.REMOVED || closed.getCause() == Closed.Cause.NOT_FOUND;
     require(
