@@ -53,3 +53,7 @@ commit, which such a leader never gets. Retrying at the follower would only have
 
 The same run had one failure that was the checker's. A client reopened a conversation just as its first view was being
 closed for a removal. The notice was true of that view, and was judged against the second open.
+
+The next 59,400 seeds had one more, which lost nothing but needed an operator. Just after a restore, damage to a node's
+newest state record made it fall back to the one from before its rebuild. It then won an election, and entered the era
+with its old origin, so the next start of all three found "different restores". It now takes its siblings' origin.

@@ -299,7 +299,7 @@ public final class Member {
       leadership = new Leadership(parts, this::resign, owner::seemsCutOff);
       election.won();
       standing.aimAt(parts.log().position(parts.log().last()));
-      parts.state().setEra(NodeState.eraOf(core.term()), parts.state().origin());
+      standing.leadsIn(NodeState.eraOf(core.term()));
     }
   }
 

@@ -129,6 +129,17 @@ final class Standing {
     }
   }
 
+  /** A leader whose state file had fallen back an era takes that era's origin from its siblings. */
+  void leadsIn(int era) {
+    long origin =
+        reports.values().stream()
+            .filter(report -> era > state.era() && report.getEra() == era)
+            .mapToLong(Report::getOrigin)
+            .findFirst()
+            .orElse(state.origin());
+    state.setEra(era, origin);
+  }
+
   /** This node's disk matches the log of that term's leader up to the index. */
   void holds(int term, long index) {
     proven |= term == proof.term() && index >= proof.index();
