@@ -88,3 +88,6 @@ The second had 25,000 clients on each of six machines, and the relay apart. The 
 `saved` p99 of 124-187 ms in each worker's 5 s. As 37 domains went away, one worker stalled for 0.7 s and
 then died: the Java client closed a socket that had never been created, and Netty threw. We suspect that
 its 12,000 clients' spare sockets took it past its 20,000 open files, but the log does not say.
+
+The third had that crash fixed (82c414e) and 8,100 clients a worker, and finished. Its load machines were
+still short when domains returned, so a larger run needs fewer clients on each.
