@@ -56,3 +56,5 @@ not shown it. The scenario's clients are cold too.
 ## Not tried
 
 Packing each leaf apart, so that a large message in use is unpacked only where it is edited.
+
+One later run had ten cores to itself: 458 ms on the cold host, 197 ms on a cold follower and 46 ms once loaded.
