@@ -42,6 +42,19 @@ was not kept. The floor is now 5 ms, and the gap grows once the loop is idle les
 also thins out [signatures](one-signature-a-round.md). Starting to stretch at a quarter made no difference (p99
 123 ms both ways, four domains at 9,000 keystrokes/s).
 
+## Two commits between rounds
+
+On an idle machine hot.json had a p50 of 122 ms, against 103 on a busy one with other priorities. We guessed that 90 nodes
+had saturated the one disk, and doubled the multiple so that they would back off sooner. Alternating runs, three seeds, p99 in ms:
+
+| Multiple | hot.json, first minute | Second minute | everyday.json --typists 3 |
+|---|---|---|---|
+| 1 (c419c6c) | 557, 195, 208 | 246, 205, 190 | 208, 148, 225 |
+| **2** (3eba72e) | 220, 183, 181 | 203, 179, 177 | 178, 155, 173 |
+
+It won five pairs of six, but the guess was wrong: a write took 0.2 ms. The machine had 60-85 threads waiting to run while a
+quarter of its time was idle, so the nodes probably wake in bursts, all for the same push. That is where to look next.
+
 ## Telling the siblings first
 
 One write a turn had a hidden price. The leader announced a commit after it had applied the entry and served its own
