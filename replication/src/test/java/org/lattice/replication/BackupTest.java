@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lattice.platform.Disk;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.SimulatedStorage;
 
@@ -59,6 +60,10 @@ class BackupTest {
 
   @Test
   void allThreeNodesRestoreAlike() throws IOException {
+    restoreAll();
+  }
+
+  private void restoreAll() throws IOException {
     domain.history.rollBackTo(backedUpIndex);
     for (int node = 0; node < 3; node++) {
       startRestored(node, 7);
@@ -104,6 +109,35 @@ class BackupTest {
   }
 
   @Test
+  void aNodeThatForgotItsEraAndThenLeadsIsNotTakenForAnotherRestore() throws IOException {
+    restoreAll();
+    // With an entry that the others lack, only this node can win a unanimous election.
+    int leader = domain.awaitLeader();
+    domain.network.isolate(leader);
+    domain.node(leader).machine().propose(100);
+    domain.runFor(50);
+    domain.nodes.forEach(node -> domain.kill(node.number()));
+    domain.network.heal();
+    Disk.File state = domain.disks.get(leader).disk().open("state");
+    state.truncate(0);
+    state.sync();
+
+    restartAll();
+    assertThat(domain.awaitLeader()).isEqualTo(leader);
+    domain.converge();
+    restartAll();
+
+    domain.commit(1, 100);
+    domain.converge();
+  }
+
+  private void restartAll() {
+    for (int node = 0; node < 3; node++) {
+      domain.restart(node);
+    }
+  }
+
+  @Test
   void everyDamagedOrShortenedFileIsRefusedAndLeavesNothing() {
     SimulatedStorage disk = domain.emptyDisk();
     for (int position = 0; position < file.length; position++) {
@@ -120,9 +154,7 @@ class BackupTest {
   void aFolderInUseIsNotOverwritten() {
     assertThatThrownBy(() -> restore(file, domain.disks.getFirst(), 7))
         .hasMessage("the data folder is not empty");
-    for (int node = 0; node < 3; node++) {
-      domain.restart(node);
-    }
+    restartAll();
     domain.converge();
     assertThat(domain.node(0).machine().openings).isEqualTo(1);
   }
