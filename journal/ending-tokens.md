@@ -18,13 +18,43 @@ old one could keep a token that they had made with it. The manual covered this w
 
 These were compared by reasoning; `ProgramTest` plays the race.
 
-Users cannot change their own password. With unconditional rows, a thief's change could overwrite an
-operator's `disable`, so that needs a conditional write first.
-
 A restore ends every token too, because a backup cannot know of later revocations. It cannot know of later
 passwords either, but ending those would lock everyone out until the operator had reset each one.
 
 A node at first believed its own store when that knew a token, and asked for the latest commit only when it did not.
 The independent checker paused a node, changed a password through a sibling, and then got a welcome and a saved edit
-out of the paused node with the old token, in 3 of 9 trials. Every hello now waits for the latest commit. A connection
-that was already open on such a node can still submit until that node has caught up.
+out of the paused node with the old token, in 3 of 9 trials. Every hello now waits for the latest commit.
+
+## Connections that are already open
+
+Such a connection could still submit until its node had caught up. There were two ways in, and `EndedTokenTest` plays both.
+
+**Through a follower that is behind.** Each delta now goes to the leader with its token's key.
+
+- *Check when the log is applied.* This fails twice. After a crash, a conversation replays entries against accounts
+  that are already newer, so nodes would disagree. And a delta for another host leaves before its entry commits.
+- *A barrier for each delta.* One more round trip for every keystroke.
+- *The leader checks before it proposes* (chosen). It costs one lookup in a map of verdicts, and the key is not logged.
+  The leader counts account rows that it has proposed and not applied, because the call returns when the *asking* node
+  has applied them.
+
+**Through a deposed leader.** It cannot commit, but it sends deltas to their host first, and the host takes them. We found
+this only while listing what the leader's check leaves open.
+
+- *Send only after the commit.* A disk write on every keystroke's path.
+- *A lease shorter than an election.* Siblings elect within 0.1 s when a connection closes, so no useful lease is short enough.
+- *A lease of a second, which the call outwaits* (chosen). A leader sends early only within a second of asking a sibling
+  that then confirmed it. A call that ends a token returns no sooner than a second after its node learnt of the present
+  leader. So only such a call ever waits, and only just after a failover. It needs the nodes' monotonic clocks to run at about
+  the same rate; it does not need them to agree.
+
+Cursors are not checked this way. A node that is behind passes them on until it catches up or stops serving.
+
+## Two changes at once
+
+Account rows were written unconditionally from an earlier read. So a change with `--keep-tokens` that crossed one without
+put the old generation back, and with it the ended tokens. A change now names the rows that it read, and the leader leaves it
+out if one has changed. Again the leader decides and not the log's application, so a replay gives the same result.
+
+That let users change their own passwords: a thief's change cannot overwrite an operator's `disable`. The token that makes
+the change is written again with the new generation in the same entry, so its tabs keep their connections.

@@ -111,6 +111,18 @@ public final class Live {
     return read(() -> true).thenCompose(_ -> inSteps(step));
   }
 
+  /** Completes once no deposed leader acts on what it knew. That is at once, but for a failover. */
+  public CompletableFuture<Void> outlastEarlierLeaders() {
+    CompletableFuture<Void> result = call();
+    long nanos = leadership.overlapNanos();
+    if (nanos == 0) {
+      result.complete(null);
+    } else {
+      scope.schedule(nanos, () -> result.complete(null));
+    }
+    return result;
+  }
+
   /** A result that fails if the store is replaced first. */
   private <T> CompletableFuture<T> call() {
     CompletableFuture<T> result = new CompletableFuture<>();

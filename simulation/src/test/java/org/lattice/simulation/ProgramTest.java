@@ -106,7 +106,7 @@ class ProgramTest {
   void aTokenThatIsIssuedTooLateToBeRevokedIsUseless() {
     SimulatedDomain home = federation.domain("b.test");
     Accounts.Account checked = owner(token).orElseThrow();
-    home.call(domain -> domain.accounts().disable(checked));
+    home.call(domain -> domain.accounts().disable("bot"));
 
     String late = home.call(domain -> domain.accounts().issueToken(checked, "late"));
 

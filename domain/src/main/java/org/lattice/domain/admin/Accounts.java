@@ -1,6 +1,7 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterators;
@@ -65,18 +66,53 @@ public final class Accounts {
         accounts.size() <= MOST_PER_CALL, "at most %s accounts in one call", MOST_PER_CALL);
     accounts.forEach(this::check);
     Iterator<NewAccount> left = accounts.iterator();
-    List<Row> rows = new ArrayList<>();
+    AccountChange change = new AccountChange();
+    return domain
+        .call(
+            live ->
+                live.<AccountChange>readInSteps(
+                        result -> {
+                          Iterators.limit(left, ACCOUNTS_PER_STEP)
+                              .forEachRemaining(account -> put(live, account, keepTokens, change));
+                          if (!left.hasNext()) {
+                            result.complete(change);
+                          }
+                        })
+                    .thenCompose(_ -> change.commit(live)))
+        .thenCompose(done -> done ? completedFuture(null) : put(accounts, keepTokens));
+  }
+
+  /**
+   * Ends every token but the one given. Pass the account as it was when its old password was
+   * checked. Returns false, and changes nothing, if that or the token has changed since.
+   */
+  public CompletableFuture<Boolean> changePassword(Account checked, String hash, String token) {
+    byte[] key = Tokens.key(token).toByteArray();
     return domain.call(
         live ->
-            live.<List<Row>>readInSteps(
-                    result -> {
-                      Iterators.limit(left, ACCOUNTS_PER_STEP)
-                          .forEachRemaining(account -> addRows(live, account, keepTokens, rows));
-                      if (!left.hasNext()) {
-                        result.complete(rows);
+            live.read(AccountChange::new)
+                .thenCompose(
+                    change -> {
+                      String name = checked.name();
+                      AccountRow old = change.readAccount(live, name);
+                      byte[] kept = change.read(live, key);
+                      if (kept == null
+                          || !account(name, old).equals(checked)
+                          || !name.equals(Tokens.owner(live.ledger().store(), Stored.wrap(key)))) {
+                        return completedFuture(false);
                       }
-                    })
-                .thenCompose(all -> live.leadership().request(Stored.write(all))));
+                      long generation = old.getGeneration() + 1;
+                      change.write(
+                          name,
+                          old,
+                          old.toBuilder().setPasswordHash(hash).setGeneration(generation).build());
+                      TokenRow row = Stored.parse(TokenRow.parser(), kept);
+                      change.write(
+                          Stored.put(
+                              key,
+                              row.toBuilder().setGeneration(generation).build().toByteString()));
+                      return change.commit(live);
+                    }));
   }
 
   public CompletableFuture<Optional<Account>> find(String name) {
@@ -160,6 +196,7 @@ public final class Accounts {
                     rows ->
                         live.leadership()
                             .request(Stored.write(rows))
+                            .thenCompose(_ -> live.outlastEarlierLeaders())
                             .thenApply(_ -> !rows.isEmpty())));
   }
 
@@ -175,11 +212,20 @@ public final class Accounts {
   }
 
   /** Takes away the password and every token. */
-  public CompletableFuture<Void> disable(Account account) {
-    AccountRow row =
-        AccountRow.newBuilder().setDisabled(true).setGeneration(account.generation() + 1).build();
-    Row write = Stored.put(Keys.ACCOUNT.of(account.name()), row.toByteString());
-    return domain.call(live -> live.leadership().request(Stored.write(write)));
+  public CompletableFuture<Void> disable(String name) {
+    return domain
+        .call(
+            live ->
+                live.read(AccountChange::new)
+                    .thenCompose(
+                        change -> {
+                          AccountRow old = change.readAccount(live, name);
+                          AccountRow.Builder row = AccountRow.newBuilder().setDisabled(true);
+                          change.write(
+                              name, old, row.setGeneration(old.getGeneration() + 1).build());
+                          return change.commit(live);
+                        }))
+        .thenCompose(done -> done ? completedFuture(null) : disable(name));
   }
 
   private void check(NewAccount account) {
@@ -199,8 +245,8 @@ public final class Accounts {
         LEAST_SECRET_LENGTH);
   }
 
-  private static void addRows(Live live, NewAccount account, boolean keepTokens, List<Row> rows) {
-    AccountRow old = Tokens.account(live.ledger().store(), account.name());
+  private static void put(Live live, NewAccount account, boolean keepTokens, AccountChange change) {
+    AccountRow old = change.readAccount(live, account.name());
     boolean endsTokens =
         !keepTokens && (account.passwordHash() != null || !old.getPasswordHash().isEmpty());
     AccountRow row =
@@ -208,9 +254,9 @@ public final class Accounts {
             .setPasswordHash(Strings.nullToEmpty(account.passwordHash()))
             .setGeneration(old.getGeneration() + (endsTokens ? 1 : 0))
             .build();
-    rows.add(Stored.put(Keys.ACCOUNT.of(account.name()), row.toByteString()));
+    change.write(account.name(), old, row);
     if (account.token() != null) {
-      rows.add(tokenRow(live, account.token(), "", row.getGeneration()));
+      change.write(tokenRow(live, account.token(), "", row.getGeneration()));
     }
   }
 
@@ -252,7 +298,10 @@ public final class Accounts {
   }
 
   private static Account account(String name, byte[] stored) {
-    AccountRow row = Stored.parse(AccountRow.parser(), stored);
+    return account(name, Stored.parse(AccountRow.parser(), stored));
+  }
+
+  private static Account account(String name, AccountRow row) {
     return new Account(
         name, Strings.emptyToNull(row.getPasswordHash()), row.getDisabled(), row.getGeneration());
   }

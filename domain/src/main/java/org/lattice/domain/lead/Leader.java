@@ -70,6 +70,8 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   private final Pusher pusher;
   private final Comparisons comparisons;
   private final Exchange exchange;
+  private final Doorman doorman;
+  private final Lease lease;
   private final Consumer<Head> reached;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
@@ -91,6 +93,8 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     long epoch = epoch(rounds) + parts.log().status().era();
     this.office = new Office(scope, ledger, rounds, signing, admissions, chores, epoch);
     this.links = new Links(scope, relay, parts.keyring(), chores, this);
+    this.doorman = new Doorman(ledger.store(), rounds);
+    this.lease = new Lease(scope, parts.log());
     this.holding = new Holding(office);
     this.recovery = new Recovery(office, links, holding);
     this.reception = new Reception(office, links, recovery::takesEdits);
@@ -103,6 +107,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   public void start(long term) {
     listeners().forEach(ledger::listen);
     relay.claim(term, links);
+    lease.keepRenewing(term);
     ledger.peers().forEach(this::host);
     for (Book book : ledger.booksWithOutbox()) {
       book.outbox().writers().forEach(writer -> held(book, writer));
@@ -128,25 +133,32 @@ public final class Leader implements Ledger.Listener, Links.Handler {
 
   /** A command from one of this domain's nodes. */
   public void command(Command command) {
-    if (office.rounds().overloaded()) {
+    if (office.rounds().overloaded()
+        || (!command.getToken().isEmpty() && !doorman.admits(command.getToken()))) {
       return;
     }
-    if (command.hasOrder()) {
-      reception.submit(
-          office.book(command.getConversation()), Stored.delta(command.getOrder().getDelta()));
-      return;
+    switch (command.getKindCase()) {
+      case ORDER ->
+          reception.submit(
+              office.book(command.getConversation()), Stored.delta(command.getOrder().getDelta()));
+      case HOLD -> hold(command.toBuilder().clearToken().build());
+      case CHECKED -> office.rounds().addUnhurried(command, null);
+      case ROWS -> doorman.write(command);
+      default -> office.rounds().add(command);
     }
-    if (command.hasHold() || command.hasChecked()) {
-      office.rounds().addUnhurried(command, null);
-    } else {
+  }
+
+  private void hold(Command command) {
+    if (!lease.holds()) {
+      // A later leader may have ended the token, so the delta leaves only once it is committed.
       office.rounds().add(command);
+      return;
     }
-    if (command.hasHold()) {
-      Book book = office.book(command.getConversation());
-      Delta delta = Stored.delta(command.getHold().getDelta());
-      if (ledger.refusals().covering(book, delta) == null) {
-        host(book.host()).courier().hurry(book, delta);
-      }
+    office.rounds().addUnhurried(command, null);
+    Book book = office.book(command.getConversation());
+    Delta delta = Stored.delta(command.getHold().getDelta());
+    if (ledger.refusals().covering(book, delta) == null) {
+      host(book.host()).courier().hurry(book, delta);
     }
   }
 

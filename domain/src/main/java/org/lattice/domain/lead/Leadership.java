@@ -41,7 +41,7 @@ public final class Leadership implements Ledger.Listener {
   private final Ledger ledger;
   private final Batcher sender;
   private final Alarm healthCheck;
-  private final Map<Long, CompletableFuture<Void>> requests = new HashMap<>();
+  private final Map<Long, CompletableFuture<Boolean>> requests = new HashMap<>();
   private final List<Command> awaitingLeader = new ArrayList<>();
 
   /** Notes that came after this node won, but before it had caught up with earlier terms. */
@@ -49,6 +49,7 @@ public final class Leadership implements Ledger.Listener {
 
   private final List<Listener> listeners = new ArrayList<>();
   private long term;
+  private long movedNanos;
   private int leaderNode = ReplicatedLog.NO_LEADER;
   private @Nullable Leader leader;
   private Note.Builder next = Note.newBuilder();
@@ -103,8 +104,13 @@ public final class Leadership implements Ledger.Listener {
 
   /** Sends a command once. Completes when this node has applied it. */
   public CompletableFuture<Void> request(Command command) {
+    return attempt(command).thenAccept(_ -> {});
+  }
+
+  /** As {@link #request}, and says whether the rows that the command expects were still so. */
+  public CompletableFuture<Boolean> attempt(Command command) {
     long ticket = loop.random().nextLong() | 1;
-    CompletableFuture<Void> done = new CompletableFuture<>();
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
     requests.put(ticket, done);
     Command ticketed = command.toBuilder().setTicket(ticket).build();
     if (leaderNode == ReplicatedLog.NO_LEADER) {
@@ -121,6 +127,11 @@ public final class Leadership implements Ledger.Listener {
               done.completeExceptionally(new UnavailableException("the leader did not answer"));
             });
     return done.whenComplete((_, _) -> timeout.cancel());
+  }
+
+  /** For how much longer a deposed leader may send deltas that it has not committed. */
+  public long overlapNanos() {
+    return Math.max(0, movedNanos + Lease.NANOS - loop.nanos());
   }
 
   /** Has the leader fetch a followed conversation first, and say how far the host has it. */
@@ -147,9 +158,9 @@ public final class Leadership implements Ledger.Listener {
 
   @Override
   public void applied(Command command) {
-    CompletableFuture<Void> done = requests.remove(command.getTicket());
+    CompletableFuture<Boolean> done = requests.remove(command.getTicket());
     if (done != null) {
-      loop.execute(() -> done.complete(null));
+      loop.execute(() -> done.complete(!command.getOutdated()));
     }
   }
 
@@ -161,6 +172,7 @@ public final class Leadership implements Ledger.Listener {
     }
     if (moved) {
       term = status.term();
+      movedNanos = loop.nanos();
       leaderNode = status.leader();
       early.clear();
     }
@@ -200,7 +212,7 @@ public final class Leadership implements Ledger.Listener {
       leader.close();
       leader = null;
     }
-    List<CompletableFuture<Void>> waiting = List.copyOf(requests.values());
+    List<CompletableFuture<Boolean>> waiting = List.copyOf(requests.values());
     requests.clear();
     waiting.forEach(
         done ->

@@ -26,6 +26,17 @@ public final class Tokens {
         Keys.TOKEN.of(name, Stored.wrap(Hashing.sha256().hashString(token, UTF_8).asBytes())));
   }
 
+  /** Reads one row. */
+  public interface Rows {
+    byte @Nullable [] get(byte[] key);
+  }
+
+  /** Whether the row is an account or a token. */
+  public static boolean dependOn(Row row) {
+    byte table = row.getKey().byteAt(0);
+    return table == ACCOUNTS || table == TOKENS;
+  }
+
   /** The account whose tokens may be invalid once this row is written, if there is one. */
   public static @Nullable String threatenedBy(Row row) {
     byte table = row.getKey().byteAt(0);
@@ -40,18 +51,26 @@ public final class Tokens {
 
   /** An account that does not exist has an empty row. */
   public static AccountRow account(Store store, String name) {
-    byte[] row = store.get(Keys.ACCOUNT.of(name));
+    return account(store::get, name);
+  }
+
+  private static AccountRow account(Rows rows, String name) {
+    byte[] row = rows.get(Keys.ACCOUNT.of(name));
     return row == null ? AccountRow.getDefaultInstance() : Stored.parse(AccountRow.parser(), row);
   }
 
   /** The account's name, if the token is valid. */
   public static @Nullable String owner(Store store, ByteString key) {
+    return owner(store::get, key);
+  }
+
+  public static @Nullable String owner(Rows rows, ByteString key) {
     byte[] bytes = key.toByteArray();
-    byte[] token = store.get(bytes);
+    byte[] token = rows.get(bytes);
     if (token == null) {
       return null;
     }
     String name = Keys.name(bytes, 1);
-    return isValid(Stored.parse(TokenRow.parser(), token), account(store, name)) ? name : null;
+    return isValid(Stored.parse(TokenRow.parser(), token), account(rows, name)) ? name : null;
   }
 }

@@ -233,7 +233,8 @@ final class Lane {
   }
 
   private void send(Delta delta, Conversation document) {
-    Command.Builder command = Command.newBuilder().setConversation(book.id());
+    Command.Builder command =
+        Command.newBuilder().setConversation(book.id()).setToken(session.tokenKey());
     if (book.hosted()) {
       command.setOrder(Order.newBuilder().setDelta(delta.bytes()));
     } else {

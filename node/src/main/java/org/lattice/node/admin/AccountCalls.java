@@ -15,7 +15,6 @@ import org.lattice.node.session.PasswordHasher;
 
 /** The admin API's calls about accounts and their tokens. */
 final class AccountCalls {
-  private static final int LEAST_PASSWORD_LENGTH = 8;
 
   private final Accounts accounts;
   private final PasswordHasher passwords;
@@ -37,10 +36,8 @@ final class AccountCalls {
   private CompletableFuture<Response> put(List<Admin.NewAccount> given, boolean keepTokens) {
     List<Accounts.NewAccount> hashed = new ArrayList<>();
     for (Admin.NewAccount account : given) {
-      if (account.password() != null && account.password().length() < LEAST_PASSWORD_LENGTH) {
-        throw HttpException.badRequest(
-            "The password of %s needs at least %d characters."
-                .formatted(account.name(), LEAST_PASSWORD_LENGTH));
+      if (account.password() != null) {
+        PasswordHasher.checkLength(account.password(), "The password of " + account.name());
       }
     }
     // One after another, so that users' sign-ins get their turns in between.
@@ -69,7 +66,9 @@ final class AccountCalls {
   }
 
   CompletableFuture<Response> disable(Request request) {
-    return existing(request).thenCompose(accounts::disable).thenApply(_ -> Response.empty(204));
+    return existing(request)
+        .thenCompose(account -> accounts.disable(account.name()))
+        .thenApply(_ -> Response.empty(204));
   }
 
   CompletableFuture<Response> tokens(Request request) {

@@ -1,0 +1,54 @@
+package org.lattice.domain.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.Live;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+
+/**
+ * Writes that take effect only if what was read for them is still so. Otherwise the later of two
+ * changes to an account could undo the other, and bring back tokens that it ended.
+ */
+final class AccountChange {
+  private final Command.Builder command = Stored.write(List.of()).toBuilder();
+  private boolean endsTokens;
+
+  byte @Nullable [] read(Live live, byte[] key) {
+    byte[] value = live.ledger().store().get(key);
+    command.addExpected(value == null ? Stored.delete(key) : Stored.put(key, Stored.wrap(value)));
+    return value;
+  }
+
+  /** An account that does not exist has an empty row. */
+  AccountRow readAccount(Live live, String name) {
+    byte[] row = read(live, Keys.ACCOUNT.of(name));
+    return row == null ? AccountRow.getDefaultInstance() : Stored.parse(AccountRow.parser(), row);
+  }
+
+  void write(String name, AccountRow old, AccountRow row) {
+    endsTokens |= row.getGeneration() != old.getGeneration();
+    write(Stored.put(Keys.ACCOUNT.of(name), row.toByteString()));
+  }
+
+  void write(Row row) {
+    command.getRowsBuilder().addRows(row);
+  }
+
+  /** Says whether the writes took effect. By then no node takes a delta over an ended token. */
+  CompletableFuture<Boolean> commit(Live live) {
+    return live.leadership()
+        .attempt(command.build())
+        .thenCompose(
+            done ->
+                done && endsTokens
+                    ? live.outlastEarlierLeaders().thenApply(_ -> true)
+                    : completedFuture(done));
+  }
+}

@@ -1,0 +1,196 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.OpenConversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.WriterId;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/** Once the call that ends a token has returned, no node takes anything over it. */
+class EndedTokenTest extends Story {
+  private static final String AMY = "amy@a.test";
+
+  private final OpenConversation alice = startPad(AMY, BOB);
+
+  enum Ending {
+    REVOKED,
+    DISABLED,
+    NEW_PASSWORD
+  }
+
+  @Test
+  void aNodeThatIsBehindDoesNotWelcomeIt() {
+    federation.account(AMY);
+    federation.runFor(ofSeconds(1));
+    SimulatedNode leader = federation.domain(A).leader();
+    SimulatedNode behind = sibling(A, leader, 1);
+    federation.domain(A).network().clog(leader.number(), behind.number(), ofMillis(300));
+    end(AMY, Ending.REVOKED, leader);
+
+    RawClient late = new RawClient(federation, AMY, behind);
+
+    assertTurnedAway(late);
+    assertThat(late.received(ServerMessage::hasWelcome)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "amy@a.test, REVOKED", "amy@a.test, DISABLED", "amy@a.test, NEW_PASSWORD",
+    "bob@b.test, REVOKED", "bob@b.test, DISABLED", "bob@b.test, NEW_PASSWORD"
+  })
+  void aConnectionToANodeThatIsBehindSubmitsNoMore(String address, Ending ending) {
+    String home = Names.domainOf(address);
+    SimulatedNode leader = federation.domain(home).leader();
+    SimulatedNode behind = sibling(home, leader, 1);
+    RawClient client = writingThrough(behind, address);
+    federation.domain(home).network().clog(leader.number(), behind.number(), ofMillis(300));
+    end(address, ending, leader);
+
+    client.submit(PAD, delta(address, 2));
+
+    assertTurnedAway(client);
+    assertOnlyTheFirstWasTaken();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeposedLeaderSendsTheHostNoMore(boolean paused) {
+    SimulatedDomain home = federation.domain(B);
+    SimulatedNode deposed = home.leader();
+    RawClient client = writingThrough(deposed, BOB);
+    home.network().isolate(deposed.number());
+    if (paused) {
+      deposed.process().pause();
+    }
+    SimulatedNode other = sibling(B, deposed, 1);
+    federation.await("another leads", () -> other.isLeading() || sibling(B, other, 1).isLeading());
+    end(BOB, Ending.REVOKED, other);
+
+    client.submit(PAD, delta(BOB, 2));
+    deposed.process().resume();
+    federation.runFor(ofSeconds(3));
+    home.network().heal();
+
+    assertOnlyTheFirstWasTaken();
+  }
+
+  @Test
+  void theAccountsOtherConnectionsDoNotWait() {
+    SimulatedNode leader = federation.domain(A).leader();
+    RawClient client = writingThrough(leader, AMY);
+    Accounts accounts = leader.domain().accounts();
+    String spare = await(accounts.issueToken(await(accounts.find("amy")).orElseThrow(), "spare"));
+
+    var revoked = accounts.revokeToken("amy", Accounts.tokenId(spare));
+    for (int writer = 2; writer < 40; writer++) {
+      client.submit(PAD, delta(AMY, writer));
+      federation.runFor(ofMillis(1).dividedBy(4));
+    }
+
+    federation.await("all are saved", ofMillis(50), () -> alice.version() == 40);
+    assertThat(await(revoked)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aChangeThatCrossesAnotherBringsNoTokenBack(int through) {
+    String token = federation.account(AMY).token();
+    SimulatedNode leader = federation.domain(A).leader();
+    Accounts accounts = leader.domain().accounts();
+    federation.runFor(ofSeconds(1));
+
+    var changed = accounts.put(List.of(new Accounts.NewAccount("amy", "new", null)));
+    var kept =
+        sibling(A, leader, through)
+            .domain()
+            .accounts()
+            .put(List.of(new Accounts.NewAccount("amy", "other", null)), true);
+    await(CompletableFuture.allOf(changed, kept));
+
+    assertThat(await(accounts.authenticate(token))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aUsersNewPasswordDoesNotUndoADisableThatCrossesIt(int through) {
+    String token = federation.account(AMY).token();
+    SimulatedNode leader = federation.domain(A).leader();
+    Accounts accounts = leader.domain().accounts();
+    Accounts.Account checked = await(accounts.find("amy")).orElseThrow();
+
+    var disabled = accounts.disable("amy");
+    var changed =
+        sibling(A, leader, through).domain().accounts().changePassword(checked, "new", token);
+    await(CompletableFuture.allOf(disabled, changed));
+
+    Optional<Accounts.Account> now = await(accounts.find("amy"));
+    assertThat(now.map(Accounts.Account::disabled)).contains(true);
+    assertThat(now.map(Accounts.Account::passwordHash)).isEmpty();
+    assertThat(await(accounts.authenticate(token))).isEmpty();
+  }
+
+  private RawClient writingThrough(SimulatedNode node, String address) {
+    converge();
+    RawClient client = new RawClient(federation, address, node);
+    client.submit(PAD, delta(address, 1));
+    federation.await("it is saved", () -> !client.received(ServerMessage::hasSaved).isEmpty());
+    federation.await("alice sees it", () -> alice.version() == 2);
+    return client;
+  }
+
+  private void end(String address, Ending ending, SimulatedNode through) {
+    Accounts accounts = through.domain().accounts();
+    String name = address.substring(0, address.indexOf('@'));
+    String id = Accounts.tokenId(federation.account(address).token());
+    CompletableFuture<?> call =
+        switch (ending) {
+          case REVOKED -> accounts.revokeToken(name, id);
+          case DISABLED -> accounts.disable(name);
+          case NEW_PASSWORD -> accounts.put(List.of(new Accounts.NewAccount(name, "hash", null)));
+        };
+    await(call);
+  }
+
+  private void assertTurnedAway(RawClient client) {
+    federation.await("the connection is closed", client::isClosed);
+    assertThat(client.received(ServerMessage::hasGoodbye))
+        .extracting(message -> message.getGoodbye().getCause())
+        .containsExactly(Goodbye.Cause.UNAUTHORIZED);
+  }
+
+  private void assertOnlyTheFirstWasTaken() {
+    federation.runFor(ofSeconds(5));
+    converge();
+    assertThat(checker.history(PAD).head()).isEqualTo(2);
+  }
+
+  private SimulatedNode sibling(String domain, SimulatedNode node, int steps) {
+    return federation.domain(domain).nodes().get((node.number() + steps) % SimulatedDomain.NODES);
+  }
+
+  private Delta delta(String author, long writer) {
+    List<Op> ops = List.of(new Op.SetAttribute("title", "by " + writer));
+    return Delta.of(
+        new WriterId(author, writer), 1, alice.version(), alice.hash(), ByteString.EMPTY, ops);
+  }
+
+  private <T> T await(CompletableFuture<T> call) {
+    federation.await("the call returns", call::isDone);
+    return call.join();
+  }
+}
