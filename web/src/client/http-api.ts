@@ -90,6 +90,11 @@ export class HttpApi {
     await this.call("sign-out", { method: "POST" });
   }
 
+  /** Ends the account's other sign-ins and tokens. */
+  async changePassword(current: string, replacement: string): Promise<void> {
+    await this.call("password", { method: "POST", body: { current, replacement } });
+  }
+
   server(): Promise<{ readonly domain: string; readonly nodes: readonly string[] }> {
     return this.json("server");
   }

@@ -9,6 +9,7 @@ import {
   credentialsOf,
   homeOf,
   join,
+  passwordOf,
   saved,
   startConversation,
 } from "../support/federation";
@@ -247,6 +248,38 @@ test("exports download", async () => {
   expect(await exported("Export as Markdown")).toMatch(/Keep .*this.* safe/);
   expect(await exported("Export as HTML")).toContain("Keep &lt;this&gt; safe");
   expect(await exported("Export verifiable history")).toContain(conversation.id);
+});
+
+test("changing the password signs out only the other browsers", async () => {
+  const address = "carol@alpha.test";
+  const [here, elsewhere] = [
+    await Person.arrive(address, "", { signedOut: true }),
+    await Person.arrive(address, "", { signedOut: true }),
+  ];
+  for (const carol of [here, elsewhere]) {
+    await carol.signIn();
+    await carol.reads("Work it out together");
+  }
+  const change = async (current: string, replacement: string, again = replacement) => {
+    await here.page.getByLabel("Current password").fill(current);
+    await here.page.getByLabel("New password", { exact: true }).fill(replacement);
+    await here.page.getByLabel("New password again").fill(again);
+    await here.press("Enter");
+  };
+  await here.choose("Account and settings", "Change password");
+  await change(passwordOf(address), "a new password", "a new passwort");
+  await here.reads("The two new passwords differ.");
+  await change("a guess", "a new password");
+  await here.reads("The current password is wrong.");
+  await change(passwordOf(address), "a new password");
+  await here.reads("Your password is changed.");
+  await elsewhere.reads("Sign in to alpha.test");
+
+  await here.choose("Account and settings", "Change password");
+  await change("a new password", passwordOf(address));
+  await here.page.getByRole("dialog").waitFor({ state: "detached" });
+  await elsewhere.signIn();
+  await elsewhere.reads("Work it out together");
 });
 
 test("signing in, tokens and signing out", async () => {

@@ -22,6 +22,7 @@ import { listOfPeople, titleOf } from "../ui/names";
 import { briefTime } from "../ui/times";
 import { NewConversationDialog } from "./new-conversation-dialog";
 import { unreadConversations } from "./page-title";
+import { PasswordDialog } from "./password-dialog";
 import { RefusedDialog } from "./refused-dialog";
 import { hrefOf, navigate, route } from "./route";
 import { ShortcutsDialog } from "./shortcuts";
@@ -154,6 +155,7 @@ function Account({ session }: { session: Session }) {
     { label: isDark() ? "Light theme" : "Dark theme", icon: SunMoon, run: toggleTheme },
     { label: "Keyboard shortcuts", icon: Keyboard, run: () => openDialog(<ShortcutsDialog />) },
     { label: "Tokens and sign-ins", icon: KeyRound, run: () => openDialog(<TokensDialog />) },
+    { label: "Change password", icon: Lock, run: () => openDialog(<PasswordDialog />) },
     ...accounts.value.map(
       ({ address }) =>
         address !== session.address && {

@@ -32,6 +32,8 @@ public final class SignIn {
 
   private record Credentials(String name, String password) {}
 
+  private record NewPassword(String current, String replacement) {}
+
   private record SignedIn(String token, String address) {}
 
   public SignIn(Loop loop, Domain domain, PasswordHasher passwords) {
@@ -42,7 +44,10 @@ public final class SignIn {
   }
 
   public void addTo(Router router) {
-    router.add("POST", "/v1/sign-in", this::signIn).add("POST", "/v1/sign-out", this::signOut);
+    router
+        .add("POST", "/v1/sign-in", this::signIn)
+        .add("POST", "/v1/sign-out", this::signOut)
+        .add("POST", "/v1/password", this::changePassword);
   }
 
   /** The account whose token the request bears. Otherwise the answer is 401. */
@@ -57,15 +62,7 @@ public final class SignIn {
   private CompletableFuture<Response> signIn(Request request) {
     Credentials credentials = request.json(Credentials.class);
     String name = nameIn(credentials.name());
-    InetAddress source = request.source();
-    attempts.charge(name, source);
-    return check(name, credentials.password())
-        .whenComplete(
-            (account, failure) -> {
-              if (failure != null || account.isPresent()) {
-                attempts.refund(name, source);
-              }
-            })
+    return check(name, credentials.password(), request.source())
         .thenApply(account -> account.orElseThrow(SignIn::wrong))
         .thenCompose(
             account -> makeRoom(name).thenCompose(_ -> accounts.issueToken(account, LABEL)))
@@ -77,6 +74,32 @@ public final class SignIn {
     return authenticate(request)
         .thenCompose(account -> accounts.revokeToken(account.name(), id))
         .thenApply(_ -> Response.empty(204));
+  }
+
+  private CompletableFuture<Response> changePassword(Request request) {
+    return authenticate(request)
+        .thenCompose(
+            account -> {
+              NewPassword given = request.json(NewPassword.class);
+              PasswordHasher.checkLength(given.replacement(), "The new password");
+              return check(account.name(), given.current(), request.source())
+                  .thenApply(checked -> checked.orElseThrow(SignIn::notTheOldPassword))
+                  .thenCompose(checked -> change(checked, given.replacement(), request.bearer()));
+            })
+        .thenApply(
+            changed -> {
+              if (!changed) {
+                throw HttpException.conflict("The account has just been changed. Try again.");
+              }
+              return Response.empty(204);
+            });
+  }
+
+  private CompletableFuture<Boolean> change(
+      Accounts.Account checked, String password, String token) {
+    return passwords
+        .hash(password)
+        .thenCompose(hash -> accounts.changePassword(checked, hash, token));
   }
 
   /** People type their whole address, and phones capitalise it. */
@@ -93,15 +116,23 @@ public final class SignIn {
     return address.substring(0, address.length() - suffix.length());
   }
 
-  /** The account, if the password is right. */
-  private CompletableFuture<Optional<Accounts.Account>> check(String name, String password) {
+  /** The account, if the password is right. A wrong one counts against the limits. */
+  private CompletableFuture<Optional<Accounts.Account>> check(
+      String name, String password, InetAddress source) {
+    attempts.charge(name, source);
     return accounts
         .find(name)
         .thenCompose(
             account ->
                 passwords
                     .matches(password, account.map(Accounts.Account::passwordHash).orElse(null))
-                    .thenApply(right -> account.filter(_ -> right)));
+                    .thenApply(right -> account.filter(_ -> right)))
+        .whenComplete(
+            (account, failure) -> {
+              if (failure != null || account.isPresent()) {
+                attempts.refund(name, source);
+              }
+            });
   }
 
   private CompletableFuture<Boolean> makeRoom(String name) {
@@ -118,6 +149,11 @@ public final class SignIn {
                   ? completedFuture(false)
                   : accounts.revokeToken(name, signIns.getFirst().id());
             });
+  }
+
+  /** Not 401, which would tell the caller that its token is no good. */
+  private static HttpException notTheOldPassword() {
+    return new HttpException(403, "forbidden", "The current password is wrong.");
   }
 
   private static HttpException wrong() {

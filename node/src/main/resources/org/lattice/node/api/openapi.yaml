@@ -64,6 +64,27 @@ paths:
         "204": { description: Revoked. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/password:
+    post:
+      operationId: changePassword
+      summary: Change your password
+      description: >-
+        Ends every sign-in and token but the one that makes the call. A wrong `current` answers 403,
+        and counts against the same limits as one at sign-in.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [current, replacement]
+              properties:
+                current: { type: string, format: password }
+                replacement: { type: string, format: password, minLength: 8 }
+      responses:
+        "204": { description: Changed. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/tokens:
     get:
       operationId: listTokens

@@ -9,9 +9,11 @@ import org.junit.jupiter.api.Test;
 class DescriptionTest {
   @Test
   void describesExactlyTheRoutes() {
-    // These three belong to other classes. HttpApiTest calls them.
+    // These four belong to other classes. HttpApiTest calls them.
     List<String> routes =
-        new ArrayList<>(List.of("GET /v1/server", "POST /v1/sign-in", "POST /v1/sign-out"));
+        new ArrayList<>(
+            List.of(
+                "GET /v1/server", "POST /v1/sign-in", "POST /v1/sign-out", "POST /v1/password"));
     UserApi.routes().forEach(route -> routes.add(route.method() + " " + route.path()));
 
     assertThat(Description.operations()).containsExactlyInAnyOrderElementsOf(routes);

@@ -33,6 +33,7 @@ import org.lattice.trust.folder.KeysFolder;
 /** The API and its examples, on two domains of real processes. Alice's hosts; Bob's follows. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpApiTest {
+  private static final String PASSWORD = "a long password";
   private static final AtomicInteger TESTS = new AtomicInteger();
   private static LocalFederation federation;
   private static KeysFolder keys;
@@ -303,6 +304,54 @@ class HttpApiTest {
     for (URI node : a.urls()) {
       assertThat(dana.through(node).call("GET tokens").status()).isEqualTo(401);
     }
+  }
+
+  @Test
+  void aUserChangesTheirPasswordAndKeepsOnlyTheTokenThatDidIt() throws Exception {
+    Program erin = signIn("erin");
+    Program other = erin.bearing(erin.call("POST tokens", "{'label':'bot'}").at("/token"));
+    String change = "{'current':'%s','replacement':'%s'}";
+
+    assertThat(erin.call("POST password", change.formatted("a guess", "a new one")).status())
+        .isEqualTo(403);
+    assertThat(erin.call("POST password", change.formatted(PASSWORD, "short")).status())
+        .isEqualTo(400);
+    assertThat(
+            erin.bearing("none")
+                .call("POST password", change.formatted(PASSWORD, "a new one"))
+                .status())
+        .isEqualTo(401);
+    try (Events others = other.through(a.urls().getLast()).follow("events")) {
+      assertThat(others.next()).startsWith("event: ready");
+      erin.call("POST password", change.formatted(PASSWORD, "a new one")).ok();
+      assertThat(others.next()).isEqualTo("event: end data: {'cause':'unauthorized'}");
+    }
+
+    assertThat(other.call("GET tokens").status()).isEqualTo(401);
+    assertThat(erin.call("GET tokens").all("label")).containsExactly("sign-in");
+    String signIn = "{'name':'erin','password':'%s'}";
+    assertThat(erin.call("POST sign-in", signIn.formatted(PASSWORD)).status()).isEqualTo(401);
+    erin.call("POST sign-in", signIn.formatted("a new one")).ok();
+  }
+
+  @Test
+  void guessesAtTheOldPasswordAreLimitedTogetherWithSignIns() throws Exception {
+    Program fay = signIn("fay");
+    String guess = "{'current':'a guess','replacement':'a new one'}";
+    for (int i = 0; i < 10; i++) {
+      assertThat(fay.call("POST password", guess).status()).isEqualTo(403);
+    }
+
+    assertThat(fay.call("POST password", guess).status()).isEqualTo(429);
+    assertThat(fay.call("POST sign-in", "{'name':'fay','password':'a guess'}").status())
+        .isEqualTo(429);
+  }
+
+  private static Program signIn(String name) throws Exception {
+    a.admin().putAccounts(List.of(new Admin.NewAccount(name, PASSWORD, null)));
+    Program nobody = new Program(a.urls().getFirst(), name + "@" + a.name(), "");
+    String credentials = "{'name':'%s','password':'%s'}".formatted(name, PASSWORD);
+    return nobody.bearing(nobody.call("POST sign-in", credentials).at("/token"));
   }
 
   @Test
