@@ -125,6 +125,12 @@ final class Pulls {
     timeouts = 0;
     lastHistoryNanos = loop.nanos();
     request.heardNanos = lastHistoryNanos;
+    for (Request later : requests.values()) {
+      // Those behind it in the peer's queue are not overdue, however long it takes.
+      if (!request.urgent && !later.urgent && later.id > request.id && later.last == null) {
+        later.heardNanos = lastHistoryNanos;
+      }
+    }
     request.problem = problem != null ? problem : request.problem;
     if (history.getLast()) {
       request.last = history;

@@ -56,6 +56,11 @@ public final class ListAnswer implements Bulk.Job {
   }
 
   @Override
+  public boolean repeats(Bulk.Job queued) {
+    return queued instanceof ListAnswer other && other.page.getId() == page.getId();
+  }
+
+  @Override
   public boolean step(int frameBytes) {
     for (String conversation : nextChanged()) {
       long readable = PullAnswer.readable(office.book(conversation), link.peer());

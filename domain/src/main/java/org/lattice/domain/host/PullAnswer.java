@@ -56,6 +56,22 @@ public final class PullAnswer implements Bulk.Job {
     return book.host().equals(peer) ? book.version() : 0;
   }
 
+  /** True if this pull asks for the very block that the other would send next. */
+  @Override
+  public boolean replaces(Bulk.Job queued) {
+    if (!(queued instanceof PullAnswer other) || other.range == other.ranges.size()) {
+      return false;
+    }
+    Range next = other.ranges.get(other.range);
+    long nextAfter = Math.max(other.after, next.getAfter());
+    return ranges.stream()
+        .anyMatch(
+            asked ->
+                asked.getConversation().equals(next.getConversation())
+                    && asked.getAfter() <= nextAfter
+                    && (asked.getThrough() == 0 || asked.getThrough() > nextAfter));
+  }
+
   @Override
   public boolean step(int frameBytes) {
     History.Builder part = History.newBuilder().setPull(last.getPull());

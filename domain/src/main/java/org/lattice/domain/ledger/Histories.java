@@ -26,6 +26,7 @@ public final class Histories {
   private final ArrayDeque<Segment> recent = new ArrayDeque<>();
 
   private final RecentHashes hashes = new RecentHashes();
+  private final ServedBlocks served = new ServedBlocks();
 
   /** A signed segment, ready to send. */
   public record Block(long end, ByteString bytes) {}
@@ -67,7 +68,7 @@ public final class Histories {
   /** The block that holds the entry after a version. It may start earlier. */
   public Block blockAfter(Book book, long version) {
     if (version < book.storedVersion()) {
-      return storedBlock(book, version);
+      return served.after(book, version, () -> storedBlock(book, version));
     }
     Segment block = sealed(book, group(book.tail, tailIndex(book, version)));
     return new Block(block.end(), block.bytes());
@@ -128,6 +129,7 @@ public final class Histories {
     book.hash = straddling.hashAt(version);
     recent.clear();
     hashes.clear();
+    served.clear();
   }
 
   private static void put(Segment block, Store.Batch batch) {

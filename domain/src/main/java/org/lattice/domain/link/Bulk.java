@@ -36,6 +36,16 @@ public final class Bulk {
   public interface Job {
     /** Sends at most one frame of about this size. Returns whether more remains. */
     boolean step(int bytes);
+
+    /** Whether a job that is already queued does the same, so that this one can be dropped. */
+    default boolean repeats(Job queued) {
+      return false;
+    }
+
+    /** Whether the peer has given up on a job that is still queued, and wants this one instead. */
+    default boolean replaces(Job queued) {
+      return false;
+    }
   }
 
   /** One link's jobs of one urgency. */
@@ -83,7 +93,14 @@ public final class Bulk {
     return shared;
   }
 
+  /**
+   * Peers ask again when answers are slow. Answering every request would make them slower still.
+   */
   void add(Queue queue, Job job) {
+    if (queue.jobs.stream().anyMatch(job::repeats)) {
+      return;
+    }
+    queue.jobs.removeIf(job::replaces);
     queue.jobs.add(job);
     (queue.urgent ? urgent : ordinary).add(queue);
     run();

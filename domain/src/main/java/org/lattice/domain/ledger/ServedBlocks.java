@@ -1,0 +1,46 @@
+package org.lattice.domain.ledger;
+
+import java.util.LinkedHashMap;
+import java.util.function.Supplier;
+import org.lattice.domain.ledger.Histories.Block;
+
+/**
+ * Stored blocks that were lately sent. Members that return together ask for the same ones in about
+ * the same order, and a seek in the store costs several times as much as sending a small block.
+ */
+final class ServedBlocks {
+  private static final int MOST_BYTES = 32 << 20;
+  private static final int ENTRY_WEIGHT = 200;
+  private static final int LEAST_MEMBERS = 3;
+
+  private record Place(String conversation, long after) {}
+
+  private final LinkedHashMap<Place, Block> blocks = new LinkedHashMap<>();
+  private long bytes;
+
+  Block after(Book book, long version, Supplier<Block> stored) {
+    if (book.members().domains().size() < LEAST_MEMBERS) {
+      return stored.get();
+    }
+    Place place = new Place(book.id(), version);
+    Block block = blocks.get(place);
+    if (block == null) {
+      block = stored.get();
+      blocks.put(place, block);
+      bytes += weight(block);
+      while (bytes > MOST_BYTES) {
+        bytes -= weight(blocks.pollFirstEntry().getValue());
+      }
+    }
+    return block;
+  }
+
+  void clear() {
+    blocks.clear();
+    bytes = 0;
+  }
+
+  private static int weight(Block block) {
+    return ENTRY_WEIGHT + block.bytes().size();
+  }
+}
