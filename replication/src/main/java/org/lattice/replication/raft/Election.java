@@ -1,6 +1,7 @@
 package org.lattice.replication.raft;
 
 import org.lattice.replication.log.Position;
+import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Vote;
 import org.lattice.replication.proto.ReplicationProto.VoteRequest;
@@ -52,15 +53,15 @@ final class Election {
     alarm.set(scope.random().nextLong(Timing.RETRY, 3 * Timing.RETRY));
   }
 
-  void heardFrom(int leader, boolean warm) {
+  void heardFrom(int leader, Append append) {
     campaigning = false;
     waitedForInput = false;
     elections = 0;
     long now = scope.nanos();
-    long suspicion = patience.heard(now, warm);
-    // The other follower may have heard the leader a little earlier, and so campaign sooner.
-    leaseEndNanos = now + suspicion - Timing.STAGGER;
-    alarm.set(suspicion + stagger(leader));
+    // The other follower may have heard the leader a little earlier, and so campaign sooner. And if
+    // it is less patient, the silences that this node has seen were its own stalls.
+    leaseEndNanos = now + Patience.least(append) - Timing.STAGGER;
+    alarm.set(patience.heard(now, append) + stagger(leader));
   }
 
   /** The leader resigned, or its connection closed. */

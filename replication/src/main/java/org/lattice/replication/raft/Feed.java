@@ -99,7 +99,7 @@ final class Feed {
   void tick() {
     long silentNanos = parts.scope().nanos() - heardNanos;
     absent |= silentNanos > Timing.CONTACT;
-    if (silentNanos >= Timing.BUSY_HEARTBEAT / 2) {
+    if (!leadership.isBrisk() || silentNanos >= Timing.BUSY_HEARTBEAT / 2) {
       send(begin().setHeartbeat(true));
     }
   }
@@ -148,7 +148,8 @@ final class Feed {
         .setEverywhereIndex(leadership.everywhereIndex())
         .setAttempt(attempt)
         .setBacked(leadership.isBacked())
-        .setWarm(leadership.isWarm());
+        .setWarm(leadership.isWarm())
+        .setBrisk(leadership.isBrisk());
   }
 
   private void send(Append.Builder append) {

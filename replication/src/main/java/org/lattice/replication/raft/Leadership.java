@@ -24,6 +24,7 @@ final class Leadership {
   private final long startNanos;
   private long proposedNanos;
   private long frozenNanos;
+  private boolean brisk;
 
   /**
    * @param unfit runs if the leader has lost its majority, or its disk is far behind the others
@@ -93,12 +94,20 @@ final class Leadership {
     return parts.scope().nanos() - startNanos >= Timing.WARM_UP;
   }
 
+  boolean isBrisk() {
+    return brisk;
+  }
+
   boolean propose(ByteString payload, long applied) {
     if (log.last() - parts.core().commitIndex() >= RaftCore.MAX_UNCOMMITTED_ENTRIES
         || log.bytesBetween(Math.min(applied, log.durable()), log.last()) >= MAX_BACKLOG_BYTES) {
       return false;
     }
     proposedNanos = parts.scope().nanos();
+    if (!brisk) {
+      brisk = true;
+      heartbeat.set(Timing.BUSY_HEARTBEAT);
+    }
     parts.core().propose(payload);
     feeds.values().forEach(Feed::sendEntries);
     parts.scope().flush();
@@ -129,9 +138,9 @@ final class Leadership {
       if (silent >= Timing.LEAST_SUSPICION) {
         unanswered.run();
       }
-      boolean busy = parts.scope().nanos() - proposedNanos < Timing.CONTACT;
+      brisk = parts.scope().nanos() - proposedNanos < Timing.CONTACT;
       feeds.values().forEach(Feed::tick);
-      heartbeat.set(busy ? Timing.BUSY_HEARTBEAT : Timing.HEARTBEAT);
+      heartbeat.set(brisk ? Timing.BUSY_HEARTBEAT : Timing.HEARTBEAT);
     }
   }
 }

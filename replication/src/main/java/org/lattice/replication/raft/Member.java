@@ -246,7 +246,7 @@ public final class Member {
       return;
     }
     followCore();
-    election.heardFrom(leader, append.getWarm());
+    election.heardFrom(leader, append);
     everywhereIndex = append.getEverywhereIndex();
     if (append.getBacked()) {
       renewContact(append.getCommitIndex());

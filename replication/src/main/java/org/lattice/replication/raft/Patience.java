@@ -2,12 +2,14 @@ package org.lattice.replication.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.lattice.replication.proto.ReplicationProto.Append;
+
 /**
  * How long a follower waits for its leader. A steady leader is missed soon. One that is new, or has
  * lately kept it waiting, is given longer.
  */
 final class Patience {
-  private static final long PERIOD_NANOS = SECONDS.toNanos(5);
+  private static final long PERIOD_NANOS = SECONDS.toNanos(10);
 
   private long heardNanos;
   private long periodStartNanos;
@@ -20,7 +22,7 @@ final class Patience {
   }
 
   /** The leader has been heard. Returns the silence from now that would be suspicious. */
-  long heard(long now, boolean warm) {
+  long heard(long now, Append append) {
     if (now - periodStartNanos > PERIOD_NANOS) {
       periodStartNanos = now;
       longestBefore = longestNow;
@@ -29,7 +31,14 @@ final class Patience {
     longestNow = Math.max(longestNow, now - heardNanos);
     heardNanos = now;
     long longest = Math.max(longestBefore, longestNow);
-    long least = warm ? Timing.LEAST_SUSPICION : Timing.SUSPICION;
-    return Math.clamp(longest * 5 / 2, least, Timing.SUSPICION);
+    return Math.clamp(3 * longest, least(append), Timing.SUSPICION);
+  }
+
+  /** What the leader gets from a follower that it has never kept waiting. */
+  static long least(Append append) {
+    if (!append.getWarm()) {
+      return Timing.SUSPICION;
+    }
+    return append.getBrisk() ? Timing.BUSY_SUSPICION : Timing.LEAST_SUSPICION;
   }
 }

@@ -8,10 +8,13 @@ final class Timing {
   static final long HEARTBEAT = MILLISECONDS.toNanos(200);
 
   /** The same, while the log grows. */
-  static final long BUSY_HEARTBEAT = MILLISECONDS.toNanos(100);
+  static final long BUSY_HEARTBEAT = MILLISECONDS.toNanos(50);
 
   /** The silence after which a follower campaigns, if its leader has been steady. */
   static final long LEAST_SUSPICION = MILLISECONDS.toNanos(400);
+
+  /** The same, while the log grows. */
+  static final long BUSY_SUSPICION = MILLISECONDS.toNanos(200);
 
   /** The same, at most. */
   static final long SUSPICION = MILLISECONDS.toNanos(750);
