@@ -1,7 +1,6 @@
 package org.lattice.domain.host;
 
 import static java.util.Objects.requireNonNull;
-import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -10,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
@@ -18,8 +16,6 @@ import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
-import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Nanos;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Position;
@@ -30,19 +26,12 @@ import org.lattice.trust.proto.TrustProto.Proof;
 /**
  * Sends committed entries to their conversations' members: one signature for each round, and one
  * frame for each peer.
- *
- * <p>Once a peer is met, nothing is queued or sent again. Each push says which stretch of the log
- * it covers, and the last position is repeated until the peer confirms it. A peer that sees a hole
- * asks what changed.
  */
 public final class Pusher implements Ledger.Listener, Signing.Batch {
   /** Past these sizes a change is only announced, and its members pull it at a safe pace. */
   private static final int ROUND_BYTES = 768 << 10;
 
   private static final int FRAME_BYTES = 128 << 10;
-  private static final int REPEATED_BYTES = 4 << 10;
-  private static final int EARLY_BYTES = 256 << 10;
-  private static final long LONGEST_REPEAT_NANOS = 10 * SECOND;
 
   private final Office office;
   private final Links links;
@@ -55,62 +44,6 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
   private long startIndex;
 
   private boolean skipped;
-
-  /** What one peer has been told. */
-  private final class Feed {
-    final Link link;
-    final Alarm repeat = new Alarm(office.loop(), this::announce);
-
-    long toldIndex = startIndex;
-
-    long confirmedIndex = -1;
-    int repeats;
-    @Nullable Push last;
-    Push.@Nullable Builder next;
-    int nextBytes;
-
-    /** A new leader's pushes, until the peer answers its greeting. Pulling them would cost more. */
-    final List<Push> early = new ArrayList<>(0);
-
-    int earlyBytes;
-
-    Feed(Link link) {
-      this.link = link;
-    }
-
-    void send(Push.Builder push, long index) {
-      Position to = Position.newBuilder().setEpoch(office.epoch()).setIndex(index).build();
-      transmit(push.setFrom(toldIndex).setTo(to).build());
-      toldIndex = index;
-    }
-
-    void announce() {
-      if (confirmedIndex < toldIndex && link.reachable()) {
-        // If the last push was lost, its copy saves the peer a listing and a pull.
-        if (repeats++ == 0 && last != null) {
-          transmit(last);
-        } else {
-          send(Push.newBuilder(), toldIndex);
-        }
-      }
-    }
-
-    private void transmit(Push push) {
-      last = null;
-      if (link.reachable()) {
-        last = push.getSerializedSize() <= REPEATED_BYTES ? push : null;
-        link.out().setPush(push);
-        link.flush();
-        repeat.after(Nanos.backoff(link.timeoutNanos(), 2 * repeats, LONGEST_REPEAT_NANOS));
-      } else if (link.lost()) {
-        early.clear();
-      } else if (earlyBytes < EARLY_BYTES) {
-        early.add(push);
-        earlyBytes += push.getSerializedSize();
-      }
-      link.expectReply();
-    }
-  }
 
   public Pusher(Office office, Links links) {
     this.office = office;
@@ -133,28 +66,18 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
 
   public void confirmed(Link link, Position position) {
     if (position.getEpoch() == office.epoch()) {
-      Feed feed = feed(link.peer());
-      feed.confirmedIndex = Math.max(feed.confirmedIndex, position.getIndex());
+      feed(link.peer()).confirmed(position.getIndex());
     }
   }
 
-  /** The peer may have a new leader, or have been restored from a backup. */
   public void back(Link link) {
-    Feed feed = feed(link.peer());
-    feed.confirmedIndex = -1;
-    feed.repeats = 0;
-    List<Push> early = List.copyOf(feed.early);
-    feed.early.clear();
-    feed.earlyBytes = EARLY_BYTES;
-    early.forEach(feed::transmit);
-    feed.last = null;
-    feed.announce();
+    feed(link.peer()).back();
   }
 
   /** Whether the peer has stored everything that this domain has for it. */
   public boolean isCaughtUp(String peer) {
     Feed feed = feeds.get(peer);
-    return feed != null && feed.confirmedIndex >= feed.toldIndex;
+    return feed != null && feed.isCaughtUp();
   }
 
   public void forget(String peer) {
@@ -177,7 +100,7 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
       findReaders(audiences.get(i), segment.end(), readers);
       long cost = 0;
       for (Feed feed : readers) {
-        cost += feed.link.reachable() ? 1 : 0;
+        cost += feed.link().lost() ? 0 : 1;
       }
       ByteString bytes = cost == 0 ? ByteString.EMPTY : segment.bytes();
       cost *= bytes.size();
@@ -191,7 +114,10 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
           feed.next = push;
           due.add(feed);
         }
-        if (whole && !feed.link.doubtful() && feed.nextBytes + bytes.size() <= FRAME_BYTES) {
+        if (whole
+            && !feed.link().lost()
+            && !feed.link().doubtful()
+            && feed.nextBytes + bytes.size() <= FRAME_BYTES) {
           push.addSegments(bytes);
           feed.nextBytes += bytes.size();
         } else {
@@ -209,7 +135,6 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
       Push.Builder push = requireNonNull(feed.next);
       feed.next = null;
       feed.nextBytes = 0;
-      feed.repeats = 0;
       feed.send(push, office.ledger().appliedIndex());
     }
   }
@@ -229,6 +154,6 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
   }
 
   private Feed feed(String peer) {
-    return feeds.computeIfAbsent(peer, _ -> new Feed(links.to(peer)));
+    return feeds.computeIfAbsent(peer, _ -> new Feed(office, links.to(peer), startIndex));
   }
 }

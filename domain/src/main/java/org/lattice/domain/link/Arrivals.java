@@ -25,7 +25,7 @@ final class Arrivals {
   private long scheduledNanos;
 
   @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
-  private record Frame(String from, byte[] bytes, long nanos) {
+  record Frame(String from, byte[] bytes, long nanos) {
     int weight() {
       return bytes.length + FRAME_OVERHEAD_BYTES;
     }

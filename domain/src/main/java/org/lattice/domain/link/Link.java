@@ -59,6 +59,7 @@ public final class Link {
   private long lastProbeNanos;
   private long lastWantedNanos;
   private long lastBackNanos;
+  private long heardNanos;
   private String lastError = "";
 
   Link(String peer, Links links, Loop loop) {
@@ -74,6 +75,7 @@ public final class Link {
     this.report = new Alarm(loop, this::report);
     this.favours = new Allowance(FAVOURS_PER_SECOND, FAVOURS_AT_ONCE, now);
     this.silentSinceNanos = now;
+    this.heardNanos = now;
     this.lastProbeNanos = now;
     this.lastWantedNanos = now;
     this.lastBackNanos = now - 60 * SECOND;
@@ -109,6 +111,11 @@ public final class Link {
   /** Whether the peer has been away, or has had a new leader, since that time. */
   public boolean cameBackAfter(long nanos) {
     return lastBackNanos - nanos > 0;
+  }
+
+  /** While the peer's return is being handled: when it was last heard before. */
+  public long heardBeforeReturnNanos() {
+    return heardNanos;
   }
 
   public long roundTripNanos() {
@@ -261,6 +268,7 @@ public final class Link {
       lastBackNanos = loop.nanos();
       links.back(this);
     }
+    heardNanos = now;
   }
 
   /** Asks for a sign of life at once. */

@@ -40,6 +40,7 @@ public final class Links implements RelayPort.Receiver {
   private final Handler handler;
   private final Bulk bulk;
   private final Arrivals arrivals;
+  private final Unopened unopened = new Unopened();
   private final Batcher flusher;
   private final Allowance logLines;
   private final Map<String, Link> links = new LinkedHashMap<>();
@@ -120,8 +121,12 @@ public final class Links implements RelayPort.Receiver {
         Long greeted = greetedNanos.get(from);
         Link link = to(from);
         link.heard(met.wantsReply() || greeted == null || !link.cameBackAfter(greeted));
+        unopened.take(from).forEach(kept -> arrivals.add(from, kept.bytes()));
       }
       case Opened.Stranger _ -> {
+        if (known != null && !known.reachable()) {
+          unopened.keep(new Arrivals.Frame(from, frame, loop.nanos()));
+        }
         // The reply to an earlier greeting may be on its way, or among the frames still unread.
         Long greeted = greetedNanos.get(from);
         if (greeted == null || readUpToNanos() - greeted >= REPLY_NANOS) {
