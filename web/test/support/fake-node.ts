@@ -44,8 +44,9 @@ export class FakeNode implements Socket {
     this.tell({ case: "welcome", value: { silenceMs: 3000, nodes } });
   }
 
-  heartbeat(nextMs: number): void {
-    const frame = toBinary(wire.ServerFrameSchema, create(wire.ServerFrameSchema, { nextMs }));
+  heartbeat(nextMs: number, moveTo = ""): void {
+    const fields = create(wire.ServerFrameSchema, { nextMs, moveTo });
+    const frame = toBinary(wire.ServerFrameSchema, fields);
     this.events.emit("message", { data: frame.slice().buffer });
   }
 

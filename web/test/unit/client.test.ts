@@ -157,6 +157,27 @@ test("stays with an overdue node that speaks first, and then allows it longer", 
   expect(sockets).toHaveLength(3);
 });
 
+test("moves when its node asks, and uses that node until the other is open", async () => {
+  const first = node();
+  first.heartbeat(0, NODES[2]);
+  first.heartbeat(0);
+  expect(sockets.map((socket) => socket.closed)).toEqual([false, false]);
+  node().accept(NODES);
+  await tick(1);
+  expect(sockets.map((socket) => socket.closed)).toEqual([true, false]);
+  expect(node().url).toContain(new URL(NODES[2] ?? "").host);
+  expect(client.state).toBe("connected");
+});
+
+test("stays if the node that it is asked to move to is down, or unknown", () => {
+  node().heartbeat(0, "https://elsewhere.example");
+  expect(sockets).toHaveLength(1);
+  node().heartbeat(0, NODES[1]);
+  node().close();
+  expect(sockets.map((socket) => socket.closed)).toEqual([false, true]);
+  expect(client.state).toBe("connected");
+});
+
 test("lets busier clients reconnect first, until the user types", async () => {
   for (let i = 0; i < 30; i++) {
     await tick(2000);

@@ -48,7 +48,8 @@ export interface ConnectionListener {
 
 /**
  * A WebSocket to one node of the domain, which moves to the next node whenever it fails. While the
- * node is overdue, a spare is opened to the next, and whichever is heard from first is kept.
+ * node is overdue, a spare is opened to the next, and whichever is heard from first is kept. A
+ * node that asks for a move is used until the spare opens.
  */
 export class Connection {
   state: ConnectionState = "connecting";
@@ -58,6 +59,8 @@ export class Connection {
   private spare: Socket | undefined;
   /** The spare's place in `nodes`. */
   private spareIndex = 0;
+  /** Whether the node asked for the spare. */
+  private moving = false;
   private readonly vigil = new Vigil(() => this.doubt());
   /** When the user last typed, or was shown a change. */
   private activeAt = performance.now();
@@ -132,6 +135,7 @@ export class Connection {
     });
     for (const type of ["close", "error"] as const) {
       socket.addEventListener(type, () => {
+        if (this.spare === socket && this.moving) this.spare = undefined;
         if (this.spare === socket) this.dialSpare(this.spareIndex + 1);
         if (this.socket === socket) this.fail(true);
       });
@@ -141,8 +145,8 @@ export class Connection {
 
   private receive(data: ArrayBuffer): void {
     const { socket } = this;
-    const { messages, nextMs } = fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
-    this.takeSpare()?.close();
+    const { messages, nextMs, moveTo } = fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
+    if (!this.moving) this.takeSpare()?.close();
     this.vigil.heard(nextMs);
     for (const { kind } of messages) {
       if (kind.case === "welcome") this.welcome(kind.value);
@@ -152,6 +156,9 @@ export class Connection {
       if (this.socket !== socket) return;
     }
     if (!this.listener.isLoading()) this.patience = 1;
+    if (!this.spare && this.nodes.indexOf(moveTo) > 0) {
+      this.dialSpare(this.nodes.indexOf(moveTo), true);
+    }
     this.awaitFrame();
   }
 
@@ -166,7 +173,9 @@ export class Connection {
     if (this.state === "connected" && !this.listener.isLoading()) this.dialSpare(1);
   }
 
-  private dialSpare(index: number): void {
+  private dialSpare(index: number, moving = false): void {
+    this.takeSpare()?.close();
+    this.moving = moving;
     this.spareIndex = index;
     this.spare = index < this.nodes.length ? this.dial(this.nodes[index]) : undefined;
   }

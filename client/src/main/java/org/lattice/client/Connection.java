@@ -23,7 +23,8 @@ import org.lattice.protocol.proto.ClientProto.Welcome;
  *   <li>dialling: an attempt has until the timer to be welcomed, and may send once it is open;
  *   <li>welcomed: the timer keeps the {@link Vigil}, and is touched only to bring it forward;
  *   <li>doubting: the node is overdue, so a spare socket is being opened to the next. Whichever of
- *       the two is heard from first is kept.
+ *       the two is heard from first is kept;
+ *   <li>moving: the node has asked for that, and is used until a spare socket to the other opens.
  * </ul>
  */
 final class Connection {
@@ -72,7 +73,7 @@ final class Connection {
 
   void stop() {
     cancelTimer();
-    endDoubt();
+    dropSpare();
     givingWay = false;
     Attempt ended = attempt;
     attempt = null;
@@ -200,6 +201,7 @@ final class Connection {
       return;
     }
     if (!doubting && vigil.untilOverdue(now) <= 0) {
+      dropSpare();
       doubting = true;
       vigil.doubted(now);
       dialSpareAfter(redial.node());
@@ -212,7 +214,14 @@ final class Connection {
     spare = next == null ? null : new Attempt(next);
   }
 
-  private void endDoubt() {
+  private void moveTo(String url) {
+    URI node = redial.other(url);
+    if (node != null && spare == null) {
+      spare = new Attempt(node);
+    }
+  }
+
+  private void dropSpare() {
     doubting = false;
     Attempt ended = spare;
     spare = null;
@@ -256,7 +265,7 @@ final class Connection {
       if (attempt == this) {
         client.greet();
       } else if (spare == this) {
-        fail("the node was overdue");
+        fail(doubting ? "the node was overdue" : "the node asked it to move");
       }
     }
 
@@ -264,7 +273,9 @@ final class Connection {
     public void progressed() {
       if (attempt == this) {
         vigil.heard(loop.nanos());
-        endDoubt();
+        if (doubting) {
+          dropSpare();
+        }
       }
     }
 
@@ -287,6 +298,9 @@ final class Connection {
       }
       if (attempt == this && welcomed) {
         keepVigil();
+        if (!received.getMoveTo().isEmpty()) {
+          moveTo(received.getMoveTo());
+        }
       }
     }
 
@@ -337,8 +351,10 @@ final class Connection {
     public void closed(String reason) {
       if (attempt == this) {
         fail(reason);
-      } else if (spare == this) {
+      } else if (spare == this && doubting) {
         dialSpareAfter(node);
+      } else if (spare == this) {
+        spare = null;
       }
     }
   }

@@ -52,6 +52,13 @@ final class Redial {
     return next == index ? null : nodes.get(next);
   }
 
+  /** The known node with this URL, or null if there is none or it is the one in use. */
+  @Nullable URI other(String url) {
+    URI named = parse(url);
+    URI known = named == null ? null : find(named);
+    return node().equals(known) ? null : known;
+  }
+
   void use(URI node) {
     index = nodes.indexOf(node);
   }
@@ -101,19 +108,30 @@ final class Redial {
   /** Adds the nodes that the server names, unless that would change whether TLS is used. */
   void learn(List<String> urls) {
     for (String url : urls) {
-      URI node;
-      try {
-        node = new URI(url);
-      } catch (URISyntaxException e) {
-        continue;
-      }
-      if (isNode(node)
+      URI node = parse(url);
+      if (node != null
           && node.getScheme().equals(node().getScheme())
           && nodes.size() < MAX_LEARNED_NODES
-          && nodes.stream().noneMatch(known -> known.getAuthority().equals(node.getAuthority()))) {
+          && find(node) == null) {
         nodes = new ArrayList<>(nodes);
         nodes.add(node);
       }
+    }
+  }
+
+  private @Nullable URI find(URI url) {
+    return nodes.stream()
+        .filter(known -> known.getAuthority().equals(url.getAuthority()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable URI parse(String url) {
+    try {
+      URI node = new URI(url);
+      return isNode(node) ? node : null;
+    } catch (URISyntaxException e) {
+      return null;
     }
   }
 

@@ -142,6 +142,29 @@ class ConnectionTest {
   }
 
   @Test
+  void movesWhenItsNodeAsksWithoutMissingAnything() {
+    bob.wire.receiver.received(moveTo("http://n2"));
+    bob.wire.receiver.received(heartbeat(0));
+    ann.append("a");
+    world.assertEveryoneSees("a");
+    assertThat(bob.dialled).containsExactly("n0", "n2");
+    assertThat(bob.events).contains("disconnected: the node asked it to move");
+  }
+
+  @Test
+  void staysIfTheNodeThatItIsAskedToMoveToIsDownOrUnknown() {
+    world.dead.add(NODES.get(1));
+    World.Wire first = bob.wire;
+    for (String url : List.of("http://elsewhere", "http://n0", "::", "http://n1")) {
+      first.receiver.received(moveTo(url));
+    }
+    ann.append("a");
+    world.assertEveryoneSees("a");
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+    assertThat(bob.events).containsExactly("ann@a.test 2 at 2");
+  }
+
+  @Test
   void anIdleClientLetsOthersReconnectFirstUntilItsUserTypes() {
     world.pass(60_000);
     ann.wire.cut();
@@ -218,6 +241,10 @@ class ConnectionTest {
     assertThat(bob.conversation.status().getState()).isEqualTo(Status.State.LIVE);
     assertThat(bob.events)
         .containsExactly("inbox a.test/plan", "disconnected: cut", "inbox a.test/plan");
+  }
+
+  private static ByteString moveTo(String url) {
+    return ServerFrame.newBuilder().setMoveTo(url).build().toByteString();
   }
 
   private static ByteString heartbeat(int nextMillis) {

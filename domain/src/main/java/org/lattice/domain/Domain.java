@@ -110,7 +110,7 @@ public final class Domain {
     Note note = Stored.parse(Note.parser(), message);
     Stored.checkFormat(note.getFormat());
     if (live != null) {
-      live.leadership().receive(note);
+      live.receive(node, note);
     }
   }
 

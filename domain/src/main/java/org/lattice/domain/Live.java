@@ -14,7 +14,9 @@ import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.program.Rewinds;
+import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.session.Balance;
 import org.lattice.domain.session.Sessions;
 import org.lattice.domain.session.Views;
 import org.lattice.platform.Loop;
@@ -29,6 +31,7 @@ public final class Live {
   private final Leadership leadership;
   private final Views views;
   private final Sessions sessions;
+  private final Balance balance;
   private final Inboxes inboxes;
   private final Rewinds rewinds;
   private final Map<Object, CompletableFuture<?>> calls = new LinkedHashMap<>();
@@ -41,6 +44,12 @@ public final class Live {
     views = new Views(scope, ledger, leadership, parts.log());
     inboxes = new Inboxes(scope, views.chores(), ledger, leadership::send);
     sessions = new Sessions(settings, scope, views, inboxes);
+    balance =
+        new Balance(
+            settings,
+            scope,
+            sessions,
+            burden -> leadership.tellSiblings(Note.newBuilder().setBurden(burden)));
     rewinds = new Rewinds(this, scope);
     leadership.listen(views);
     ledger.listen(views);
@@ -146,6 +155,15 @@ public final class Live {
   void changed(ReplicatedLog.Status status) {
     leadership.changed(status);
     sessions.setServing(status.serving());
+    balance.changed(status.serving(), status.leading());
+  }
+
+  void receive(int sibling, Note note) {
+    if (note.hasBurden()) {
+      balance.heard(sibling, note.getBurden());
+    } else {
+      leadership.receive(note);
+    }
   }
 
   void close() {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param roundNanos the least gap between log entries
  * @param flushNanos how long a changed conversation waits before it is written to the store
  * @param cacheBytes the memory for conversations that nobody has open
+ * @param crowd the fewest clients of the domain that are worth spreading over its nodes
  */
 public record Settings(
     String domain,
@@ -20,17 +21,22 @@ public record Settings(
     List<String> nodeUrls,
     long roundNanos,
     long flushNanos,
-    long cacheBytes) {
+    long cacheBytes,
+    int crowd) {
 
   public static Settings of(String domain, int node, List<String> nodeUrls) {
-    return new Settings(domain, node, List.copyOf(nodeUrls), 5 * MILLI, 5 * SECOND, 256 << 20);
+    return new Settings(domain, node, List.copyOf(nodeUrls), 5 * MILLI, 5 * SECOND, 256 << 20, 200);
   }
 
   public Settings withRoundNanos(long nanos) {
-    return new Settings(domain, node, nodeUrls, nanos, flushNanos, cacheBytes);
+    return new Settings(domain, node, nodeUrls, nanos, flushNanos, cacheBytes, crowd);
   }
 
   public Settings withCache(long bytes, long flushAfterNanos) {
-    return new Settings(domain, node, nodeUrls, roundNanos, flushAfterNanos, bytes);
+    return new Settings(domain, node, nodeUrls, roundNanos, flushAfterNanos, bytes, crowd);
+  }
+
+  public Settings withCrowd(int clients) {
+    return new Settings(domain, node, nodeUrls, roundNanos, flushNanos, cacheBytes, clients);
   }
 }

@@ -156,6 +156,18 @@ public final class Leadership implements Ledger.Listener {
     }
   }
 
+  /** Returns the note as it was sent. */
+  public Note tellSiblings(Note.Builder builder) {
+    Note note = builder.setFormat(Stored.FORMAT).setTerm(term).build();
+    byte[] bytes = note.toByteArray();
+    for (int node = 0; node < settings.nodeUrls().size(); node++) {
+      if (node != settings.node()) {
+        parts.siblings().send(node, bytes);
+      }
+    }
+    return note;
+  }
+
   @Override
   public void applied(Command command) {
     CompletableFuture<Boolean> done = requests.remove(command.getTicket());
@@ -241,13 +253,7 @@ public final class Leadership implements Ledger.Listener {
   }
 
   private void broadcast(Note.Builder builder) {
-    Note note = builder.setFormat(Stored.FORMAT).setTerm(term).build();
-    byte[] bytes = note.toByteArray();
-    for (int node = 0; node < settings.nodeUrls().size(); node++) {
-      if (node != settings.node()) {
-        parts.siblings().send(node, bytes);
-      }
-    }
+    Note note = tellSiblings(builder);
     loop.execute(() -> receive(note));
   }
 

@@ -48,6 +48,9 @@ final class Session implements Connection, Inboxes.Watcher {
 
   long beatDueNanos;
 
+  /** When it connected, or was last asked to move. */
+  long disturbedNanos;
+
   private boolean greeted;
   private boolean closed;
   private String address = "";

@@ -2,6 +2,7 @@ package org.lattice.domain.session;
 
 import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Welcome;
 
@@ -29,11 +31,16 @@ public final class Sessions implements Ledger.Listener {
 
   private static final long LONGEST_REST_NANOS = 25 * MILLI;
 
+  /** A client that has just come, or has just been asked to move, is left in peace. */
+  private static final long SETTLED_NANOS = 5 * SECOND;
+
   private final Settings settings;
   private final Loop loop;
   private final Views views;
   private final Inboxes inboxes;
   private final Heartbeats heartbeats;
+
+  /** Longest undisturbed first. */
   private final LinkedHashSet<Session> all = new LinkedHashSet<>();
 
   private List<Session> unflushed = new ArrayList<>();
@@ -51,6 +58,7 @@ public final class Sessions implements Ledger.Listener {
 
   public Connection connect(ClientLink link) {
     Session session = new Session(this, link);
+    session.disturbedNanos = loop.nanos();
     all.add(session);
     heartbeats.add(session);
     if (!serving) {
@@ -110,6 +118,18 @@ public final class Sessions implements Ledger.Listener {
   void remove(Session session) {
     all.remove(session);
     heartbeats.remove(session);
+  }
+
+  void askToMove(int clients, String url) {
+    for (int left = clients; left > 0 && !all.isEmpty(); left--) {
+      Session session = all.getFirst();
+      if (loop.nanos() - session.disturbedNanos < SETTLED_NANOS) {
+        return;
+      }
+      session.disturbedNanos = loop.nanos();
+      all.addLast(session);
+      session.send(ServerFrame.newBuilder().setMoveTo(url).build().toByteString());
+    }
   }
 
   Heartbeats heartbeats() {

@@ -1,0 +1,122 @@
+package org.lattice.domain.session;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.lattice.domain.Settings;
+import org.lattice.domain.proto.LedgerProto.Burden;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Load;
+import org.lattice.platform.Loop;
+
+/**
+ * Asks clients to move, a few at a time, to a sibling that has more room for them.
+ *
+ * <p>Otherwise they stay where a failure sent them, and the next failure moves most of the domain.
+ * The leader takes clients only while its followers are much busier than it is: every keystroke of
+ * the domain waits for its thread, and if it fails, its successor has enough to do without them.
+ */
+public final class Balance {
+  private static final long TICK_NANOS = 50 * MILLI;
+  private static final int TICKS_PER_REPORT = 5;
+  private static final long FRESH_NANOS = 1200 * MILLI;
+
+  /** A smaller difference in room is noise. */
+  private static final double TOLERATED = 0.1;
+
+  /** The share of the domain's clients that moves in a second, for each unit of difference. */
+  private static final double GAIN = 0.2;
+
+  /** To a node that is idle. */
+  private static final double MOST_MOVES_PER_SECOND = 350;
+
+  /** A node counts as busy within half a second, and as idle only over several. */
+  private static final double RISE_PER_TICK = 0.1;
+
+  private static final double FALL_PER_TICK = 0.025;
+
+  private final Settings settings;
+  private final Loop loop;
+  private final Sessions sessions;
+  private final Consumer<Burden> siblings;
+  private final Load load;
+  private final Alarm tick;
+  private final Map<Integer, Report> reports = new TreeMap<>();
+  private boolean leading;
+
+  /** It starts high, because a node that has just begun to serve is slow at everything. */
+  private double busy = 1;
+
+  private double owedMoves;
+  private long ticks;
+
+  private record Report(int node, Burden burden, long nanos) {}
+
+  public Balance(Settings settings, Loop loop, Sessions sessions, Consumer<Burden> siblings) {
+    this.settings = settings;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.siblings = siblings;
+    this.load = new Load(loop);
+    this.tick = new Alarm(loop, this::tick);
+  }
+
+  public void changed(boolean serving, boolean nowLeading) {
+    leading = nowLeading;
+    if (serving) {
+      tick.within(0);
+    } else {
+      tick.clear();
+      busy = 1;
+    }
+  }
+
+  public void heard(int node, Burden burden) {
+    reports.put(node, new Report(node, burden, loop.nanos()));
+  }
+
+  private void tick() {
+    double share = load.share();
+    busy += (share - busy) * (share > busy ? RISE_PER_TICK : FALL_PER_TICK);
+    Burden own =
+        Burden.newBuilder().setClients(sessions.count()).setBusy(busy).setLeads(leading).build();
+    if (ticks++ % TICKS_PER_REPORT == 0) {
+      siblings.accept(own);
+    }
+    reports.values().removeIf(report -> loop.nanos() - report.nanos() > FRESH_NANOS);
+    // While a node is away, the other two have no time to spare for handshakes.
+    if (reports.size() == settings.nodeUrls().size() - 1) {
+      shed(own, reports.values());
+    }
+    tick.after(TICK_NANOS);
+  }
+
+  private void shed(Burden own, Collection<Report> others) {
+    int all = own.getClients() + others.stream().mapToInt(r -> r.burden().getClients()).sum();
+    if (all < settings.crowd()) {
+      return;
+    }
+    others.stream()
+        .max(Comparator.comparingDouble(report -> room(report.burden(), all)))
+        .ifPresent(
+            roomiest -> {
+              double difference = room(roomiest.burden(), all) - room(own, all) - TOLERATED;
+              double most = MOST_MOVES_PER_SECOND * (1 - roomiest.burden().getBusy());
+              double perSecond = Math.clamp(GAIN * all * difference, 0, most);
+              owedMoves += perSecond * TICK_NANOS / SECOND;
+              sessions.askToMove((int) owedMoves, settings.nodeUrls().get(roomiest.node()));
+              owedMoves %= 1;
+            });
+  }
+
+  /** A multiple of idle time, so that under enough load all three nodes fill up together. */
+  private static double room(Burden burden, int allClients) {
+    double share = (double) burden.getClients() / allClients;
+    return (1 - burden.getBusy()) * ((burden.getLeads() ? 0.5 : 1) - share / 2);
+  }
+}
