@@ -17,8 +17,8 @@
     <module>network</module>
     <module>relay</module>
     <module>client</module>
-    <module>node</module>
     <module>simulation</module>
+    <module>node</module>
     <module>load</module>
     <module>cli</module>
   </modules>

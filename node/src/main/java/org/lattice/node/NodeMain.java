@@ -1,5 +1,7 @@
 package org.lattice.node;
 
+import org.lattice.simulation.FailoverDrill;
+import static java.lang.Thread.MIN_PRIORITY;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.lattice.network.NettyLoop;
@@ -26,7 +28,13 @@ public final class NodeMain {
     Thread.ofPlatform().name("rehearsal").daemon().start(() -> new Rehearsal().run());
     Node node = new Node(config);
     node.start();
+    startDrill();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Nothing waits for it.
+  private static void startDrill() {
+    Thread.ofPlatform().name("drill").daemon().priority(MIN_PRIORITY).start(FailoverDrill::play);
   }
 
   private static void stop(Node node) {

@@ -12,20 +12,32 @@ import static com.google.common.base.Preconditions.checkArgument;
  *     replay after a crash
  * @param absenceBytes how much log is kept for a node that is away; past that it is rebuilt
  * @param sliceBytes how much of a store one message carries in a rebuild
+ * @param quiet whether changes of leader go unlogged
  */
 public record ReplicaSettings(
-    int node, int nodeCount, int segmentBytes, long flushBytes, long absenceBytes, int sliceBytes) {
+    int node,
+    int nodeCount,
+    int segmentBytes,
+    long flushBytes,
+    long absenceBytes,
+    int sliceBytes,
+    boolean quiet) {
   public ReplicaSettings {
     checkArgument(nodeCount == 1 || nodeCount == 3, "a domain has 1 or 3 nodes, not %s", nodeCount);
     checkArgument(node >= 0 && node < nodeCount, "there is no node %s of %s", node, nodeCount);
   }
 
   public static ReplicaSettings of(int node, int nodeCount) {
-    return new ReplicaSettings(node, nodeCount, 4 << 20, 16 << 20, 1L << 30, 512 << 10);
+    return new ReplicaSettings(node, nodeCount, 4 << 20, 16 << 20, 1L << 30, 512 << 10, false);
   }
 
   /** Sizes at which a short test sees compaction and rebuilds. */
   public static ReplicaSettings small(int node, int nodeCount) {
-    return new ReplicaSettings(node, nodeCount, 8 << 10, 16 << 10, 96 << 10, 4 << 10);
+    return new ReplicaSettings(node, nodeCount, 8 << 10, 16 << 10, 96 << 10, 4 << 10, false);
+  }
+
+  /** For a node that exists only in memory, inside a real one. */
+  public static ReplicaSettings rehearsed(int node, int nodeCount) {
+    return new ReplicaSettings(node, nodeCount, 64 << 10, 64 << 10, 1L << 30, 64 << 10, true);
   }
 }

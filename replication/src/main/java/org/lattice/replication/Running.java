@@ -16,14 +16,15 @@ import org.lattice.replication.raft.Member;
 import org.lattice.replication.scope.Scope;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
 
 /** A replica whose store is open: it joins consensus to the state machine. */
 final class Running implements Member.Owner {
-  private static final Logger LOG = LoggerFactory.getLogger(Running.class);
 
   /** What was found on disk. */
   record Recovered(NodeState state, DiskLog log, Position settled) {}
 
+  private final Logger logger;
   private final Scope scope;
   private final NodeState state;
   private final DiskLog log;
@@ -44,6 +45,7 @@ final class Running implements Member.Owner {
       Recovered recovered,
       StateMachine machine,
       Consumer<Rebuild.Need> rebuild) {
+    this.logger = settings.quiet() ? NOPLogger.NOP_LOGGER : LoggerFactory.getLogger(Running.class);
     this.scope = scope;
     this.machine = machine;
     this.rebuild = rebuild;
@@ -135,7 +137,7 @@ final class Running implements Member.Owner {
             || published.leading() != member.isLeading()
             || published.serving() != member.isServing())) {
       published = status();
-      LOG.info(
+      logger.info(
           "Term {}, leader {}, {}: {}",
           published.term(),
           published.leader() == ReplicatedLog.NO_LEADER ? "unknown" : published.leader(),

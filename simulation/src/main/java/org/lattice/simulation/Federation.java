@@ -52,10 +52,14 @@ public final class Federation {
 
   /** Production settings, over a relay with 35 ms of delay, jitter, loss and duplicates. */
   public static Federation of(long seed, String... names) {
-    Federation federation = new Federation(seed, Options.PRODUCTION, List.of(names));
+    return of(seed, Options.PRODUCTION, List.of(names));
+  }
+
+  static Federation of(long seed, Options options, List<String> names) {
+    Federation federation = new Federation(seed, options, names);
     Impairment usual =
         new Impairment(
-            LinkDelays.of(List.of(names), (_, _) -> 35),
+            LinkDelays.of(names, (_, _) -> 35),
             10,
             new Impairment.Loss(0.01, 0),
             0.01,

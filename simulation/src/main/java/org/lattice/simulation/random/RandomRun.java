@@ -70,8 +70,11 @@ public final class RandomRun {
     long roundNanos = MICRO * dice.scaled(100, 30_000);
     ReplicaSettings usual = ReplicaSettings.small(0, SimulatedDomain.NODES);
     int shrink = dice.scaled(1, 8);
+    // Where clients are spread, few stay on the leader.
+    int crowd = dice.oneIn(3) ? 1 : Integer.MAX_VALUE;
     return new Federation.Options(
-        settings -> settings.withCache(cacheBytes, flushNanos).withRoundNanos(roundNanos),
+        settings ->
+            settings.withCache(cacheBytes, flushNanos).withRoundNanos(roundNanos).withCrowd(crowd),
         node ->
             new ReplicaSettings(
                 node,
@@ -79,7 +82,8 @@ public final class RandomRun {
                 usual.segmentBytes(),
                 usual.flushBytes() / shrink,
                 usual.absenceBytes() / shrink,
-                usual.sliceBytes()));
+                usual.sliceBytes(),
+                usual.quiet()));
   }
 
   private void play() {

@@ -57,7 +57,7 @@ abstract class HostileStory {
     var options =
         new Federation.Options(
             settings -> settings,
-            node -> new ReplicaSettings(node, 3, 128 << 10, 1 << 20, 1L << 30, 512 << 10));
+            node -> new ReplicaSettings(node, 3, 128 << 10, 1 << 20, 1L << 30, 512 << 10, false));
     Federation federation = new Federation(1, options, List.of(A, B, C));
     LinkDelays delays = LinkDelays.of(List.of(A, B, C, EVIL), (_, _) -> 35);
     var jittery =
