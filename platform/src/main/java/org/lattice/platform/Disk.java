@@ -34,6 +34,7 @@ public interface Disk {
     /** Shortens the file. A power loss may undo that. */
     void truncate(long size);
 
+    /** If it fails, what was written may stay readable and yet never reach the disk. */
     void sync();
 
     void close();

@@ -43,6 +43,22 @@ class StorageFaultTest {
   }
 
   @Test
+  void anEntryWhoseSyncFailedIsWrittenAgainBeforeItCounts() {
+    SimulatedDomain domain = new SimulatedDomain(1, 1);
+    domain.commit(10, 100);
+    domain.disks.getFirst().disk().failNextSync();
+    domain.node(0).machine().propose(100);
+    domain.await("it is applied after all", () -> domain.history.size() == 11);
+    assertThat(domain.node(0).machine().openings).isEqualTo(2);
+
+    domain.losePower(0);
+    domain.restart(0);
+
+    domain.converge();
+    assertThat(domain.node(0).machine().applied()).isEqualTo(domain.history.lastIndex());
+  }
+
+  @Test
   void aDamagedLengthIsRepairedByTheLeader() {
     SimulatedDomain domain = new SimulatedDomain(1, 3);
     domain.commit(10, 100);

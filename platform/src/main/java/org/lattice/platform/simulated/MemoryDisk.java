@@ -14,6 +14,7 @@ import org.lattice.platform.StorageException;
 public final class MemoryDisk implements Disk {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   private boolean full;
+  private boolean failsNextSync;
 
   @Override
   public List<String> list() {
@@ -36,6 +37,11 @@ public final class MemoryDisk implements Disk {
   /** While full, as on a copy-on-write file system, a write stops half way and fails. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** As on Linux, what that sync should have written stays readable, and no later one writes it. */
+  public void failNextSync() {
+    failsNextSync = true;
   }
 
   /** Keeps none, all or a random subset of the sectors that were not synced. */
@@ -131,6 +137,11 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void sync() {
+      if (failsNextSync) {
+        failsNextSync = false;
+        unsynced.clear();
+        throw StorageException.unavailable("cannot sync " + name + ": Input/output error", null);
+      }
       if (durable.length > written.length) {
         durable = Arrays.copyOf(durable, written.length);
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.lattice.platform.Disk;
 import org.lattice.platform.Storage;
+import org.lattice.platform.StorageException;
 import org.lattice.platform.Worker;
 
 /** A node's disk and store, which outlive its processes. A new one is an empty disk. */
@@ -118,7 +119,11 @@ public final class SimulatedStorage {
     }
 
     void finish() {
-      toSync.forEach(Disk.File::sync);
+      try {
+        toSync.forEach(Disk.File::sync);
+      } catch (StorageException e) {
+        outcome = () -> failed.accept(e);
+      }
       outcome.run();
     }
   }

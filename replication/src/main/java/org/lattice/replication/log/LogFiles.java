@@ -141,9 +141,7 @@ public final class LogFiles implements AutoCloseable {
     Run run = chosen != null && chosen.contains(settled) ? chosen : null;
     deleteAllBut(run);
     if (run != null) {
-      // The tail is never extended, so each restart would otherwise waste most of a file.
-      Segment tail = run.segments.getLast();
-      tail.source.file().truncate(tail.end);
+      run.segments.getLast().seal();
     }
     while (spares.size() < (run == null ? 2 : 1)) {
       spares.add(preallocate(nextNumber++, segmentBytes));

@@ -2,6 +2,7 @@ package org.lattice.replication.log;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.lattice.platform.Disk;
 import org.lattice.platform.StorageException;
 import org.lattice.replication.log.SegmentFormat.Header;
 import org.lattice.replication.log.SegmentFormat.LogRecord;
@@ -45,6 +46,15 @@ final class Segment {
     }
     source.file().write(start, buffer.flip());
     source.file().sync();
+  }
+
+  /** Blocks until a recovered tail is on disk, without the rest of its file. */
+  void seal() {
+    Disk.File file = source.file();
+    file.truncate(end);
+    // After a failed sync Linux still reads the pages back, but never writes them by itself.
+    file.write(0, file.read(0, end));
+    file.sync();
   }
 
   /**
