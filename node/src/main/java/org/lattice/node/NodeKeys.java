@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.FileKeyring;
 import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.folder.TlsKeys;
+import org.lattice.trust.pki.Credential;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -164,12 +166,10 @@ final class NodeKeys {
       return false;
     }
     try {
-      SslContext context =
-          build(SslContextBuilder.forServer(files.chain().toFile(), files.key().toFile()));
-      certificateExpiresMillis =
-          ClientTls.read(files.chain()).getFirst().getNotAfter().toInstant().toEpochMilli();
-      forClients = context;
-    } catch (IllegalArgumentException | IOException e) {
+      Credential credential = CertificateFiles.read(files);
+      forClients = build(SslContextBuilder.forServer(credential.key(), credential.chain()));
+      certificateExpiresMillis = credential.certificate().getNotAfter().toInstant().toEpochMilli();
+    } catch (IllegalArgumentException | IOException | GeneralSecurityException e) {
       throw new IOException(
           "%s and %s are not a certificate chain and its key: %s"
               .formatted(files.chain(), files.key(), e.getMessage()),

@@ -1,16 +1,30 @@
 package org.lattice.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.SslContext;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
 import java.util.List;
+import java.util.function.Supplier;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.node.launch.Deployment;
 import org.lattice.node.launch.Layout;
 import org.lattice.trust.folder.Issuer;
@@ -43,6 +57,52 @@ class NodeKeysTest {
     keys.reload();
     assertThat(keys.keyring().blocked("b.test")).isTrue();
     assertThat(keys.problems(Instant.now())).singleElement().asString().contains("blocked.txt:1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RSA, SHA256withRSA", "EC, SHA256withECDSA"})
+  void keepsItsCertificateForUsersWhenANewOneComesWithoutItsKey(String kind, String signature)
+      throws Exception {
+    KeyPair first = KeyPairGenerator.getInstance(kind).generateKeyPair();
+    KeyPair second = KeyPairGenerator.getInstance(kind).generateKeyPair();
+    Path chain = Files.writeString(file.resolveSibling("chain.pem"), certificate(first, signature));
+    Path key = Files.writeString(file.resolveSibling("key.pem"), privateKey(first));
+    String text = Files.readString(file).replace("tls = false", "").replace("http:", "https:");
+    Files.writeString(file, text + "\n[listen]\ncertificate = \"chain.pem\"\nkey = \"key.pem\"\n");
+    NodeKeys keys = new NodeKeys(NodeConfig.read(file));
+    Supplier<SslContext> shown = requireNonNull(keys.clients());
+    SslContext before = shown.get();
+
+    Files.setLastModifiedTime(
+        Files.writeString(chain, certificate(second, signature)), FileTime.fromMillis(0));
+    keys.reload();
+    assertThat(shown.get()).isSameAs(before);
+    assertThat(keys.problems(Instant.now())).singleElement().asString().contains("key.pem");
+
+    Files.writeString(key, privateKey(second));
+    keys.reload();
+    assertThat(shown.get()).isNotSameAs(before);
+    assertThat(keys.problems(Instant.now())).isEmpty();
+  }
+
+  private static String certificate(KeyPair keys, String signature) throws Exception {
+    X500Name name = new X500Name("CN=localhost");
+    Date from = Date.from(Instant.now());
+    Date to = Date.from(Instant.now().plus(Duration.ofDays(90)));
+    return pem(
+        "CERTIFICATE",
+        new JcaX509v3CertificateBuilder(name, BigInteger.ONE, from, to, name, keys.getPublic())
+            .build(new JcaContentSignerBuilder(signature).build(keys.getPrivate()))
+            .getEncoded());
+  }
+
+  private static String privateKey(KeyPair keys) {
+    return pem("PRIVATE KEY", keys.getPrivate().getEncoded());
+  }
+
+  private static String pem(String label, byte[] der) {
+    return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+        .formatted(label, Base64.getMimeEncoder().encodeToString(der), label);
   }
 
   @Test

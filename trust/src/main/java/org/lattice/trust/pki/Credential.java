@@ -5,6 +5,7 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.EdECKey;
+import java.security.interfaces.RSAKey;
 import java.util.List;
 
 /** A private key and its certificates, the key's own first. */
@@ -31,7 +32,11 @@ public record Credential(PrivateKey key, List<X509Certificate> chain) {
   }
 
   static String signatureAlgorithm(PrivateKey key) {
-    return key instanceof EdECKey ? "Ed25519" : "SHA256withECDSA";
+    return switch (key) {
+      case EdECKey _ -> "Ed25519";
+      case RSAKey _ -> "SHA256withRSA";
+      default -> "SHA256withECDSA";
+    };
   }
 
   /** Leaves the key out. */
