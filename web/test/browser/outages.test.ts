@@ -57,6 +57,26 @@ test("unsent typing survives a reload, and is saved once", async () => {
     .toBe("Start. Typed offline. More.");
 });
 
+test("the browser is asked to keep the site's storage once typing has waited there", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  await bob.page.evaluate(() => {
+    navigator.storage.persist = () => {
+      document.body.dataset.persist = "asked";
+      return Promise.resolve(true);
+    };
+  });
+  const asked = () => bob.page.locator("body").getAttribute("data-persist");
+  await bob.point(0, "Start.");
+  await bob.type(" Online.");
+  await bob.hasStatus("Saved");
+  expect(await asked()).toBeNull();
+
+  bob.linked = false;
+  await bob.type(" Offline.");
+  await expect.poll(asked).toBe("asked");
+});
+
 test("after missing hundreds of versions, offline typing and the caret stay in place", async () => {
   const conversation = await startWith(BOB);
   const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });

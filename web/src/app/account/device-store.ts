@@ -3,6 +3,8 @@ import { type DBSchema, type IDBPDatabase, type IDBPTransaction, openDB } from "
 import type { Refusal, Submission, SubmissionStore } from "../../client";
 
 const SCHEMA_VERSION = 1;
+/** Firefox asks the user about persistence, so that waits until there is something to lose. */
+const UNSAVED_FOR_LONG_MS = 3000;
 
 export type KeptRefusal = Refusal & { readonly timeMs: number };
 
@@ -40,6 +42,7 @@ export class DeviceStore implements SubmissionStore {
   private readonly waiting: ((tx: Transaction) => Promise<unknown>)[] = [];
   private waitingHasText = false;
   private writesUnderWay = 0;
+  private unsavedTimer: ReturnType<typeof setTimeout> | undefined;
 
   private constructor(private readonly db: IDBPDatabase<Schema>) {
     this.prefix = `${db.name}/`;
@@ -86,10 +89,13 @@ export class DeviceStore implements SubmissionStore {
 
   add(submission: Submission): void {
     this.keep((tx) => tx.objectStore("unsaved").put({ ...submission, tab: this.tab }));
+    this.unsavedTimer ??= setTimeout(askToPersist, UNSAVED_FOR_LONG_MS);
   }
 
   saved(writer: number, number: number): void {
     this.write((tx) => tx.objectStore("unsaved").delete(deltasOf(writer, number)));
+    clearTimeout(this.unsavedTimer);
+    this.unsavedTimer = undefined;
   }
 
   refused(refusal: Refusal): void {
@@ -165,6 +171,14 @@ export class DeviceStore implements SubmissionStore {
   private closed(): Promise<unknown> {
     return new Promise((resolve) => this.closing.signal.addEventListener("abort", resolve));
   }
+}
+
+let askedToPersist = false;
+
+/** Otherwise a browser that is short of space may drop the database without a word. */
+function askToPersist(): void {
+  if (!askedToPersist) void navigator.storage.persist().catch(() => false);
+  askedToPersist = true;
 }
 
 function deltasOf(writer: number, lastNumber: number): IDBKeyRange {
