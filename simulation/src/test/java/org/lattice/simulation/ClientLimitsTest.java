@@ -13,14 +13,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.client.Unsaved;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
-import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
@@ -92,8 +90,9 @@ class ClientLimitsTest extends Story {
             .toList();
     converge();
     OpenConversation quiet = federation.user(BOB).open(pads.getLast().id());
-    List<Deferred> deferrals = new ArrayList<>();
-    OpenConversation late = onLeader(BOB, deferrals).open(pads.getFirst().id());
+    Wire wire = new Wire(BOB);
+    List<Deferred> deferrals = wire.deferrals;
+    OpenConversation late = onLeader(BOB, wire).open(pads.getFirst().id());
     federation.linkDown(A);
     Told told = new Told();
     // 22 MiB for each of three conversations, which is within a conversation's own limit.
@@ -128,8 +127,9 @@ class ClientLimitsTest extends Story {
         editor -> hoarders.stream().skip(1).forEach(a -> editor.setParticipant(a, Role.EDITOR)));
     awaitSaved(alice);
     hoarders.forEach(federation::account);
-    List<Deferred> deferrals = new ArrayList<>();
-    OpenConversation amy = onLeader("amy@a.test", deferrals).open(PAD);
+    Wire wire = new Wire("amy@a.test");
+    List<Deferred> deferrals = wire.deferrals;
+    OpenConversation amy = onLeader("amy@a.test", wire).open(PAD);
 
     // Each connection and each account keeps within its own limit. No first delta ever comes.
     List<RawClient> clients = new ArrayList<>();
@@ -265,28 +265,6 @@ class ClientLimitsTest extends Story {
     assertThat(client.received(ServerMessage::hasGoodbye))
         .extracting(message -> message.getGoodbye().getCause())
         .containsExactly(Goodbye.Cause.BAD_REQUEST);
-  }
-
-  /** A client of the domain's leader, where raw clients connect too. */
-  private User onLeader(String address, List<Deferred> deferrals) {
-    ClientListener watch = federation.observer().client(address);
-    return federation.user(
-        address,
-        federation.domain(Names.domainOf(address)).leader().number(),
-        new ClientListener() {
-          @Override
-          public void sent(ClientMessage message) {
-            watch.sent(message);
-          }
-
-          @Override
-          public void received(ServerMessage message) {
-            watch.received(message);
-            if (message.hasDeferred()) {
-              deferrals.add(message.getDeferred());
-            }
-          }
-        });
   }
 
   private long outboxBytes() {

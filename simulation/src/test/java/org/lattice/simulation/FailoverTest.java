@@ -8,13 +8,11 @@ import static org.lattice.simulation.User.type;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Open;
@@ -37,8 +35,8 @@ class FailoverTest extends Story {
   })
   void typingSoonReachesTheReaderAgain(String domain, Fault fault, long limitMillis) {
     awaitSaved(startPad(BOB, CAROL));
-    OpenConversation bob = onLeader(BOB, B).open(PAD);
-    OpenConversation carol = onLeader(CAROL, C).open(PAD);
+    OpenConversation bob = onLeader(BOB, new Wire(BOB)).open(PAD);
+    OpenConversation carol = onLeader(CAROL, new Wire(CAROL)).open(PAD);
     federation.runFor(ofSeconds(30));
     longestWait(bob, carol, 60);
 
@@ -62,9 +60,8 @@ class FailoverTest extends Story {
   @ValueSource(ints = {600, 1500, 4000})
   void aFreezeOfTheWholeMachineMovesNobody(int millis) {
     awaitSaved(startPad(BOB));
-    List<String> disconnects = new ArrayList<>();
-    ClientListener watch = federation.observer().client(BOB);
-    User bob = federation.user(BOB, 0, notingDisconnects(watch, disconnects));
+    Wire wire = new Wire(BOB);
+    User bob = federation.user(BOB, 0, wire);
     OpenConversation pad = bob.open(PAD);
     federation.runFor(ofSeconds(30));
     type(pad, "a");
@@ -80,7 +77,7 @@ class FailoverTest extends Story {
     federation.domain(B).nodes().forEach(node -> node.process().resume());
     federation.runFor(ofSeconds(2));
 
-    assertThat(disconnects).isEmpty();
+    assertThat(wire.disconnections).isEmpty();
     assertThat(leader.domain().logStatus().term()).isEqualTo(term);
   }
 
@@ -97,26 +94,6 @@ class FailoverTest extends Story {
     federation.runFor(ofSeconds(8));
 
     assertThat(reader.promises()).isEqualTo(List.of(650, 1100, 2000, 3000, 3000, 3000));
-  }
-
-  private static ClientListener notingDisconnects(ClientListener watch, List<String> reasons) {
-    return new ClientListener() {
-      @Override
-      public void sent(ClientMessage message) {
-        watch.sent(message);
-      }
-
-      @Override
-      public void disconnected(String reason) {
-        reasons.add(reason);
-      }
-    };
-  }
-
-  private User onLeader(String address, String domain) {
-    federation.account(address);
-    int leader = federation.domain(domain).leader().number();
-    return federation.user(address, leader, federation.observer().client(address));
   }
 
   private Duration longestWait(OpenConversation writer, OpenConversation reader, int keys) {

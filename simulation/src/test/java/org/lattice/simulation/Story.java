@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
+import org.lattice.client.ClientListener;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.client.Unsaved;
 import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.simulation.check.Checker;
@@ -66,6 +68,40 @@ public abstract class Story {
     }
   }
 
+  /** Keeps what befalls a client's connection, while the checker sees every message. */
+  protected final class Wire implements ClientListener {
+    public final List<String> disconnections = new ArrayList<>();
+    public final List<ClientProto.Deferred> deferrals = new ArrayList<>();
+    private final ClientListener watch;
+
+    public Wire(String address) {
+      watch = checker.client(address);
+    }
+
+    @Override
+    public void sent(ClientProto.ClientMessage message) {
+      watch.sent(message);
+    }
+
+    @Override
+    public void received(ClientProto.ServerMessage message) {
+      watch.received(message);
+      if (message.hasDeferred()) {
+        deferrals.add(message.getDeferred());
+      }
+    }
+
+    @Override
+    public void rejected(ClientProto.Goodbye goodbye) {
+      watch.rejected(goodbye);
+    }
+
+    @Override
+    public void disconnected(String reason) {
+      disconnections.add(reason);
+    }
+  }
+
   @AfterEach
   final void everyServerEndsWithTheSameDocuments() {
     converge();
@@ -79,6 +115,13 @@ public abstract class Story {
   /** Alice starts {@link #PAD} with the text ">". */
   protected final OpenConversation startPad(String... editors) {
     return federation.user(ALICE).create("pad", ">", List.of(editors));
+  }
+
+  /** A client that starts on its domain's leader. */
+  protected final User onLeader(String address, Wire wire) {
+    federation.account(address);
+    int leader = federation.domain(Names.domainOf(address)).leader().number();
+    return federation.user(address, leader, wire);
   }
 
   protected final void awaitSaved(OpenConversation open) {

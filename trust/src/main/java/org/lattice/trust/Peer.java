@@ -1,8 +1,8 @@
 package org.lattice.trust;
 
+import com.google.common.cache.CacheBuilder;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +44,12 @@ final class Peer {
   private final List<Session> inbound = new ArrayList<>();
 
   /** Kept so that a forged frame with a new salt costs no X25519. */
-  private final Map<Pair, byte[]> secrets = new HashMap<>();
+  private final Map<Pair, byte[]> secrets =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MAX_SECRETS)
+          .<Pair, byte[]>build()
+          .asMap();
 
   private @Nullable Session outbound;
 
@@ -124,9 +129,6 @@ final class Peer {
     byte[] secret = secrets.get(pair);
     if (secret == null) {
       secret = own.sharedSecret(theirs);
-      if (secrets.size() >= MAX_SECRETS) {
-        secrets.clear();
-      }
       secrets.put(pair, secret);
     }
     return secret;

@@ -1,10 +1,10 @@
 package org.lattice.trust;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Validity;
 
@@ -16,10 +16,10 @@ public final class RootTrust implements Trust {
   private record Admitted(Signer signer, Validity validity) {}
 
   private final Roots roots;
-  private final Map<ByteString, Admitted> admitted = new ConcurrentHashMap<>();
+  private final Map<ByteString, Admitted> admitted = cache(MAX_ADMITTED);
 
   /** Apart from the admitted, so that a flood of junk cannot push those out. */
-  private final Map<ByteString, String> refused = new ConcurrentHashMap<>();
+  private final Map<ByteString, String> refused = cache(MAX_REFUSED);
 
   public RootTrust(Roots roots) {
     this.roots = roots;
@@ -67,17 +67,14 @@ public final class RootTrust implements Trust {
       known = new Admitted(signer, roots.check(signer.domain(), signer.chain()));
     } catch (UntrustedException | CertificateException e) {
       reason = String.valueOf(e.getMessage());
-      remember(refused, copy, reason, MAX_REFUSED);
+      refused.put(copy, reason);
       throw new UntrustedException(reason);
     }
-    remember(admitted, copy, known, MAX_ADMITTED);
+    admitted.put(copy, known);
     return known;
   }
 
-  private static <V> void remember(Map<ByteString, V> map, ByteString info, V verdict, int limit) {
-    if (map.size() >= limit) {
-      map.clear();
-    }
-    map.put(info, verdict);
+  private static <V> Map<ByteString, V> cache(int limit) {
+    return CacheBuilder.newBuilder().maximumSize(limit).<ByteString, V>build().asMap();
   }
 }

@@ -11,6 +11,7 @@ import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.MerkleTree;
+import org.lattice.trust.OwnKey;
 import org.lattice.trust.Signer;
 import org.lattice.trust.UntrustedException;
 import org.lattice.trust.proto.TrustProto.Proof;
@@ -62,16 +63,15 @@ public final class Signers {
 
   /** One signature for all the leaves. */
   public List<Proof> sign(List<ByteString> leaves) {
-    List<Proof> proofs = keyring.sign(leaves);
-    keep(keyring.own());
-    return proofs;
+    MerkleTree tree = new MerkleTree(leaves);
+    return tree.proofs(signAlone(tree));
   }
 
   /** One signature, and a stem for each tree. */
   List<Proof> signTogether(List<MerkleTree> trees) {
-    List<Proof> stems = keyring.currentKey().signTogether(trees);
-    keep(keyring.own());
-    return stems;
+    OwnKey key = keyring.currentKey();
+    keep(key.signer());
+    return key.signTogether(trees);
   }
 
   /** The stem of a tree with a signature of its own. */

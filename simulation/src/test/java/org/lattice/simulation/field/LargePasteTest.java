@@ -6,19 +6,14 @@ import static org.lattice.simulation.User.FIRST_MESSAGE;
 import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Limits;
 import org.lattice.document.Refusal;
-import org.lattice.protocol.proto.ClientProto.ClientMessage;
-import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.simulation.Story;
 import org.lattice.simulation.User;
 
@@ -26,33 +21,13 @@ import org.lattice.simulation.User;
 class LargePasteTest extends Story {
   private final OpenConversation alice = startPad(BOB, CAROL);
   private final Told told = new Told();
-  private final List<String> disconnections = new ArrayList<>();
-  private final User user =
-      federation.user(BOB, 0, new Forwarding(checker.client(BOB), disconnections));
+  private final Wire wire = new Wire(BOB);
+  private final User user = federation.user(BOB, 0, wire);
   private final OpenConversation bob = user.open(PAD, told);
-
-  /** Lets the checker see every message, and keeps why connections ended. */
-  private record Forwarding(ClientListener watch, List<String> disconnections)
-      implements ClientListener {
-    @Override
-    public void sent(ClientMessage message) {
-      watch.sent(message);
-    }
-
-    @Override
-    public void received(ServerMessage message) {
-      watch.received(message);
-    }
-
-    @Override
-    public void disconnected(String reason) {
-      disconnections.add(reason);
-    }
-  }
 
   @AfterEach
   void theConnectionNeverBroke() {
-    assertThat(disconnections).isEmpty();
+    assertThat(wire.disconnections).isEmpty();
   }
 
   @ParameterizedTest

@@ -65,16 +65,7 @@ class RestoredHostTest extends Story {
   @Test
   void theTailIsRecoveredFromAMemberThatJoinedAfterTheBackup() {
     federation.user(ALICE).create("other", ">", List.of(CAROL));
-    ByteString backup = backUp(host);
-    federation.linkDown(B);
-    alice.edit(edit -> edit.setParticipant(CAROL, Role.EDITOR));
-    type(alice, "tail");
-    federation.await("only c.test has it", () -> checker.history(PAD).stored(C) == 2);
-    federation.linkDown(C);
-    host.restore(backup, 3);
-    federation.heal(B);
-
-    type(bob, "early");
+    restoreWhileOnlyANewMemberHasTheTail();
     federation.runFor(Duration.ofMinutes(1));
     assertThat(bob.saveState()).isEqualTo(SaveState.HELD);
 
@@ -84,16 +75,7 @@ class RestoredHostTest extends Story {
 
   @Test
   void editsWaitForADomainThatWasFirstMetAfterTheBackup() {
-    ByteString backup = backUp(host);
-    federation.linkDown(B);
-    alice.edit(edit -> edit.setParticipant(CAROL, Role.EDITOR));
-    type(alice, "tail");
-    federation.await("only c.test has it", () -> checker.history(PAD).stored(C) == 2);
-    federation.linkDown(C);
-    host.restore(backup, 3);
-    federation.heal(B);
-
-    type(bob, "early");
+    restoreWhileOnlyANewMemberHasTheTail();
     federation.runFor(Duration.ofMinutes(3));
     assertThat(bob.saveState()).isEqualTo(SaveState.HELD);
     assertThat(host.leader().domain().inspector().status().unreported()).containsExactly(C);
@@ -142,6 +124,20 @@ class RestoredHostTest extends Story {
     awaitSaved(bob);
     awaitText(alice, text(bob));
     assertThat(text(alice)).containsOnlyOnce("once").contains(" more", "!");
+  }
+
+  /** That member, c.test, cannot be reached, and bob types at once. */
+  private void restoreWhileOnlyANewMemberHasTheTail() {
+    ByteString backup = backUp(host);
+    federation.linkDown(B);
+    alice.edit(edit -> edit.setParticipant(CAROL, Role.EDITOR));
+    type(alice, "tail");
+    federation.await("only c.test has it", () -> checker.history(PAD).stored(C) == 2);
+    federation.linkDown(C);
+
+    host.restore(backup, 3);
+    federation.heal(B);
+    type(bob, "early");
   }
 
   private void writeUpTo(int version) {
