@@ -98,7 +98,7 @@ public final class Table {
         report.clock().driftMs());
     if (report.copiesRead() < 1) {
       line(
-          "copies were read in full for %.0f%% of conversations, by hash for the rest",
+          "copies were read in full for %.1f%% of conversations, by hash for the rest",
           100 * report.copiesRead());
     }
     report.problems().forEach(problem -> line("PROBLEM: %s", problem));

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.lattice.load.plan.ConversationPlan;
@@ -22,12 +23,16 @@ final class Convergence implements AutoCloseable {
   private static final long POLL_MILLIS = 25;
   private static final long MAX_POLL_MILLIS = 1000;
 
+  /** A worker that shook hands with 200 domains at once held up its typists for over a second. */
+  private static final int CONNECTING_AT_ONCE = 2;
+
   private record Target(String conversation, long version) {}
 
   private final Stage stage;
   private final Map<Integer, List<Target>> targets = new HashMap<>();
   private final List<Thread> watchers = new ArrayList<>();
   private final AtomicLong left = new AtomicLong();
+  private final Semaphore connecting = new Semaphore(CONNECTING_AT_ONCE);
   private volatile String lastLag = "";
 
   Convergence(Stage stage) {
@@ -85,6 +90,7 @@ final class Convergence implements AutoCloseable {
     // Every worker polls every domain, so each asks less often the more of them there are.
     long pauseMillis = Math.min(MAX_POLL_MILLIS, POLL_MILLIS * stage.share().workers());
     int node = ThreadLocalRandom.current().nextInt(nodes.size());
+    connect(nodes.get(node));
     int size = FEW;
     while (!queue.isEmpty()) {
       List<Target> batch = queue.stream().limit(size).toList();
@@ -104,6 +110,16 @@ final class Convergence implements AutoCloseable {
         size = FEW;
         Thread.sleep(pauseMillis);
       }
+    }
+  }
+
+  /** The connection stays open for the requests that follow. They cope with a node that is down. */
+  private void connect(AdminClient node) throws InterruptedException {
+    connecting.acquire();
+    try {
+      var _ = node.answers();
+    } finally {
+      connecting.release();
     }
   }
 
