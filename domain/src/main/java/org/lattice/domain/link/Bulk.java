@@ -16,6 +16,7 @@ import org.lattice.platform.Loop;
 public final class Bulk {
   private static final int LEAST_FRAME_BYTES = 4 << 10;
   private static final int MOST_FRAME_BYTES = 48 << 10;
+  private static final int MOST_OWED_BYTES = 256 << 10;
   private static final int FRAMES_PER_SECOND = 400;
   private static final long WATCH_NANOS = 50 * MILLI;
 
@@ -31,6 +32,9 @@ public final class Bulk {
   private boolean running;
   private long watchedUntilNanos;
   private long steps;
+
+  /** What urgent jobs may send without waiting for the shared pace. */
+  private long owedBytes;
 
   /** Work that sends bulk frames. */
   public interface Job {
@@ -76,11 +80,18 @@ public final class Bulk {
     return shared.waitNanos(loop.nanos()) <= nextChanceNanos;
   }
 
-  /** Counts such traffic against the shared pace. */
+  /**
+   * Counts such traffic against the shared pace. Urgent jobs are owed as much again: a member that
+   * waits for a pull can show nothing that is pushed meanwhile.
+   */
   public void spend(long bytes) {
     if (bytes > 0) {
       shared.sent(bytes, loop.nanos());
       watchedUntilNanos = loop.nanos() + WATCH_NANOS;
+      if (!urgent.isEmpty()) {
+        owedBytes = Math.min(MOST_OWED_BYTES, owedBytes + bytes);
+        run();
+      }
     }
   }
 
@@ -119,22 +130,19 @@ public final class Bulk {
     }
     long now = loop.nanos();
     long wait = shared.waitNanos(now);
-    if (wait > 0) {
-      wake.within(wait);
-      return false;
-    }
-    boolean urgentFirst = ++steps % ORDINARY_EVERY != 0;
-    Queue queue = ready(urgentFirst ? urgent : ordinary, now);
-    if (queue == null) {
-      queue = ready(urgentFirst ? ordinary : urgent, now);
-    }
+    Queue queue = wait == 0 ? next(now) : nextOwed(wait, now);
     if (queue == null) {
       return false;
     }
     double rate = Math.min(shared.bytesPerSecond(), 4 * queue.pacer.bytesPerSecond());
     int bytes = Math.clamp((long) rate / FRAMES_PER_SECOND, LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
     Job job = queue.jobs.remove();
-    if (job.step(bytes)) {
+    long sentBefore = shared.sentBytes();
+    boolean more = job.step(bytes);
+    if (wait > 0) {
+      owedBytes -= shared.sentBytes() - sentBefore;
+    }
+    if (more) {
       // Urgent jobs take turns, so that a large one hides no small one. Others finish in order.
       if (queue.urgent) {
         queue.jobs.addLast(job);
@@ -149,6 +157,17 @@ public final class Bulk {
       turns.addLast(queue);
     }
     return true;
+  }
+
+  private @Nullable Queue next(long now) {
+    boolean urgentFirst = ++steps % ORDINARY_EVERY != 0;
+    Queue queue = ready(urgentFirst ? urgent : ordinary, now);
+    return queue != null ? queue : ready(urgentFirst ? ordinary : urgent, now);
+  }
+
+  private @Nullable Queue nextOwed(long waitNanos, long now) {
+    wake.within(waitNanos);
+    return owedBytes > 0 ? ready(urgent, now) : null;
   }
 
   private @Nullable Queue ready(Iterable<Queue> turns, long now) {

@@ -33,6 +33,7 @@ final class Pacer {
 
   private int reports;
   private long frameBytes;
+  private long sentBytes;
   private double rate;
   private long readyNanos;
   private long lastLimitedNanos;
@@ -52,6 +53,10 @@ final class Pacer {
 
   double bytesPerSecond() {
     return rate;
+  }
+
+  long sentBytes() {
+    return sentBytes;
   }
 
   /** How long a sender must wait. */
@@ -79,6 +84,7 @@ final class Pacer {
 
   void sent(long bytes, long now) {
     used.add(bytes, now);
+    sentBytes += bytes;
     frameBytes = Math.min(bytes, BURST_BYTES);
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
