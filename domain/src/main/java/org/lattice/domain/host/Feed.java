@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.protocol.proto.FederationProto.Push;
@@ -22,6 +23,10 @@ import org.lattice.protocol.proto.FederationProto.Push;
  */
 final class Feed {
   private static final int REPEATED_BYTES = 4 << 10;
+
+  /** A follower stores and confirms its position about once a second. */
+  private static final long CONFIRM_NANOS = 1300 * MILLI;
+
   private static final long LONGEST_REPEAT_NANOS = 10 * SECOND;
   private static final int RECENT_BYTES = 512 << 10;
   private static final long RECENT_NANOS = 3 * SECOND;
@@ -31,6 +36,7 @@ final class Feed {
 
   private final Office office;
   private final Link link;
+  private final Allowance earlyRepeats;
   private final Alarm repeat;
   private final ArrayDeque<Made> recent = new ArrayDeque<>();
   private int recentBytes;
@@ -41,6 +47,7 @@ final class Feed {
   private long toldIndex;
   private long confirmedIndex = -1;
   private int repeats;
+  private long sentNanos;
   private @Nullable Push last;
 
   /** The round's push, while {@link Pusher} gathers it. */
@@ -50,10 +57,11 @@ final class Feed {
 
   private record Made(Push push, long nanos) {}
 
-  Feed(Office office, Link link, long startIndex) {
+  Feed(Office office, Link link, long startIndex, Allowance earlyRepeats) {
     this.office = office;
     this.link = link;
-    this.repeat = new Alarm(office.loop(), this::announce);
+    this.earlyRepeats = earlyRepeats;
+    this.repeat = new Alarm(office.loop(), this::unconfirmed);
     this.toldIndex = startIndex;
   }
 
@@ -99,6 +107,20 @@ final class Feed {
     announce();
   }
 
+  /**
+   * Until the confirmation is due, a repeat only insures against the loss of every copy. With
+   * hundreds of quiet links such repeats would be half of all frames, so they are rationed.
+   */
+  private void unconfirmed() {
+    long now = office.loop().nanos();
+    long untilDue = sentNanos + CONFIRM_NANOS + link.roundTripNanos() - now;
+    if (isCaughtUp() || untilDue <= 0 || link.losesCopiesTogether() || earlyRepeats.take(1, now)) {
+      announce();
+    } else {
+      repeat.after(untilDue);
+    }
+  }
+
   private void announce() {
     if (confirmedIndex < toldIndex && link.reachable()) {
       // If the last push was lost, its copy saves the peer a listing and a pull.
@@ -118,6 +140,7 @@ final class Feed {
       last = push.getSerializedSize() <= REPEATED_BYTES ? push : null;
       link.out().setPush(push);
       link.flush();
+      sentNanos = office.loop().nanos();
       repeat.after(Nanos.backoff(link.timeoutNanos(), 2 * repeats, LONGEST_REPEAT_NANOS));
     }
     link.expectReply();

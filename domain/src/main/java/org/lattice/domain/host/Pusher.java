@@ -16,6 +16,7 @@ import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
+import org.lattice.domain.schedule.Allowance;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Position;
@@ -33,8 +34,12 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
 
   private static final int FRAME_BYTES = 128 << 10;
 
+  /** All that a dozen links can want. */
+  private static final int EARLY_REPEATS_PER_SECOND = 50;
+
   private final Office office;
   private final Links links;
+  private final Allowance earlyRepeats;
 
   private final Map<String, Feed> feeds = new HashMap<>();
   private final List<Segment> segments = new ArrayList<>();
@@ -48,6 +53,8 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
   public Pusher(Office office, Links links) {
     this.office = office;
     this.links = links;
+    this.earlyRepeats =
+        new Allowance(EARLY_REPEATS_PER_SECOND, EARLY_REPEATS_PER_SECOND, office.loop().nanos());
     this.startIndex = office.ledger().appliedIndex();
   }
 
@@ -154,6 +161,7 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
   }
 
   private Feed feed(String peer) {
-    return feeds.computeIfAbsent(peer, _ -> new Feed(office, links.to(peer), startIndex));
+    return feeds.computeIfAbsent(
+        peer, _ -> new Feed(office, links.to(peer), startIndex, earlyRepeats));
   }
 }

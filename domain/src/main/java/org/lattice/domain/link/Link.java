@@ -136,6 +136,11 @@ public final class Link {
     return Math.max(delays.roundTripNanos() / 4, 4 * delays.variationNanos()) + 5 * MILLI;
   }
 
+  /** Whether the peer reports bursts of loss, which a second copy does not survive. */
+  public boolean losesCopiesTogether() {
+    return copies > 2;
+  }
+
   public double lossRate() {
     return losses.rate();
   }

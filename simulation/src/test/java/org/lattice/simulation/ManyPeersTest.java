@@ -1,0 +1,72 @@
+package org.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.replication.ReplicaSettings;
+
+class ManyPeersTest {
+  private static final int PEERS = 40;
+  private static final int KEYSTROKES = 40;
+  private static final int COPIES = 2;
+
+  private final List<String> names =
+      IntStream.rangeClosed(0, PEERS).mapToObj(d -> "d" + d + ".test").toList();
+  private final Federation federation =
+      Federation.of(
+          1,
+          new Federation.Options(
+              settings -> settings,
+              node -> new ReplicaSettings(node, 3, 128 << 10, 1 << 20, 1L << 30, 512 << 10, false)),
+          names);
+  private final OpenConversation pad =
+      federation
+          .user("alice@d0.test")
+          .create("pad", ">", names.stream().skip(1).map(name -> "bob@" + name).toList());
+
+  @Test
+  void aHostDoesNotRepeatEveryPushOnEveryQuietLink() {
+    federation.runFor(Duration.ofSeconds(5));
+    var frames = new AtomicInteger();
+    federation
+        .relay()
+        .intercept(
+            parcel -> {
+              frames.addAndGet(parcel.from().equals("d0.test") ? 1 : 0);
+              return true;
+            });
+
+    typeSlowly();
+
+    int pushes = COPIES * PEERS * KEYSTROKES;
+    assertThat(frames.get()).isBetween(pushes, pushes * 3 / 2);
+  }
+
+  @Test
+  void aLostLastPushIsStillMadeUpForEverywhere() {
+    List<OpenConversation> readers =
+        names.stream().skip(1).map(name -> federation.user("bob@" + name).open(pad.id())).toList();
+    typeSlowly();
+    federation.relay().intercept(parcel -> !parcel.from().equals("d0.test"));
+    User.type(pad, "!");
+    federation.runFor(Duration.ofMillis(50));
+    federation.relay().intercept(_ -> true);
+
+    federation.await(
+        "all have it",
+        Duration.ofSeconds(2),
+        () -> readers.stream().allMatch(reader -> User.text(reader).contains("!")));
+  }
+
+  private void typeSlowly() {
+    for (int i = 0; i < KEYSTROKES; i++) {
+      User.type(pad, "x");
+      federation.runFor(Duration.ofMillis(250));
+    }
+  }
+}
