@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.ledger.Acquaintances;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.program.Rewinds;
@@ -56,6 +57,7 @@ public final class Live {
     ledger.listen(sessions);
     ledger.listen(inboxes);
     ledger.listen(new Auditor(scope, ledger, leadership::send));
+    ledger.listen(new Acquaintances(scope, parts.store(), parts.keyring()));
   }
 
   public Loop loop() {
