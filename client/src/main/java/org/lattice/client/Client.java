@@ -180,7 +180,7 @@ public final class Client {
 
   /** Puts a writer's deltas ahead of whatever is sent next. */
   void sendDeltas(Writer writer) {
-    writer.flush(connection);
+    writer.flush(connection, true);
     flushSoon();
   }
 
@@ -205,7 +205,7 @@ public final class Client {
   private void flush() {
     flushQueued = false;
     for (int i = 0; i < due.size(); i++) {
-      due.get(i).flush(connection);
+      due.get(i).flush(connection, false);
     }
     due.clear();
     connection.flush();

@@ -1,5 +1,6 @@
 package org.lattice.client;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,11 @@ final class Draft {
 
   /** Separate edits merge only up to here, so that a host takes a backlog in small slices. */
   private static final int MERGE_BYTES = 32 << 10;
+
+  /** Other writers' inserts may split a range at each item, so only small drafts move on. */
+  private static final int MOVED_BYTES = 1 << 10;
+
+  private static final int MOVED_ITEMS = 128;
 
   private final Writer writer;
   private final List<EncodedOp> ops = new ArrayList<>();
@@ -63,6 +69,32 @@ final class Draft {
       bytes += encoded[i].bytes();
       touchedItems += items;
     }
+  }
+
+  /** A copy of the operations, if they stand at this version and may {@link #move} on from it. */
+  List<Op> movable(long version) {
+    if (ops.isEmpty()
+        || version != baseVersion
+        || bytes > MOVED_BYTES
+        || touchedItems > MOVED_ITEMS) {
+      return List.of();
+    }
+    return new ArrayList<>(Lists.transform(ops, EncodedOp::op));
+  }
+
+  /** Takes back what {@link #movable} gave, as it stands at a later version. */
+  void move(List<Op> moved, long version, ByteString hash) {
+    if (moved.isEmpty()) {
+      return;
+    }
+    for (int i = 0; i < moved.size(); i++) {
+      if (!moved.get(i).equals(ops.get(i).op())) {
+        EncodedOp encoded = new EncodedOp(moved.get(i));
+        bytes += encoded.bytes() - ops.set(i, encoded).bytes();
+      }
+    }
+    baseVersion = version;
+    baseHash = hash;
   }
 
   /** Hands the delta under construction, if any, to the writer. */

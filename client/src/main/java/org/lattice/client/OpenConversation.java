@@ -107,7 +107,8 @@ public final class OpenConversation {
 
   /**
    * Changes the document at once. The changes go in one delta unless they are too large for one.
-   * They share it with other edits made in the same turn or while disconnected.
+   * They share it with other edits made in the same turn, while disconnected, or while saves are
+   * slow.
    *
    * @return the number of the writer's delta that holds the last of them
    * @throws IllegalStateException unless {@link #isEditable}
@@ -245,13 +246,14 @@ public final class OpenConversation {
     List<List<Op>> changes = decode(update);
     LocalConversation target = document();
     WriterId own = writer.id();
+    List<Op> unsent = writer.draft().movable(version);
     try {
       for (int i = 0; i < changes.size(); i++) {
         Change change = update.getChanges(i);
         if (isBy(own, change)) {
           target.confirmOwn(change.getTimeMs(), writer.draft().confirm(change.getNumber()));
         } else {
-          target.applyRemote(change.getAuthor(), change.getTimeMs(), changes.get(i));
+          target.applyRemote(change.getAuthor(), change.getTimeMs(), changes.get(i), unsent);
         }
       }
     } catch (IllegalArgumentException e) {
@@ -261,6 +263,7 @@ public final class OpenConversation {
     long before = version;
     version = update.getVersion();
     hash = update.getHash();
+    writer.draft().move(unsent, version, hash);
     // Only now may listeners run: an edit needs a base hash, which only an update's end has.
     for (int i = 0; i < changes.size(); i++) {
       if (!isBy(own, update.getChanges(i))) {

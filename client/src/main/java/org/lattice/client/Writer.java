@@ -33,6 +33,8 @@ final class Writer {
     final long offset;
 
     boolean saved;
+    boolean sent;
+    long sentNanos;
 
     Pending(Delta delta, long offset) {
       this.delta = delta;
@@ -45,6 +47,7 @@ final class Writer {
   private final WriterId id;
   private final WriterListener listener;
   private final Draft draft = new Draft(this);
+  private final Throttle throttle;
 
   /** From the oldest unsaved delta on, without gaps, even where answers came out of order. */
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
@@ -62,6 +65,7 @@ final class Writer {
     this.conversation = conversation;
     this.id = id;
     this.listener = listener;
+    this.throttle = new Throttle(client.loop(), () -> client.flushSoon(this));
   }
 
   String conversation() {
@@ -119,12 +123,21 @@ final class Writer {
     answeredBytes = pending.isEmpty() ? totalBytes : pending.firstEntry().getValue().offset;
   }
 
-  /** Sends whatever is due. Whatever waits stays in the draft, where later edits can join it. */
-  void flush(Connection connection) {
+  /**
+   * Sends whatever is due. Whatever waits stays in the draft, where later edits can join it.
+   *
+   * @param urgent whether to pass the {@link Throttle}
+   */
+  void flush(Connection connection, boolean urgent) {
     if (deferral != null) {
       return;
     }
-    for (Pending next; connection.takesDeltas() && (next = nextInWindow()) != null; ) {
+    boolean seals = urgent || !isThrottled();
+    for (Pending next; connection.takesDeltas() && (next = nextInWindow(seals)) != null; ) {
+      if (!next.sent) {
+        next.sent = true;
+        next.sentNanos = throttle.sent();
+      }
       nextToSend = next.delta.number() + 1;
       connection.send(
           ClientMessage.newBuilder()
@@ -134,8 +147,16 @@ final class Writer {
     }
   }
 
-  private @Nullable Pending nextInWindow() {
-    if (totalBytes - answeredBytes < WINDOW_BYTES) {
+  /** Only while all earlier deltas are on their way: otherwise the draft can go with those. */
+  private boolean isThrottled() {
+    return !draft.isEmpty()
+        && !pending.isEmpty()
+        && nextToSend > pending.lastKey()
+        && throttle.holdsBack(pending.size(), pending.firstEntry().getValue().sentNanos);
+  }
+
+  private @Nullable Pending nextInWindow(boolean seals) {
+    if (seals && totalBytes - answeredBytes < WINDOW_BYTES) {
       draft.seal();
     }
     Map.Entry<Long, Pending> next = pending.ceilingEntry(nextToSend);
@@ -171,6 +192,9 @@ final class Writer {
       return;
     }
     answered.saved = true;
+    if (answered.sent) {
+      throttle.saved(answered.sentNanos);
+    }
     answered(answered);
     savedVersion = Math.max(savedVersion, saved.getVersion());
     while (!pending.isEmpty() && pending.firstEntry().getValue().saved) {

@@ -53,6 +53,9 @@ public final class FakeServer {
   boolean deferring;
   boolean hostReachable = true;
 
+  /** The one address whose deltas do not reach the host. */
+  String stalled = "";
+
   public Session accept(Consumer<ByteString> socket) {
     Session session = new Session(socket);
     sessions.add(session);
@@ -61,6 +64,7 @@ public final class FakeServer {
 
   void healHost() {
     hostReachable = true;
+    stalled = "";
     outbox.forEach(Runnable::run);
     outbox.clear();
   }
@@ -198,7 +202,7 @@ public final class FakeServer {
                         .setWriter(writer)
                         .setNumber(delta.number())
                         .setRetryMs(500)));
-      } else if (hostReachable) {
+      } else if (hostReachable && !address.equals(stalled)) {
         order(this, delta);
       } else {
         outbox.add(() -> order(this, delta));

@@ -15,6 +15,10 @@ public final class EncodedOp {
     this.field = DocumentProto.Delta.newBuilder().addOps(Ops.encode(op)).build().toByteArray();
   }
 
+  public Op op() {
+    return op;
+  }
+
   /** What it adds to a delta. */
   public int bytes() {
     return field.length;

@@ -175,13 +175,25 @@ public final class LocalConversation extends Document {
    * @throws IllegalArgumentException if they do not fit; load a snapshot then
    */
   public void applyRemote(String author, long timeMillis, List<Op> ops) {
+    applyRemote(author, timeMillis, ops, List.of());
+  }
+
+  /**
+   * The same, and moves operations that are not in a delta yet on to that version.
+   *
+   * @param unsent the last of the unsaved operations, in order; they are changed in place
+   */
+  public void applyRemote(String author, long timeMillis, List<Op> ops, List<Op> unsent) {
     if (unsaved.size() >= BACKLOG_OPS) {
       remote.view().startRemembering();
     }
     for (int i = 0; i < ops.size(); i++) {
       Op op = ops.get(i);
       if (op instanceof Op.Edit edit) {
-        applyEdit(edit, remote.view(), remote);
+        Op.Edit local = applyEdit(edit, remote.view(), remote);
+        if (!unsent.isEmpty()) {
+          UnsentOps.follow(unsent, local);
+        }
       } else {
         save(op, author, timeMillis);
       }
@@ -254,7 +266,8 @@ public final class LocalConversation extends Document {
     return new Stamp(0, 0, new View(savedOps, View.NO_WRITER));
   }
 
-  private void applyEdit(Op.Edit edit, View counted, Stamp stamp) {
+  /** Returns the edit as it counts all items. */
+  private Op.Edit applyEdit(Op.Edit edit, View counted, Stamp stamp) {
     Message message = get(edit.message());
     Op.Edit local = message.items.rebase(edit, counted, ItemTree.Side.RIGHT);
     if (local == null) {
@@ -264,6 +277,7 @@ public final class LocalConversation extends Document {
     for (int i = 0; i < anchors.size(); i++) {
       anchors.get(i).follow(message, local);
     }
+    return local;
   }
 
   /** Takes in what the host's order means for everything but items. */

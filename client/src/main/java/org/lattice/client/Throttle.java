@@ -1,0 +1,62 @@
+package org.lattice.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Loop;
+
+/**
+ * Lets a writer's edits gather into fewer deltas while its earlier ones are queueing somewhere.
+ * Most of what a keystroke costs every member is spent on its delta, so a conversation with more
+ * typing than its servers can take slows down a little, instead of falling ever further behind.
+ *
+ * <p>It goes by the writer's own quickest save, so a link that is merely long holds nothing back.
+ */
+final class Throttle {
+  /** For a writer that has never had a quick save. */
+  private static final int MOST_UNSAVED = 8;
+
+  /** A host that is away must not keep typing from being held by the writer's own server. */
+  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Loop loop;
+  private final Runnable due;
+  private long quickestNanos = Long.MAX_VALUE;
+  private long lastSentNanos;
+  private Loop.@Nullable Timer timer;
+
+  /** {@code due} runs when edits have gathered for as long as they may. */
+  Throttle(Loop loop, Runnable due) {
+    this.loop = loop;
+    this.due = due;
+    this.lastSentNanos = loop.nanos() - LONGEST_NANOS;
+  }
+
+  /** A delta is sent for the first time. Returns the time. */
+  long sent() {
+    lastSentNanos = loop.nanos();
+    return lastSentNanos;
+  }
+
+  void saved(long sentNanos) {
+    quickestNanos = Math.min(quickestNanos, loop.nanos() - sentNanos);
+  }
+
+  /** Whether new edits should wait, given the unsaved deltas and when the oldest was sent. */
+  boolean holdsBack(int unsaved, long oldestSentNanos) {
+    long left = lastSentNanos + LONGEST_NANOS - loop.nanos();
+    if (left <= 0 || (unsaved < MOST_UNSAVED && lastSentNanos - oldestSentNanos <= quickestNanos)) {
+      return false;
+    }
+    if (timer == null) {
+      timer =
+          loop.schedule(
+              left,
+              () -> {
+                timer = null;
+                due.run();
+              });
+    }
+    return true;
+  }
+}
