@@ -9,7 +9,7 @@ import java.util.Arrays;
  */
 final class RecentInserts {
   private static final int LEAST_ENTRIES = 16;
-  private static final int MOST_ENTRIES = 8192;
+  static final int MOST_ENTRIES = 32_768;
 
   /** The list takes at most two bytes for each of the branch's items. */
   private static final int ITEMS_PER_ENTRY = 4;

@@ -1,6 +1,5 @@
 package org.lattice.document;
 
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class View {
   private static final int BUSY_CHILDREN = 4;
 
   /** A view that has read this many listed inserts serves many edits, and had better remember. */
-  private static final int MOST_LISTED_READS = 32_768;
+  private static final int MOST_LISTED_READS = 2 * RecentInserts.MOST_ENTRIES;
 
   private final int base;
   private final int writer;
@@ -75,7 +74,10 @@ final class View {
     int[] seen = seenByBranch.get(branch.identity());
     if (seen == null || seen.length != branch.childCount()) {
       seen = new int[branch.childCount()];
-      Arrays.fill(seen, -1);
+      RecentInserts recent = countRecent(branch);
+      for (int i = 0; i < seen.length; i++) {
+        seen[i] = recent != null && recent.knows(i, base) ? branch.size(i) - recent.unseen(i) : -1;
+      }
       seenByBranch.put(branch.identity(), seen);
     }
     return seen;
@@ -95,8 +97,8 @@ final class View {
   }
 
   private int walkBranch(Branch branch, int from) {
-    RecentInserts recent = from == 0 ? countRecent(branch) : null;
-    int[] seen = remembers && recent == null ? remembered(branch) : null;
+    RecentInserts recent = from == 0 && !remembers ? countRecent(branch) : null;
+    int[] seen = remembers ? remembered(branch) : null;
     int entered = 0;
     for (int i = 0, start = 0, size; i < branch.childCount(); i++, start += size) {
       size = branch.size(i);
@@ -119,7 +121,7 @@ final class View {
         remaining -= known;
         continue;
       }
-      if (++entered == BUSY_CHILDREN && !remembers && branch.recent() == null) {
+      if (++entered == BUSY_CHILDREN && branch.recent() == null && mayUseList(branch)) {
         branch.startListingInserts();
       }
       int before = remaining;
@@ -132,6 +134,11 @@ final class View {
       }
     }
     return NOT_FOUND;
+  }
+
+  /** A backlog from long ago is the only one of its kind, and no list would ever reach it. */
+  private boolean mayUseList(Branch branch) {
+    return !remembers || branch.newest - base < RecentInserts.MOST_ENTRIES;
   }
 
   /** The branch's list, counted for this view, or null if it is of no use. */

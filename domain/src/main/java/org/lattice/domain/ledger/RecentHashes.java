@@ -1,7 +1,12 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.protocol.Segment;
 
@@ -10,45 +15,55 @@ import org.lattice.protocol.Segment;
  * deltas with bases all over its recent history, and must not decode a block for each.
  */
 final class RecentHashes {
-  private static final int MOST_BLOCKS = 512;
+  private static final int MOST_BLOCKS = 8192;
+  private static final int MOST_BYTES = 8 << 20;
 
   /** Smaller blocks are cheap to decode again, and would crowd out those that are not. */
-  private static final int LEAST_ENTRIES = 64;
+  private static final int LEAST_ENTRY_BYTES = 8 << 10;
 
   private static final int HASH_BYTES = 32;
 
-  private final ArrayDeque<Block> blocks = new ArrayDeque<>();
+  /** The hashes from each place on. */
+  private final TreeMap<Place, ByteString> blocks =
+      new TreeMap<>(Comparator.comparing(Place::conversation).thenComparingLong(Place::version));
 
-  private record Block(String conversation, long after, long end, ByteString hashes) {}
+  private final ArrayDeque<Place> oldestFirst = new ArrayDeque<>();
+  private long bytes;
+
+  private record Place(String conversation, long version) {}
 
   void add(Segment segment) {
-    if (segment.size() < LEAST_ENTRIES || find(segment.conversation(), segment.after()) != null) {
+    Place place = new Place(segment.conversation(), segment.after());
+    if (segment.entryBytes() < LEAST_ENTRY_BYTES || blocks.containsKey(place)) {
       return;
     }
     byte[] hashes = new byte[segment.size() * HASH_BYTES];
     for (int i = 0; i < segment.size(); i++) {
       segment.hashAt(segment.after() + i).copyTo(hashes, i * HASH_BYTES);
     }
-    blocks.addFirst(
-        new Block(segment.conversation(), segment.after(), segment.end(), Stored.wrap(hashes)));
-    if (blocks.size() > MOST_BLOCKS) {
-      blocks.removeLast();
+    blocks.put(place, Stored.wrap(hashes));
+    oldestFirst.add(place);
+    bytes += hashes.length;
+    while (blocks.size() > MOST_BLOCKS || bytes > MOST_BYTES) {
+      bytes -= requireNonNull(blocks.remove(oldestFirst.remove())).size();
     }
   }
 
   @Nullable ByteString find(String conversation, long version) {
-    for (Block block : blocks) {
-      if (block.after() <= version
-          && version < block.end()
-          && block.conversation().equals(conversation)) {
-        int offset = (int) (version - block.after()) * HASH_BYTES;
-        return block.hashes().substring(offset, offset + HASH_BYTES);
-      }
+    Map.Entry<Place, ByteString> block = blocks.floorEntry(new Place(conversation, version));
+    if (block == null || !block.getKey().conversation().equals(conversation)) {
+      return null;
     }
-    return null;
+    long offset = (version - block.getKey().version()) * HASH_BYTES;
+    ByteString hashes = block.getValue();
+    return offset < hashes.size()
+        ? hashes.substring((int) offset, (int) offset + HASH_BYTES)
+        : null;
   }
 
   void clear() {
     blocks.clear();
+    oldestFirst.clear();
+    bytes = 0;
   }
 }
