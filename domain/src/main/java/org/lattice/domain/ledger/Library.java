@@ -241,7 +241,8 @@ public final class Library {
         batch.put(Checkpoints.key(document), saved);
       }
       book.storedDocumentVersion = document.version();
-      book.documentStoredNanos = loop.nanos();
+      // So that a conversation's nodes drift apart, and do not all pause to store it at once.
+      book.documentStoredNanos = loop.nanos() - loop.random().nextLong(DOCUMENT_GAP_NANOS / 4);
     }
     book.storedIndex = Math.max(book.storedIndex, book.lastDirtyIndex);
     book.firstDirtyIndex = 0;
