@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class Intake implements Rounds.Source {
   /** Consecutive deltas of one writer share a signature, and compress well. */
   private static final int SLICE_DELTAS = 32;
 
+  private static final int KEYSTROKE_BYTES = 256;
   private static final int ROUND_BYTES = 512 << 10;
   private static final int MOST_AHEAD = 4096;
   private static final long DOMAIN_BYTES = 16 << 20;
@@ -52,6 +54,11 @@ final class Intake implements Rounds.Source {
   private final Map<String, Sender> senders = new LinkedHashMap<>();
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
   private final Alarm sweep;
+  private final Rests rests;
+
+  /** The conversations with deltas in the round that is being made. */
+  private final Set<String> inRound = new LinkedHashSet<>();
+
   private long bytes;
 
   private record Key(String conversation, WriterId writer) {}
@@ -75,6 +82,9 @@ final class Intake implements Rounds.Source {
     private long received;
     private long progressNanos;
     boolean gapWatched;
+
+    /** How many deltas of a backlog may go in the next round, whatever the pace. */
+    private int earned;
 
     private Lane(Key key, Sender sender) {
       this.conversation = key.conversation();
@@ -102,11 +112,12 @@ final class Intake implements Rounds.Source {
     this.office = office;
     this.takesEdits = takesEdits;
     this.sweep = new Alarm(office.loop(), this::sweep);
+    this.rests = new Rests(office.loop(), this::restEnded);
     office.rounds().register(this);
   }
 
   /** Returns the writer's lane, or null if the delta must wait for now. */
-  @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof) {
+  @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof, boolean bulk) {
     Lane lane = takesEdits.getAsBoolean() ? lane(new Key(book.id(), delta.writer())) : null;
     if (lane == null) {
       return null;
@@ -128,6 +139,10 @@ final class Intake implements Rounds.Source {
       }
       lane.waiting.put(number, order.build());
       count(lane, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
+      if (!bulk && delta.bytes().size() <= KEYSTROKE_BYTES) {
+        // A backlog must shrink faster than its writer types, however low the pace falls.
+        lane.earned = Math.min(LIVE_DELTAS, lane.earned + 2);
+      }
     }
     while (lane.waiting.containsKey(lane.received + 1)) {
       lane.received++;
@@ -135,7 +150,9 @@ final class Intake implements Rounds.Source {
     if (lane.received > lane.proposed) {
       lane.sender.ready.add(lane);
       ready.add(lane.sender);
-      office.rounds().request();
+      if (!rests.isResting(lane.conversation)) {
+        office.rounds().request();
+      }
     }
     return lane;
   }
@@ -178,7 +195,17 @@ final class Intake implements Rounds.Source {
     }
     addBacklogs(backlogs, budget);
     ready.removeIf(sender -> sender.ready.isEmpty());
-    return !ready.isEmpty();
+    inRound.forEach(id -> rests.start(office.book(id), office.rounds().gapNanos()));
+    inRound.clear();
+    return ready.stream()
+        .flatMap(sender -> sender.ready.stream())
+        .anyMatch(lane -> !rests.isResting(lane.conversation));
+  }
+
+  private void restEnded() {
+    if (!ready.isEmpty()) {
+      office.rounds().request();
+    }
   }
 
   /** Gives each of a domain's writers a turn, but sets backlogs aside. Returns the bytes added. */
@@ -188,13 +215,16 @@ final class Intake implements Rounds.Source {
     for (int turns = sender.ready.size(); turns > 0 && added < budget && left > 0; turns--) {
       Lane lane = sender.ready.removeFirst();
       sender.ready.add(lane);
+      if (rests.isResting(lane.conversation)) {
+        continue;
+      }
       long waiting = lane.received - lane.proposed;
+      int most = waiting > LIVE_DELTAS ? lane.earned : LIVE_DELTAS;
+      lane.earned = 0;
+      added += propose(lane, most, budget - added);
+      left -= Math.min(waiting, LIVE_DELTAS);
       if (waiting > LIVE_DELTAS) {
         backlogs.add(lane);
-        left -= LIVE_DELTAS;
-      } else {
-        added += propose(lane, budget - added);
-        left -= waiting;
       }
     }
     return added;
@@ -210,7 +240,7 @@ final class Intake implements Rounds.Source {
         return;
       }
       long before = lane.proposed;
-      long added = propose(lane, budget);
+      long added = propose(lane, SLICE_DELTAS, budget);
       left -= lane.proposed - before;
       budget -= added;
       bulk.spend(
@@ -219,15 +249,18 @@ final class Intake implements Rounds.Source {
   }
 
   /** Returns the bytes added. */
-  private long propose(Lane lane, long budget) {
+  private long propose(Lane lane, int most, long budget) {
     long added = 0;
-    for (int i = 0; i < SLICE_DELTAS && added < budget && lane.proposed < lane.received; i++) {
+    for (int i = 0; i < most && added < budget && lane.proposed < lane.received; i++) {
       Order order = take(lane);
       lane.proposed++;
       added += order.getDelta().size();
       office.rounds().add(command(lane.conversation, order));
     }
-    lane.progressNanos = office.loop().nanos();
+    if (added > 0) {
+      lane.progressNanos = office.loop().nanos();
+      inRound.add(lane.conversation);
+    }
     if (lane.proposed >= lane.received) {
       lane.sender.ready.remove(lane);
     }

@@ -57,7 +57,7 @@ public final class Reception implements Ledger.Listener {
     if (office.ledger().refusals().covering(book, delta) != null) {
       intake.keep(book, delta);
     } else {
-      intake.offer(book, delta, null);
+      intake.offer(book, delta, null, false);
     }
   }
 
@@ -91,7 +91,7 @@ public final class Reception implements Ledger.Listener {
         send(refusal);
         continue;
       }
-      Intake.Lane lane = intake.offer(book, delta, proofs.get(i));
+      Intake.Lane lane = intake.offer(book, delta, proofs.get(i), bulk);
       if (lane != null) {
         if (bulk || delta.number() < lane.received()) {
           receipts.add(lane);

@@ -28,6 +28,12 @@ public final class Rounds {
   /** A gap of one commit would keep a slow disk or a shared processor saturated. */
   private static final int COMMITS_PER_GAP = 2;
 
+  /** Evenly spaced pushes arrive in bunches, and need not wait for that. */
+  private static final int SAVED_GAPS = 2;
+
+  /** Longer than the pause between a busy conversation's pushes, which then carry such commands. */
+  private static final int UNHURRIED_GAPS = 8;
+
   private static final int ROUND_BYTES = 2 << 20;
   private static final int BUSY_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
@@ -63,7 +69,7 @@ public final class Rounds {
     this.gapNanos = leastGapNanos;
     this.load = new Load(loop);
     this.unhurried = new Alarm(loop, this::request);
-    this.batcher = new Batcher(loop, gapNanos, this::propose);
+    this.batcher = new Batcher(loop, gapNanos, SAVED_GAPS, this::propose);
   }
 
   public void register(Source source) {
@@ -83,7 +89,7 @@ public final class Rounds {
   public void addUnhurried(Command command, @Nullable Runnable applied) {
     enqueue(command, applied);
     if (!wanted) {
-      unhurried.within(LONGEST_GAP_FACTOR * leastGapNanos);
+      unhurried.within(UNHURRIED_GAPS * gapNanos);
     }
   }
 

@@ -8,14 +8,23 @@ import org.lattice.platform.Loop;
  */
 public final class Batcher {
   private final Loop loop;
+  private final int savedGaps;
   private final Runnable flush;
   private final Runnable run = this::run;
   private long gapNanos;
   private boolean requested;
+
+  /** When the last flush counts as having run. */
   private long lastNanos;
 
   public Batcher(Loop loop, long gapNanos, Runnable flush) {
+    this(loop, gapNanos, 0, flush);
+  }
+
+  /** Up to {@code savedGaps} gaps that went unused let later flushes run without waiting. */
+  public Batcher(Loop loop, long gapNanos, int savedGaps, Runnable flush) {
     this.loop = loop;
+    this.savedGaps = savedGaps;
     this.gapNanos = gapNanos;
     this.flush = flush;
     this.lastNanos = loop.nanos() - gapNanos;
@@ -40,7 +49,8 @@ public final class Batcher {
 
   private void run() {
     requested = false;
-    lastNanos = loop.nanos();
+    long now = loop.nanos();
+    lastNanos = now - Math.clamp(now - lastNanos - gapNanos, 0, savedGaps * gapNanos);
     flush.run();
   }
 }

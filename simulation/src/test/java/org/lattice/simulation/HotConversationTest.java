@@ -1,0 +1,70 @@
+package org.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.text;
+import static org.lattice.simulation.User.type;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.OpenConversation;
+
+/** One conversation on 30 domains. */
+final class HotConversationTest {
+  private static final List<String> DOMAINS =
+      IntStream.range(0, 30).mapToObj(i -> "d" + i + ".test").toList();
+
+  private final Federation federation = Federation.of(1, DOMAINS.toArray(String[]::new));
+  private final OpenConversation pad =
+      federation
+          .user("owner@d0.test")
+          .create("pad", "", DOMAINS.stream().map(domain -> "user@" + domain).toList());
+
+  /** When each of the reader's updates came. */
+  private final List<Long> updates = new ArrayList<>();
+
+  private final OpenConversation reader =
+      federation
+          .user("user@d1.test")
+          .open(
+              pad.id(),
+              new ConversationListener() {
+                @Override
+                public void updated(OpenConversation conversation) {
+                  updates.add(federation.scheduler().nanos());
+                }
+              });
+
+  @Test
+  void itsHostGathersKeystrokesIntoFewerRounds() {
+    federation.runFor(Duration.ofSeconds(5));
+    for (int key = 0; key < 1000; key++) {
+      type(pad, "x");
+      federation.runFor(Duration.ofMillis(1));
+    }
+    federation.await("all is read", Duration.ofMillis(300), () -> text(reader).length() == 1000);
+
+    // With a round every 5 ms there would be about 150.
+    assertThat(updates).hasSizeBetween(40, 90);
+  }
+
+  @Test
+  void aWriterWithABacklogGainsOnItsTypingHoweverWideTheConversation() {
+    OpenConversation writer = federation.user("user@d0.test").open(pad.id());
+    federation.runFor(Duration.ofSeconds(5));
+    // One large paste uses up the pace of bulk traffic for some seconds.
+    type(writer, "p".repeat(200_000));
+    for (int key = 0; key < 40; key++) {
+      type(writer, "x");
+    }
+    for (int key = 0; key < 60; key++) {
+      type(writer, "y");
+      federation.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(text(pad).length()).isGreaterThan(200_000 + 90);
+  }
+}
