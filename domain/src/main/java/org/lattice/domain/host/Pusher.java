@@ -111,8 +111,8 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
       }
       ByteString bytes = cost == 0 ? ByteString.EMPTY : segment.bytes();
       cost *= bytes.size();
-      // A keystroke always goes at once, however many domains read it.
-      boolean whole = cost <= budget || bytes.size() < 1024;
+      // Keystrokes always go at once, however many domains read them.
+      boolean whole = cost <= budget || bytes.size() < 1024L * segment.size();
       budget -= whole ? cost : 0;
       for (Feed feed : readers) {
         Push.Builder push = feed.next;
