@@ -1,5 +1,6 @@
 package org.lattice.domain.session;
 
+import static java.util.stream.Collectors.toMap;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import java.util.HashSet;
@@ -43,6 +44,10 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final Quotas quotas;
   private final CursorQueue cursors;
   private final Map<String, View> views = new LinkedHashMap<>();
+
+  // The leader's health, indexed: every view may look itself up at each change.
+  private Set<String> unreachable = Set.of();
+  private Map<String, Long> targets = Map.of();
 
   public Views(Scope loop, Ledger ledger, Leadership leadership, ReplicatedLog log) {
     this.loop = loop;
@@ -107,6 +112,10 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void health(Health before, Health now) {
+    unreachable = Set.copyOf(now.getUnreachableList());
+    targets =
+        now.getTargetsList().stream()
+            .collect(toMap(Head::getConversation, Head::getVersion, Math::max));
     Set<String> newlyBehind = new HashSet<>(now.getBehindList());
     before.getBehindList().forEach(newlyBehind::remove);
     if (newlyBehind.isEmpty()
@@ -148,17 +157,12 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
       if (health.getUnreportedCount() > 0) {
         status.setState(Status.State.STOPPED).setReason("the server is recovering from a backup");
       }
-    } else if (health.getUnreachableList().contains(book.host())) {
+    } else if (unreachable.contains(book.host())) {
       status.setState(Status.State.HOST_UNREACHABLE);
     } else {
-      for (Head target : health.getTargetsList()) {
-        if (target.getConversation().equals(book.id())
-            && target.getVersion() - book.version() >= CATCHING_UP_FROM_VERSIONS) {
-          status
-              .setState(Status.State.CATCHING_UP)
-              .setVersion(book.version())
-              .setTarget(target.getVersion());
-        }
+      long target = targets.getOrDefault(book.id(), 0L);
+      if (target - book.version() >= CATCHING_UP_FROM_VERSIONS) {
+        status.setState(Status.State.CATCHING_UP).setVersion(book.version()).setTarget(target);
       }
     }
     return status.build();
