@@ -40,20 +40,42 @@ class FailoverTest extends Story {
     federation.runFor(ofSeconds(30));
     longestWait(bob, carol, 60);
 
+    assertThat(longestWaitThrough(fault, domain, bob, carol)).isLessThan(ofMillis(limitMillis));
+  }
+
+  /** The limits leave no time to ask what was missed and then to pull it. */
+  @ParameterizedTest
+  @CsvSource({
+    "a.test, KILLED, 250", "a.test, PAUSED, 400", "a.test, CUT_OFF, 400",
+    "b.test, KILLED, 250", "b.test, PAUSED, 400", "b.test, CUT_OFF, 400",
+    "c.test, KILLED, 250", "c.test, PAUSED, 330", "c.test, CUT_OFF, 330",
+  })
+  void aLeaderWithoutClientsIsHardlyMissed(String domain, Fault fault, long limitMillis) {
+    awaitSaved(startPad(BOB, CAROL));
+    OpenConversation bob = onFollower(BOB, B).open(PAD);
+    OpenConversation carol = onFollower(CAROL, C).open(PAD);
+    federation.runFor(ofSeconds(30));
+    longestWait(bob, carol, 120);
+
+    assertThat(longestWaitThrough(fault, domain, bob, carol)).isLessThan(ofMillis(limitMillis));
+  }
+
+  private Duration longestWaitThrough(
+      Fault fault, String domain, OpenConversation writer, OpenConversation reader) {
     SimulatedNode leader = federation.domain(domain).leader();
     switch (fault) {
       case KILLED -> leader.kill();
       case PAUSED -> leader.process().pause();
       case CUT_OFF -> federation.domain(domain).network().isolate(leader.number());
     }
-    Duration wait = longestWait(bob, carol, 30);
+    Duration wait = longestWait(writer, reader, 30);
 
     federation.domain(domain).network().heal();
     leader.process().resume();
     if (fault == Fault.KILLED) {
       leader.restart();
     }
-    assertThat(wait).isLessThan(ofMillis(limitMillis));
+    return wait;
   }
 
   @ParameterizedTest
@@ -94,6 +116,12 @@ class FailoverTest extends Story {
     federation.runFor(ofSeconds(8));
 
     assertThat(reader.promises()).isEqualTo(List.of(650, 1100, 2000, 3000, 3000, 3000));
+  }
+
+  private User onFollower(String address, String domain) {
+    federation.account(address);
+    int node = (federation.domain(domain).leader().number() + 2) % SimulatedDomain.NODES;
+    return federation.user(address, node, new Wire(address));
   }
 
   private Duration longestWait(OpenConversation writer, OpenConversation reader, int keys) {

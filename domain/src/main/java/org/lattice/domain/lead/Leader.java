@@ -106,6 +106,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
 
   public void start(long term) {
     listeners().forEach(ledger::listen);
+    ledger.signers().inMemory().forEach(links::learn);
     relay.claim(term, links);
     lease.keepRenewing(term);
     ledger.peers().forEach(this::host);

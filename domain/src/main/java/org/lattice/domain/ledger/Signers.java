@@ -1,6 +1,7 @@
 package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ public final class Signers {
 
   public Signatures signatures() {
     return signatures;
+  }
+
+  /** Those that this node has used lately. */
+  public Collection<Signer> inMemory() {
+    return known.values();
   }
 
   public @Nullable Signer find(ByteString id) {

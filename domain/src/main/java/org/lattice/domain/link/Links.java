@@ -80,6 +80,11 @@ public final class Links implements RelayPort.Receiver {
     return link;
   }
 
+  /** Lets a peer's frames be opened before its hello arrives. Its key is still judged then. */
+  public void learn(Signer signer) {
+    seals.learn(signer);
+  }
+
   public Collection<Link> all() {
     return links.values();
   }
