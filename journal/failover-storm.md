@@ -76,6 +76,9 @@ the worst keystroke waits 0.14-0.36 s when a leader is killed and 0.53-0.61 s wh
 Once the whole test machine froze for 1.5 s, and every node took that for its siblings' silence and sent
 all its clients away. Nodes and clients now leave their own freezes out of the count.
 
+Both timings, and where clients stay, have changed since: see [leader-without-clients.md](leader-without-clients.md) and
+[a-new-leaders-first-second.md](a-new-leaders-first-second.md).
+
 ## Two bugs that only 100,000 seeds found
 
 The first 750 seeds passed. Of 100,000, seven failed.
