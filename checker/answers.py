@@ -2,12 +2,14 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
+from math import inf
 
 from checker.delta import Writer, domain_of, parse_delta
 from checker.findings import Findings, Promise
 from checker.history import History
 from checker.outages import Outages
 from checker.recording import Event
+from checker.sessions import Tokens
 from checker.wire import MalformedError
 
 
@@ -22,7 +24,10 @@ class _Submission:
 class Answers:
     """Of one conversation."""
 
-    def __init__(self, history: History, outages: Outages, findings: Findings) -> None:
+    def __init__(
+        self, history: History, outages: Outages, tokens: Tokens, findings: Findings
+    ) -> None:
+        self._tokens = tokens
         self._history = history
         self._outages = outages
         self._expect = findings.expect
@@ -113,6 +118,14 @@ class Answers:
                 settled = self._is_settled(writer, event.body["number"])
                 self._expect(Promise.HELD_SURVIVES, settled, event, "neither applied nor refused")
         for (writer, number), submission in self._submissions.items():
+            first = submission.first
+            if first.time_us >= self._tokens.ended_us.get(first.client, inf):
+                taken = self._is_settled(writer, number) or any(
+                    held.body["number"] >= number for held in self._held.get(writer, ())
+                )
+                self._expect(Promise.TOKENS_END, not taken, first, "taken over an ended token")
+            if first.client in self._tokens.never_repeat:
+                continue
             told = submission.saved or self._is_refused(writer, number)
             # An answer is lost with its connection. Who saw the change need not ask again.
             self._expect(

@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import NamedTuple
 
 from checker.answers import Answers
 from checker.copies import check_copies, stored_entries
@@ -22,15 +23,26 @@ from checker.recording import (
     scatter,
     slices,
 )
-from checker.sessions import Sessions
+from checker.sessions import Sessions, Tokens
 from checker.views import Views
+from checker.waits import Waits
 
 
-def check_recording(folder: Path, jobs: int) -> Findings:
+class _Run(NamedTuple):
+    """What holds for all conversations."""
+
+    outages: Outages
+    tokens: Tokens
+    waits: Waits
+
+
+def check_recording(folder: Path, jobs: int, limits_s: dict[str, float]) -> Findings:
     parts = slices(folder)
     faults, phases = read_all(folder, "faults-*.jsonl"), read_all(folder, "phases.jsonl")
     if not phases:
         raise RecordingError(f"{folder} has no events in phases.jsonl")
+    if unknown := limits_s.keys() - {phase["name"] for phase in phases}:
+        raise RecordingError(f"{folder} has no phase {min(unknown)}")
     findings = Findings()
     findings.totals["faults"] = len(faults)
     # The checks make millions of objects and no cycles, so collecting would only cost time.
@@ -47,7 +59,8 @@ def check_recording(folder: Path, jobs: int) -> Findings:
                 if event["event"] == "disconnected":
                     connections[event["client"]].append(offset)
         buckets = sorted(Path(scratch).iterdir(), key=_size, reverse=True)
-        check = partial(_check_bucket, connections, Outages(faults, phases))
+        run = _Run(Outages(faults, phases), sessions.tokens, Waits(phases, limits_s))
+        check = partial(_check_bucket, connections, run)
         for result in pool.map(check, buckets):
             findings.add(result)
     return findings
@@ -57,14 +70,14 @@ def _size(bucket: Path) -> int:
     return sum(path.stat().st_size for path in bucket.iterdir())
 
 
-def _check_bucket(connections: Connections, outages: Outages, bucket: Path) -> Findings:
+def _check_bucket(connections: Connections, run: _Run, bucket: Path) -> Findings:
     findings = Findings()
     for record in gather(bucket, connections):
-        _check_conversation(record, outages, findings)
+        _check_conversation(record, run, findings)
     return findings
 
 
-def _check_conversation(record: Record, outages: Outages, findings: Findings) -> None:
+def _check_conversation(record: Record, run: _Run, findings: Findings) -> None:
     history = History(record.conversation, findings)
     if not any(head["domain"] == history.host for head in record.heads):
         raise RecordingError(
@@ -78,5 +91,6 @@ def _check_conversation(record: Record, outages: Outages, findings: Findings) ->
     if history.replay(stored_entries(record, history.host), content_versions):
         findings.totals["deltas"] += history.version
         check_copies(record, history, findings)
-        Answers(history, outages, findings).check(record.events)
+        Answers(history, run.outages, run.tokens, findings).check(record.events)
         Views(history, record.events, findings).check()
+        run.waits.check(history, record.events, findings)

@@ -30,7 +30,10 @@ class Promise(StrEnum):
     REBASE = auto()
     ACCESS = auto()
     TOKENS_END = auto()
+    PASSWORD_CHANGES = auto()
     TRUE_NOTICES = auto()
+    TRUE_MOVES = auto()
+    IN_TIME = auto()
 
 
 @dataclass
@@ -39,6 +42,7 @@ class Findings:
     broken: Counter[Promise] = field(default_factory=Counter)
     examples: dict[Promise, list[str]] = field(default_factory=dict)
     totals: Counter[str] = field(default_factory=Counter)
+    longest_waits_s: dict[tuple[int, str], float] = field(default_factory=dict)  # By phase.
 
     def expect(self, promise: Promise, held: bool, where: object, problem: str) -> bool:
         """Counts one test. `where` becomes text only on a failure, and must hold no user's text."""
@@ -50,10 +54,15 @@ class Findings:
                 examples.append(f"{where}: {problem}")
         return held
 
+    def note_wait(self, phase: int, name: str, wait_s: float) -> None:
+        self.longest_waits_s[phase, name] = max(wait_s, self.longest_waits_s.get((phase, name), 0))
+
     def add(self, other: "Findings") -> None:
         self.tested.update(other.tested)
         self.broken.update(other.broken)
         self.totals.update(other.totals)
+        for (phase, name), wait_s in other.longest_waits_s.items():
+            self.note_wait(phase, name, wait_s)
         for promise, examples in other.examples.items():
             self.examples[promise] = (self.examples.get(promise, []) + examples)[:MAX_EXAMPLES]
 
@@ -62,7 +71,9 @@ class Findings:
         for promise in Promise:
             tested, broken = self.tested[promise], self.broken[promise]
             verdict = f"BROKEN {broken:,} times" if broken else "held" if tested else "not tested"
-            lines.append(f"{promise:<16}{tested:>12,} checks  {verdict}")
+            lines.append(f"{promise:<18}{tested:>12,} checks  {verdict}")
             lines += [f"    {example}" for example in self.examples.get(promise, [])]
+        for (_, name), wait_s in sorted(self.longest_waits_s.items()):
+            lines.append(f"longest wait {wait_s:7.2f} s in {name}")
         lines.append("FAILED" if self.broken else "PASSED")
         return "\n".join(lines)

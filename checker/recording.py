@@ -112,14 +112,15 @@ def scatter(scratch: Path, part: Slice) -> list[Line]:
             others.append((offset, line))
     for bucket, lines in buckets.items():
         (scratch / str(bucket)).mkdir(exist_ok=True)
-        (scratch / str(bucket) / f"{part.number:08}").write_bytes(pickle.dumps(dict(lines)))
+        packed = zlib.compress(pickle.dumps(dict(lines)), 1)
+        (scratch / str(bucket) / f"{part.number:08}").write_bytes(packed)
     return others
 
 
 def gather(bucket: Path, connections: Connections) -> Iterator[Record]:
     conversations: dict[bytes, list[Line]] = defaultdict(list)
     for path in sorted(bucket.iterdir()):
-        for conversation, lines in pickle.loads(path.read_bytes()).items():
+        for conversation, lines in pickle.loads(zlib.decompress(path.read_bytes())).items():
             conversations[conversation] += lines
     for conversation, lines in conversations.items():
         record = Record(conversation.decode())

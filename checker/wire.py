@@ -35,7 +35,7 @@ _FIELDS = {
     "Hello": "protocol:int token:text",
     "Open": "conversation:text version:int hash:bytes create:int writer:int",
     "Submit": "conversation:text delta:bytes",
-    "ServerFrame": "messages:*ServerMessage next_ms:int",
+    "ServerFrame": "messages:*ServerMessage next_ms:int move_to:text",
     "ServerMessage": "welcome:Welcome snapshot:Snapshot resumed:Resumed update:Update held:Held "
     "saved:Saved refused:Refused deferred:Deferred closed:Closed status:Status cursors:bytes "
     "inbox_changed:text goodbye:Goodbye leap:Leap",

@@ -1,1 +1,1 @@
-"""Records what the load tool never does: refusals, removals of live editors."""
+"""Records what the load tool never does: refusals, removals of live editors, ended tokens."""

@@ -4,78 +4,25 @@ import argparse
 import asyncio
 import json
 import secrets
-import tomllib
-from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from random import Random, choice
-from typing import Any, TextIO
-from urllib.request import ProxyHandler, Request, build_opener
+from random import Random
 
-from checker.churn.editor import Account, Editor, Room, now_us
-from checker.churn.holder import Holder
-from checker.wire import Json
+from checker.churn.crowd import Bystander
+from checker.churn.domain import Domain
+from checker.churn.editor import Editor, Room, now_us
+from checker.churn.endings import end_tokens
+from checker.delta import host_of
 
 ANSWER_DEADLINE_S = 120
 CONVERGE_S = 5
 NAMES = ("churn-1", "churn-2")
-
-
-class Domain:
-    """A domain that `lattice up` runs, reached through its admin API."""
-
-    def __init__(self, configuration: Path) -> None:
-        settings = tomllib.loads(configuration.read_text())
-        self.name: str = settings["domain"]
-        self._urls: list[str] = [node["url"] for node in settings["nodes"]]
-        secret = configuration.parent / settings.get("admin_secret", "admin.secret")
-        self._headers = {"Authorization": f"Bearer {secret.read_text().strip()}"}
-
-    def add_account(self, name: str) -> Account:
-        token = f"{name}.{secrets.token_hex(16)}"
-        self._post("accounts", [{"name": name, "token": token}])
-        return Account(f"{name}@{self.name}", token, self._urls)
-
-    def set_password(self, name: str) -> None:
-        self._post("accounts", [{"name": name, "password": secrets.token_hex(16)}])
-
-    def history(self, conversation: str) -> Iterator[Json]:
-        yield {"event": "head", "domain": self.name} | self._post("inspect", [conversation])[0]
-        query = {"conversation": conversation, "after_version": 0, "limit": 2000}
-        while (page := self._post("history", [query])[0])["entries"]:
-            yield {"event": "entries", "domain": self.name} | page
-            query["after_version"] = page["after_version"] + len(page["entries"])
-
-    def _post(self, path: str, body: object) -> Any:
-        url = f"{choice(self._urls)}/admin/{path}"
-        request = Request(url, json.dumps(body).encode(), self._headers)
-        with build_opener(ProxyHandler({})).open(request, timeout=60) as response:
-            return json.loads(response.read() or "null")
-
-
-async def change_passwords(domain: Domain, log: TextIO, until_us: int) -> None:
-    """Again and again, changes the password of a new account that is connected to every node."""
-    while now_us() < until_us:
-        name = f"churn-{secrets.token_hex(4)}"
-        holders: list[Holder] = []
-        try:
-            account = await asyncio.to_thread(domain.add_account, name)
-            holders = [Holder(account, url, log) for url in account.node_urls]
-            await asyncio.gather(*(holder.connect() for holder in holders))
-            for holder in holders:
-                holder.note("password_changing", {})
-            await asyncio.to_thread(domain.set_password, name)
-            for holder in holders:
-                holder.note("password_changed", {})
-            await asyncio.gather(*(holder.outstay() for holder in holders))
-            await asyncio.gather(*(holder.connect() for holder in holders))
-        except OSError:
-            pass  # The node that was asked is out, so the change may or may not have happened.
-        for holder in holders:
-            holder.leave()
-        await asyncio.sleep(1)
+CROWD = 300
+ENDINGS_AT_ONCE = 3
 
 
 async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(64))
     accounts = [domain.add_account(name) for domain in domains for name in NAMES]
     start_us = now_us()
     end_us = start_us + seconds * 1_000_000
@@ -91,16 +38,27 @@ async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -
             for room in rooms
             for account in accounts
         ]
+        crowd = [Bystander(accounts[0], n, Random(f"{seed}/{n}"), log) for n in range(CROWD)]
+        endings = [
+            asyncio.create_task(end_tokens(it, Random(f"{seed}/{it.name}/{n}"), log, end_us))
+            for it in domains
+            for n in range(ENDINGS_AT_ONCE)
+        ]
         async with asyncio.timeout(seconds + ANSWER_DEADLINE_S):
             await asyncio.gather(
                 *(editor.run() for editor in editors),
-                *(change_passwords(domain, log, end_us) for domain in domains),
+                *(bystander.run(end_us) for bystander in crowd),
+                *endings,
             )
     await asyncio.sleep(CONVERGE_S)
     with (folder / "histories-0.jsonl").open("w") as log:
         for room in rooms:
             for domain in domains:
                 log.writelines(json.dumps(it) + "\n" for it in domain.history(room.conversation))
+        hosts = {domain.name: domain for domain in domains}
+        for conversation in (each for ending in endings for each in ending.result()):
+            history = hosts[host_of(conversation)].history(conversation)
+            log.writelines(json.dumps(it) + "\n" for it in history)
     phase = {"event": "phase", "name": "churn", "time_us": start_us, "end_us": end_us}
     (folder / "phases.jsonl").write_text(json.dumps(phase) + "\n")
 

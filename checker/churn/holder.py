@@ -1,22 +1,39 @@
-"""A client that keeps using a token on one node while the account's password changes."""
+"""A client that keeps using a token on one node, in a conversation of its own, while it ends."""
 
 import asyncio
+import secrets
 from contextlib import suppress
+from random import Random
 from typing import TextIO
 
+from checker.churn.draft import Draft
 from checker.churn.editor import Account, note
 from checker.churn.websocket import WebSocket
+from checker.delta import domain_of
+from checker.history import first_hash
 from checker.wire import Json, encode, read
 
 PATIENCE_S = 5
 
 
 class Holder:
-    def __init__(self, account: Account, node_url: str, log: TextIO) -> None:
+    def __init__(self, account: Account, node_url: str, random: Random, log: TextIO) -> None:
+        self.conversation = f"{domain_of(account.address)}/churn-{secrets.token_hex(6)}"
+        self._draft = Draft(account.address, {"hash": first_hash(self.conversation)}, random)
         self._account = account
         self._node_url = node_url
         self._log = log
         self._socket: WebSocket | None = None
+
+    async def begin(self) -> None:
+        """Connects and creates its conversation, which shows that its deltas are good."""
+        await self.connect()
+        owner = {"address": self._account.address, "role": "OWNER"}
+        self.note("never_repeats", {})
+        self._submit([{"set_participant": owner}])
+
+    def write(self) -> None:
+        self._submit([{"set_attribute": {"key": "title", "value": "too late"}}])
 
     async def connect(self) -> None:
         """Returns once welcomed or sent away, or if the node is out."""
@@ -53,7 +70,13 @@ class Holder:
 
     def note(self, event: str, fields: Json) -> None:
         address = self._account.address
-        note(self._log, f"{address} at {self._node_url}", address, event, fields)
+        note(self._log, f"{self.conversation}:{address}", address, event, fields)
+
+    def _submit(self, ops: list[Json]) -> None:
+        if self._socket:
+            submit = {"conversation": self.conversation, "delta": self._draft.delta(ops)}
+            self.note("sent", {"submit": submit})
+            self._socket.send(encode("ClientFrame", {"messages": [{"submit": submit}]}))
 
     async def _receive(self, socket: WebSocket) -> bool:
         messages = read("ServerFrame", await socket.receive()).get("messages", [])

@@ -18,6 +18,7 @@ from checker.wire import Json, decode, encode
 
 FILES = {"head": "histories-0", "entries": "histories-0", "fault": "faults-0", "phase": "phases"}
 HOST, FOLLOWER = "d0.test", "d1.test"
+OF_SESSIONS = {Promise.TOKENS_END, Promise.PASSWORD_CHANGES, Promise.TRUE_MOVES}
 OTHER_HASH = b64encode(bytes(32)).decode()
 
 
@@ -32,13 +33,13 @@ class RecordingTest(unittest.TestCase):
             map(json.loads, lzma.decompress(path.read_bytes()).splitlines())
         )
 
-    def check(self) -> Findings:
+    def check(self, **limits_s: float) -> Findings:
         with TemporaryDirectory() as folder:
             for event in self.events:
                 name = FILES.get(event["event"], "clients-0")
                 with Path(folder, f"{name}.jsonl").open("a") as file:
                     print(json.dumps(event), file=file)
-            return check_recording(Path(folder), jobs=1)
+            return check_recording(Path(folder), 1, limits_s)
 
     def assert_breaks(self, promise: Promise) -> None:
         findings = self.check()
@@ -87,6 +88,19 @@ class OutageTest(RecordingTest):
     def test_refuses_a_recording_without_the_hosts_history(self) -> None:
         self.events.remove(self.last("hash", domain=HOST))
         self.assertRaises(RecordingError, self.check)
+
+    def test_waits_are_held_to_their_phases_limit(self) -> None:
+        findings = self.check(outage=10)
+        self.assertTrue(findings.tested[Promise.IN_TIME] and not findings.broken)
+        self.assertIn(Promise.IN_TIME, self.check(outage=1).broken)  # The link was down for 2 s.
+
+    def test_update_comes_late(self) -> None:
+        for event in self.all("update"):
+            event["time_us"] += 10_000_000
+        self.assertIn(Promise.IN_TIME, self.check(outage=10).broken)
+
+    def test_refuses_a_limit_for_no_phase(self) -> None:
+        self.assertRaises(RecordingError, self.check, outgae=1)
 
     def test_saved_at_another_version(self) -> None:
         self.last("saved")["saved"]["version"] -= 1
@@ -235,11 +249,11 @@ class ChurnTest(RecordingTest):
 
     recording = "churn"
 
-    def test_passes_as_recorded_and_tests_all_but_leaps_and_tokens(self) -> None:
+    def test_passes_as_recorded_and_tests_all_that_editors_can(self) -> None:
         findings = self.check()
         self.assertFalse(findings.broken, findings.report())
         untested = set(Promise) - set(findings.tested)
-        self.assertEqual(untested, {Promise.TRUE_LEAP, Promise.TOKENS_END})
+        self.assertEqual(untested, {Promise.TRUE_LEAP, Promise.IN_TIME} | OF_SESSIONS)
 
     def test_update_goes_past_a_removal(self) -> None:
         closed = next(it for it in self.all("closed") if it["closed"]["cause"] == "REMOVED")
@@ -265,7 +279,7 @@ class ChurnTest(RecordingTest):
 
 
 class LeapTest(RecordingTest):
-    """`checker.churn` again: a writer comes back with a leap, and an account's password changes."""
+    """`checker.churn` again: a writer comes back with a leap."""
 
     recording = "leap"
 
@@ -274,10 +288,10 @@ class LeapTest(RecordingTest):
         leap: Json = self.last("leap")["leap"]
         return leap
 
-    def test_passes_as_recorded_and_tests_leaps_and_tokens(self) -> None:
+    def test_passes_as_recorded_and_tests_leaps(self) -> None:
         findings = self.check()
         self.assertFalse(findings.broken, findings.report())
-        self.assertLessEqual({Promise.TRUE_LEAP, Promise.TOKENS_END}, set(findings.tested))
+        self.assertIn(Promise.TRUE_LEAP, findings.tested)
 
     def test_leap_starts_elsewhere(self) -> None:
         self.leap["after"] += 1
@@ -317,6 +331,53 @@ class LeapTest(RecordingTest):
         self.last("leap")["address"] = "eve@d0.test"
         self.assert_breaks(Promise.ACCESS)
 
+
+class SessionsTest(RecordingTest):
+    """`checker.churn` again: a user changes their password, and a client is asked to move."""
+
+    recording = "tokens"
+
+    @property
+    def too_late(self) -> Json:
+        """A delta that was sent over an ended token."""
+        return self.last("submit", client=self.last("client", event="token_ended")["client"])
+
+    def test_passes_as_recorded_and_tests_sessions(self) -> None:
+        findings = self.check()
+        self.assertFalse(findings.broken, findings.report())
+        self.assertLessEqual(OF_SESSIONS, set(findings.tested))
+
+    def test_delta_over_an_ended_token_is_applied(self) -> None:
+        submit = self.too_late["submit"]
+        entries = self.last("entries", conversation=submit["conversation"])["entries"]
+        entry = decode("Entry", b64decode(entries[0])) | {"delta": b64decode(submit["delta"])}
+        entries.append(b64encode(encode("Entry", entry)).decode())
+        self.assert_breaks(Promise.TOKENS_END)
+
+    def test_delta_over_an_ended_token_is_held(self) -> None:
+        event = self.too_late
+        saved = self.last("saved", client=event["client"])["saved"]
+        self.add_after(event, held=saved | {"number": 2})
+        self.assert_breaks(Promise.TOKENS_END)
+
+    def test_old_password_still_works(self) -> None:
+        self.all("accepted")[0]["accepted"] = True
+        self.assert_breaks(Promise.PASSWORD_CHANGES)
+
+    def test_new_password_does_not_work(self) -> None:
+        self.last("accepted")["accepted"] = False
+        self.assert_breaks(Promise.PASSWORD_CHANGES)
+
+    def test_client_is_sent_to_a_strange_node(self) -> None:
+        self.last("node", event="asked_to_move")["node"] = "https://eve.test"
+        self.assert_breaks(Promise.TRUE_MOVES)
+
+    def test_client_is_sent_where_it_is(self) -> None:
+        first = self.all("node", event="asked_to_move")[0]
+        for event in self.all("node", event="connected"):
+            event["node"] = first["node"]
+        self.assert_breaks(Promise.TRUE_MOVES)
+
     def test_ended_token_is_welcomed(self) -> None:
         event = self.last("goodbye")
         del event["goodbye"]
@@ -324,16 +385,16 @@ class LeapTest(RecordingTest):
         self.assert_breaks(Promise.TOKENS_END)
 
     def test_connection_outlives_its_token(self) -> None:
-        change = self.last("client", event="password_changed")
+        change = self.last("client", event="token_ended")
         self.events.append(change | {"event": "still_served"})
         self.assert_breaks(Promise.TOKENS_END)
 
-    def test_good_token_is_turned_away(self) -> None:
-        self.add_after(self.last("leap"), goodbye={"cause": "UNAUTHORIZED"})
+    def test_callers_own_token_is_turned_away(self) -> None:
+        self.add_after(self.last("accepted"), goodbye={"cause": "UNAUTHORIZED"})
         self.assert_breaks(Promise.TOKENS_END)
 
     def test_lawful_client_is_blamed(self) -> None:
-        self.add_after(self.last("leap"), goodbye={"cause": "BAD_REQUEST"})
+        self.add_after(self.last("welcome"), goodbye={"cause": "BAD_REQUEST"})
         self.assert_breaks(Promise.TRUE_NOTICES)
 
     def test_client_is_welcomed_as_another(self) -> None:

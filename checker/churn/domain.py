@@ -1,0 +1,54 @@
+"""A domain that `lattice up` runs, reached through its HTTP APIs."""
+
+import json
+import secrets
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from random import choice
+from typing import Any
+from urllib.request import ProxyHandler, Request, build_opener
+
+from checker.churn.editor import Account
+from checker.wire import Json
+
+
+class Domain:
+    def __init__(self, configuration: Path) -> None:
+        settings = tomllib.loads(configuration.read_text())
+        self.name: str = settings["domain"]
+        self.urls: list[str] = [node["url"] for node in settings["nodes"]]
+        secret = configuration.parent / settings.get("admin_secret", "admin.secret")
+        self._secret = secret.read_text().strip()
+
+    def add_account(self, name: str) -> Account:
+        token = f"{name}.{secrets.token_hex(16)}"
+        self.admin("accounts", [{"name": name, "token": token}])
+        return self.account(name, token)
+
+    def account(self, name: str, token: str) -> Account:
+        return Account(f"{name}@{self.name}", token, self.urls)
+
+    def sign_in(self, name: str, password: str) -> str:
+        token: str = self.call("v1/sign-in", {"name": name, "password": password})["token"]
+        return token
+
+    def history(self, conversation: str) -> Iterator[Json]:
+        yield {"event": "head", "domain": self.name} | self.admin("inspect", [conversation])[0]
+        query = {"conversation": conversation, "after_version": 0, "limit": 2000}
+        while (page := self.admin("history", [query])[0])["entries"]:
+            yield {"event": "entries", "domain": self.name} | page
+            query["after_version"] = page["after_version"] + len(page["entries"])
+
+    def admin(self, path: str, body: object = None, method: str = "POST") -> Any:
+        return self.call(f"admin/{path}", body, self._secret, method)
+
+    def call(self, path: str, body: object = None, token: str = "", method: str = "POST") -> Any:
+        """Asks any node. Raises OSError if it is out, or does not answer with success."""
+        data = None if body is None else json.dumps(body).encode()
+        headers = {"Content-Type": "application/json"}
+        if token:
+            headers["Authorization"] = f"Bearer {token}"
+        request = Request(f"{choice(self.urls)}/{path}", data, headers, method=method)
+        with build_opener(ProxyHandler({})).open(request, timeout=60) as response:
+            return json.loads(response.read() or "null")
