@@ -36,14 +36,15 @@ class Answers:
         self._refusals: dict[Writer, Event] = {}
         self._held: dict[Writer, list[Event]] = defaultdict(list)
 
-    def check(self, events: list[Event]) -> None:
+    def check(self, events: list[Event], by_programs: set[int]) -> None:
+        """`by_programs` are the versions whose deltas a server made, for a write over HTTP."""
         for event in events:
             if event.kind == "submit":
                 self._submit(event)
             elif event.kind in ("held", "saved", "refused", "deferred"):
                 self._answer(event)
         self._check_outcomes()
-        self._check_authors()
+        self._check_authors(by_programs)
 
     def _submit(self, event: Event) -> None:
         data = event.bytes_of("delta")
@@ -141,12 +142,13 @@ class Answers:
     def _is_settled(self, writer: Writer, number: int) -> bool:
         return number <= self._history.last_number(writer) or self._is_refused(writer, number)
 
-    def _check_authors(self) -> None:
+    def _check_authors(self, by_programs: set[int]) -> None:
         for version, delta in enumerate(self._history.deltas, 1):
             sent = self._submissions.get((delta.writer, delta.number))
             self._expect(
                 Promise.AUTHENTIC,
-                sent is not None
+                version in by_programs
+                or sent is not None
                 and sent.data == delta.data
                 and sent.first.address == delta.writer.author,
                 f"{self._history.conversation} version {version}",

@@ -13,6 +13,7 @@ from checker.copies import check_copies, stored_entries
 from checker.findings import Findings
 from checker.history import History
 from checker.outages import Outages
+from checker.programs import Programs
 from checker.recording import (
     Connections,
     Record,
@@ -26,6 +27,8 @@ from checker.recording import (
 from checker.sessions import Sessions, Tokens
 from checker.views import Views
 from checker.waits import Waits
+
+_WITH_CONTENT = ("snapshot", "leap", "document", "http_read")
 
 
 class _Run(NamedTuple):
@@ -85,12 +88,13 @@ def _check_conversation(record: Record, run: _Run, findings: Findings) -> None:
             "the run must reach its end, without --read-copies"
         )
     content_versions = {head.get("version", 0) for head in record.heads} | {
-        event.version for event in record.events if event.kind in ("snapshot", "leap", "document")
+        event.version for event in record.events if event.kind in _WITH_CONTENT
     }
     findings.totals["conversations"] += 1
     if history.replay(stored_entries(record, history.host), content_versions):
         findings.totals["deltas"] += history.version
         check_copies(record, history, findings)
-        Answers(history, run.outages, run.tokens, findings).check(record.events)
+        by_programs = Programs(history, record.events, findings).check()
+        Answers(history, run.outages, run.tokens, findings).check(record.events, by_programs)
         Views(history, record.events, findings).check()
         run.waits.check(history, record.events, findings)

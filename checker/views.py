@@ -13,7 +13,7 @@ from checker.recording import CLOCK_SLACK_US, Event
 from checker.wire import Json
 
 
-class _Floor:
+class Floor:
     """The highest version that some clients had been told of, by time."""
 
     def __init__(self, told: list[tuple[int, int]]) -> None:
@@ -48,7 +48,7 @@ class Views:
         for event in events:
             if event.kind in ("snapshot", "update", "leap", "saved"):
                 told[domain_of(event.address)].append((event.time_us, event.version))
-        self._floors = {domain: _Floor(pairs) for domain, pairs in told.items()}
+        self._floors = {domain: Floor(pairs) for domain, pairs in told.items()}
 
     def check(self) -> None:
         # `close` changes nothing here: updates on their way still arrive, and must still be right.

@@ -37,6 +37,26 @@ in 8 updates of about 35,000 checked. In each, the addition had already been com
 nothing, since a participant may read all history, so the client protocol now says so. `access` allows
 it only once the adding delta has been sent.
 
+## Listing the promises again
+
+Reading every page afresh, after the first release, gave five things that no recording tested: `move_to`,
+a delta sent over an ended token, the ways to end one other than an operator's new password, the limits on
+waits, and the HTTP API's idempotency keys, reads and streams. `checker.churn` now records them all.
+
+**Does it have teeth?** Besides the corrupted recordings, we ran it against 0.1.0 (f622fd2), with nodes paused,
+cut off and killed. `tokens_end` broke 18 and 20 times in two runs of about a minute, always after two changes
+to one account at once, which is a bug that had been fixed since. The current code passed three such runs. We
+expected 0.1.0 also to take a delta on a node that was behind, which had been fixed too, and it never did: a node
+must be behind at the very moment of the call, and catch up after the delta. So a pass says little about that case.
+
+**Waits are timed from the first sending,** since a recording has no keystrokes. On `smoke-faults` the longest of
+each phase was within about 0.1 s of the load tool's.
+Limits are given by phase on the command line. Deriving them from the faults was dropped: a recording does not say
+whether a killed node led, and has no faults at all when they come from outside.
+
+**Scratch files are compressed** (zlib, level 1). They were as large as the recording, and the check of one run
+shared a disk with the next run's logs.
+
 ## Where the docs left us to guess
 
 The first five and the removal entry are now in the docs.

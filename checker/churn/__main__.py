@@ -5,13 +5,16 @@ import asyncio
 import json
 import secrets
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from itertools import product
 from pathlib import Path
 from random import Random
 
 from checker.churn.crowd import Bystander
 from checker.churn.domain import Domain
-from checker.churn.editor import Editor, Room, now_us
+from checker.churn.editor import Editor, Room, now_us, write
 from checker.churn.endings import end_tokens
+from checker.churn.program import Program
 from checker.delta import host_of
 
 ANSWER_DEADLINE_S = 120
@@ -22,7 +25,8 @@ ENDINGS_AT_ONCE = 3
 
 
 async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -> None:
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(64))
+    loop = asyncio.get_running_loop()
+    loop.set_default_executor(ThreadPoolExecutor(64))
     accounts = [domain.add_account(name) for domain in domains for name in NAMES]
     start_us = now_us()
     end_us = start_us + seconds * 1_000_000
@@ -31,6 +35,7 @@ async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -
         creator = f"{NAMES[0]}@{domain.name}"
         guests = [account.address for account in accounts if account.address != creator]
         rooms.append(Room(f"{domain.name}/churn-{secrets.token_hex(4)}", creator, guests, end_us))
+    api_rooms = [replace(room, conversation=f"{room.conversation}-api") for room in rooms]
     folder.mkdir(parents=True)
     with (folder / "clients-0.jsonl").open("w") as log:
         editors = [
@@ -44,15 +49,22 @@ async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -
             for it in domains
             for n in range(ENDINGS_AT_ONCE)
         ]
+        programs = [
+            loop.run_in_executor(None, Program(account, room, Random(f"{seed}/{n}")).run)
+            for n, (room, account) in enumerate(product(api_rooms, accounts))
+        ]
         async with asyncio.timeout(seconds + ANSWER_DEADLINE_S):
             await asyncio.gather(
                 *(editor.run() for editor in editors),
                 *(bystander.run(end_us) for bystander in crowd),
                 *endings,
+                *programs,
             )
+        for event in (each for program in programs for each in program.result()):
+            write(log, event)
     await asyncio.sleep(CONVERGE_S)
     with (folder / "histories-0.jsonl").open("w") as log:
-        for room in rooms:
+        for room in rooms + api_rooms:
             for domain in domains:
                 log.writelines(json.dumps(it) + "\n" for it in domain.history(room.conversation))
         hosts = {domain.name: domain for domain in domains}

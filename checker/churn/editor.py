@@ -25,6 +25,10 @@ def now_us() -> int:
 
 def note(log: TextIO, client: str, address: str, event: str, fields: Json) -> None:
     line = {"event": event, "time_us": now_us(), "client": client, "address": address} | fields
+    write(log, line)
+
+
+def write(log: TextIO, line: Json) -> None:
     print(json.dumps(line, default=lambda data: b64encode(data).decode()), file=log)
 
 

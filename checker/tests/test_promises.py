@@ -12,6 +12,7 @@ from unittest.mock import patch
 
 from checker import recording
 from checker.check import check_recording
+from checker.delta import host_of
 from checker.findings import Findings, Promise
 from checker.recording import RecordingError
 from checker.wire import Json, decode, encode
@@ -400,6 +401,72 @@ class SessionsTest(RecordingTest):
     def test_client_is_welcomed_as_another(self) -> None:
         self.last("welcome")["welcome"]["address"] = "eve@d0.test"
         self.assert_breaks(Promise.TRUE_NOTICES)
+
+
+class ProgramsTest(RecordingTest):
+    """`checker.churn` again: programs post, read and follow through the HTTP API."""
+
+    recording = "programs"
+
+    def body(self, kind: str, **values: int) -> Json:
+        bodies: list[Json] = [event[kind] for event in self.all(kind)]
+        return [body for body in bodies if values.items() <= body.items()][-1]
+
+    def test_passes_as_recorded(self) -> None:
+        findings = self.check()
+        self.assertFalse(findings.broken, findings.report())
+
+    def test_write_is_saved_at_another_version(self) -> None:
+        self.body("http_write", status=201)["version"] -= 1
+        self.assert_breaks(Promise.SAVED_STAYS)
+
+    def test_held_write_is_lost(self) -> None:
+        self.body("http_write", status=202)["key"] = "lost"
+        self.assert_breaks(Promise.HELD_SURVIVES)
+
+    def test_write_is_applied_twice(self) -> None:
+        host = host_of(self.body("http_read")["conversation"])
+        entries = self.last("entries", domain=host)["entries"]
+        entry = decode("Entry", b64decode(entries[-1]))
+        ops = [op for op in decode("Delta", entry["delta"])["ops"] if "edit" in op]
+        again = changed(entry["delta"], writer=5, number=1, previous=b"", ops=ops)
+        entries.append(b64encode(encode("Entry", entry | {"delta": again})).decode())
+        self.assert_breaks(Promise.AT_MOST_ONCE)
+
+    def test_repeat_is_only_held_after_it_was_saved(self) -> None:
+        event = [it for it in self.all("http_write") if it["http_write"]["status"] == 201][-1]
+        self.add_after(event, http_write=event["http_write"] | {"status": 202})
+        self.assert_breaks(Promise.SAME_ANSWER)
+
+    def test_key_serves_another_request(self) -> None:
+        self.body("http_reuse")["status"] = 201
+        self.assert_breaks(Promise.SAME_ANSWER)
+
+    def test_lawful_write_is_turned_down(self) -> None:
+        self.body("http_write")["status"] = 409
+        self.assert_breaks(Promise.TRUE_NOTICES)
+
+    def test_history_holds_what_nobody_wrote(self) -> None:
+        key = self.body("http_write")["key"]
+        self.events = [it for it in self.events if it.get("http_write", {}).get("key") != key]
+        self.assert_breaks(Promise.AUTHENTIC)
+
+    def test_read_has_another_document(self) -> None:
+        self.body("http_read")["content"] = ""
+        self.assert_breaks(Promise.SAME_CONTENT)
+
+    def test_read_goes_back(self) -> None:
+        first = self.all("http_read")[0]["http_read"]
+        self.body("http_read").update(version=first["version"], content=first["content"])
+        self.assert_breaks(Promise.NEVER_BACK)
+
+    def test_stream_skips_a_version(self) -> None:
+        self.events.remove(self.all("http_change")[1])
+        self.assert_breaks(Promise.NO_GAP)
+
+    def test_stream_has_another_change(self) -> None:
+        self.body("http_change")["author"] = "eve@d0.test"
+        self.assert_breaks(Promise.ONE_ORDER)
 
 
 def changed(delta: bytes, /, **fields: object) -> bytes:
