@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.lattice</groupId>
+      <artifactId>lattice-platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
       <artifactId>lattice-document</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,6 +1,5 @@
 package org.lattice.trust;
 
-import com.google.common.cache.CacheBuilder;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.LruMap;
 import org.lattice.trust.crypto.FrameCipher;
 import org.lattice.trust.crypto.Hashes;
 
@@ -44,12 +44,7 @@ final class Peer {
   private final List<Session> inbound = new ArrayList<>();
 
   /** Kept so that a forged frame with a new salt costs no X25519. */
-  private final Map<Pair, byte[]> secrets =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MAX_SECRETS)
-          .<Pair, byte[]>build()
-          .asMap();
+  private final Map<Pair, byte[]> secrets = new LruMap<>(MAX_SECRETS);
 
   private @Nullable Session outbound;
 

@@ -1,10 +1,12 @@
 package org.lattice.trust;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.security.cert.CertificateException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.lattice.platform.LruMap;
 import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Validity;
 
@@ -46,7 +48,7 @@ public final class RootTrust implements Trust {
 
   /** Judges now the signers that an earlier instance knew, so that live traffic need not wait. */
   public void warmFrom(RootTrust earlier) {
-    earlier.admitted.values().forEach(known -> vouches(known.signer(), 0));
+    List.copyOf(earlier.admitted.values()).forEach(known -> vouches(known.signer(), 0));
   }
 
   private Admitted judge(ByteString info) throws UntrustedException {
@@ -75,6 +77,6 @@ public final class RootTrust implements Trust {
   }
 
   private static <V> Map<ByteString, V> cache(int limit) {
-    return CacheBuilder.newBuilder().maximumSize(limit).<ByteString, V>build().asMap();
+    return Collections.synchronizedMap(new LruMap<>(limit));
   }
 }
