@@ -6,7 +6,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Outbox;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Link;
@@ -229,7 +229,7 @@ public final class Courier {
   }
 
   public long waitingDeltas() {
-    return lanes.values().stream().mapToLong(lane -> outbox(lane).size()).sum();
+    return lanes.values().stream().mapToLong(lane -> outbox(lane).count(lane.key.writer())).sum();
   }
 
   private Lane lane(String conversation, WriterId writer) {
@@ -278,17 +278,16 @@ public final class Courier {
   }
 
   private List<Delta> unsent(Lane lane, int limit) {
+    Outbox outbox = outbox(lane);
+    WriterId writer = lane.key.writer();
+    long first = outbox.lastNumber(writer) - outbox.count(writer) + 1;
+    long windowEnd = Math.max(lane.received, first) + WINDOW_DELTAS;
     List<Delta> unsent = new ArrayList<>();
-    long windowEnd = -1;
-    for (Delta delta : outbox(lane)) {
-      windowEnd =
-          windowEnd < 0 ? Math.max(lane.received, delta.number()) + WINDOW_DELTAS : windowEnd;
+    for (Delta delta : outbox.after(writer, lane.sent)) {
       if (unsent.size() == limit || delta.number() > windowEnd) {
         break;
       }
-      if (delta.number() > lane.sent) {
-        unsent.add(delta);
-      }
+      unsent.add(delta);
     }
     return unsent;
   }
@@ -342,7 +341,7 @@ public final class Courier {
   }
 
   private void rewind(Lane lane) {
-    if (outbox(lane).isEmpty()) {
+    if (outbox(lane).count(lane.key.writer()) == 0) {
       remove(lane);
       return;
     }
@@ -353,7 +352,7 @@ public final class Courier {
     send(lane);
   }
 
-  private Collection<Delta> outbox(Lane lane) {
-    return office.book(lane.key.conversation()).outbox().of(lane.key.writer());
+  private Outbox outbox(Lane lane) {
+    return office.book(lane.key.conversation()).outbox();
   }
 }

@@ -179,12 +179,17 @@ public final class Fetcher {
 
   /** The versions being fetched for someone who waits. */
   public void addTargets(List<Head> targets, int limit) {
-    for (Lack lack : pulls.urgentLacks()) {
-      if (targets.size() < limit && lack.target > lack.held) {
-        targets.add(
-            Head.newBuilder().setConversation(lack.conversation).setVersion(lack.target).build());
-      }
-    }
+    pulls
+        .urgentLacks()
+        .filter(lack -> lack.target > lack.held)
+        .limit(limit - targets.size())
+        .forEach(
+            lack ->
+                targets.add(
+                    Head.newBuilder()
+                        .setConversation(lack.conversation)
+                        .setVersion(lack.target)
+                        .build()));
   }
 
   Collection<Lack> lacks() {

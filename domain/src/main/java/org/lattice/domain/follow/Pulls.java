@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.schedule.Alarm;
@@ -156,14 +157,10 @@ final class Pulls {
     nextId = firstId;
   }
 
-  List<Lack> urgentLacks() {
-    List<Lack> lacks = new ArrayList<>(urgent);
-    for (Request request : requests.values()) {
-      if (request.urgent) {
-        request.asked.forEach(asked -> lacks.add(asked.lack()));
-      }
-    }
-    return lacks;
+  Stream<Lack> urgentLacks() {
+    Stream<Request> asking = requests.values().stream().filter(request -> request.urgent);
+    return Stream.concat(
+        urgent.stream(), asking.flatMap(request -> request.asked.stream()).map(Outcome::lack));
   }
 
   /** Takes a conversation that someone now waits for out of a backfill request. */

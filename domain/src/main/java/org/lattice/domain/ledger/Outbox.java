@@ -1,7 +1,6 @@
 package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,9 @@ public final class Outbox {
   private long bytes;
 
   private static final class Lane {
-    final ArrayDeque<Delta> deltas = new ArrayDeque<>();
+    /** By number. */
+    final TreeMap<Long, Delta> deltas = new TreeMap<>();
+
     long storedNumber;
   }
 
@@ -55,40 +57,37 @@ public final class Outbox {
     return lanes.keySet();
   }
 
-  /** In number order. */
-  public Collection<Delta> of(WriterId writer) {
+  public int count(WriterId writer) {
     Lane lane = lanes.get(writer);
-    return lane == null ? List.of() : lane.deltas;
+    return lane == null ? 0 : lane.deltas.size();
+  }
+
+  /** The writer's deltas after a number, in order. */
+  public Collection<Delta> after(WriterId writer, long number) {
+    Lane lane = lanes.get(writer);
+    return lane == null ? List.of() : lane.deltas.tailMap(number, false).values();
   }
 
   /** 0 if the writer has nothing here. */
   public long lastNumber(WriterId writer) {
     Lane lane = lanes.get(writer);
-    return lane == null ? 0 : lane.deltas.getLast().number();
+    return lane == null ? 0 : lane.deltas.lastKey();
   }
 
-  /** Quick for the writer's newest deltas. */
   public @Nullable Delta find(WriterId writer, long number) {
     Lane lane = lanes.get(writer);
-    if (lane != null && number >= lane.deltas.getFirst().number()) {
-      for (Delta delta : lane.deltas.reversed()) {
-        if (delta.number() == number) {
-          return delta;
-        }
-      }
-    }
-    return null;
+    return lane == null ? null : lane.deltas.get(number);
   }
 
   void add(Delta delta) {
-    lanes.computeIfAbsent(delta.writer(), _ -> new Lane()).deltas.add(delta);
+    lanes.computeIfAbsent(delta.writer(), _ -> new Lane()).deltas.put(delta.number(), delta);
     bytes += delta.bytes().size();
   }
 
   /** Returns a delta that has left, as its writer's first. */
   void putBack(Delta delta) {
     Lane lane = lanes.computeIfAbsent(delta.writer(), _ -> new Lane());
-    lane.deltas.addFirst(delta);
+    lane.deltas.put(delta.number(), delta);
     lane.storedNumber = 0;
     bytes += delta.bytes().size();
   }
@@ -99,10 +98,10 @@ public final class Outbox {
    */
   List<Delta> saved(Delta entered) {
     Lane lane = lanes.get(entered.writer());
-    if (lane == null || entered.number() < lane.deltas.getFirst().number()) {
+    if (lane == null || entered.number() < lane.deltas.firstKey()) {
       return List.of();
     }
-    Delta first = lane.deltas.getFirst();
+    Delta first = lane.deltas.firstEntry().getValue();
     if (!first.equals(entered)) {
       return refused(entered.writer(), first.number());
     }
@@ -114,7 +113,7 @@ public final class Outbox {
   boolean leftLast(Store store, Delta delta) {
     Lane lane = lanes.get(delta.writer());
     if (lane != null) {
-      return OwnDeltas.follows(lane.deltas.getFirst(), delta);
+      return OwnDeltas.follows(lane.deltas.firstEntry().getValue(), delta);
     }
     Supplier<ByteString> link = links.get(delta.writer());
     return Arrays.equals(
@@ -138,7 +137,7 @@ public final class Outbox {
           add(Stored.delta(Stored.wrap(value)));
           return true;
         });
-    lanes.values().forEach(lane -> lane.storedNumber = lane.deltas.getLast().number());
+    lanes.values().forEach(lane -> lane.storedNumber = lane.deltas.lastKey());
   }
 
   void flush(Store.Batch batch) {
@@ -148,13 +147,10 @@ public final class Outbox {
         (writer, link) -> batch.put(Keys.LINK.of(conversation, writer), link.get().toByteArray()));
     links.clear();
     for (Lane lane : lanes.values()) {
-      for (Delta delta : lane.deltas.reversed()) {
-        if (delta.number() <= lane.storedNumber) {
-          break;
-        }
+      for (Delta delta : lane.deltas.tailMap(lane.storedNumber, false).values()) {
         batch.put(key(delta), delta.bytes().toByteArray());
       }
-      lane.storedNumber = lane.deltas.getLast().number();
+      lane.storedNumber = lane.deltas.lastKey();
     }
   }
 
@@ -164,7 +160,7 @@ public final class Outbox {
       return List.of();
     }
     List<Delta> removed = new ArrayList<>();
-    var deltas = fromFront ? lane.deltas : lane.deltas.reversed();
+    var deltas = (fromFront ? lane.deltas : lane.deltas.reversed()).sequencedValues();
     while (!deltas.isEmpty() && answered.test(deltas.getFirst())) {
       Delta delta = deltas.removeFirst();
       removed.add(delta);
