@@ -61,7 +61,15 @@ public final class Conversation extends Document {
 
   /** Everything, stamps included. Unlike {@link #content}, it may differ between servers. */
   public ByteString save() {
-    return SavedForm.write(this);
+    return SavedForm.write(this, false);
+  }
+
+  /**
+   * As {@link #save}, for when the typing has stopped. It takes about twice as long, and {@link
+   * #content} then needs to unpack nothing, here or after a load.
+   */
+  public ByteString saveForReaders() {
+    return SavedForm.write(this, true);
   }
 
   public FrozenConversation freeze() {

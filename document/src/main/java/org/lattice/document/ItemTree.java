@@ -20,6 +20,9 @@ final class ItemTree {
   /** The root, or the packed items until something needs the tree. */
   private Extent top;
 
+  /** The runs as they were last saved, until the items change. */
+  private ByteString savedRuns = ByteString.EMPTY;
+
   private int generation;
   private long attributeWeight;
 
@@ -79,29 +82,31 @@ final class ItemTree {
 
   private Node root() {
     if (top instanceof PackedItems packed) {
+      savedRuns = packed.runs;
       top = packed.unpack();
     }
     return (Node) top;
   }
 
-  /** The saved form. A tree at rest keeps only that, together with its encoded runs. */
-  PackedItems pack(boolean atRest) throws IOException {
+  /** The saved form. With its encoded runs, it can be sent to a client without being unpacked. */
+  PackedItems pack(boolean withRuns) throws IOException {
     if (top instanceof PackedItems packed
-        && (!atRest || !packed.runs.isEmpty() || packed.size == 0)) {
+        && (!withRuns || !packed.runs.isEmpty() || packed.size == 0)) {
       return packed;
     }
-    PackedItems packed = PackedItems.of(this, atRest ? encodedRuns() : ByteString.EMPTY);
-    if (atRest) {
-      top = packed;
-    }
-    return packed;
+    savedRuns = withRuns ? encodedRuns() : ByteString.EMPTY;
+    return PackedItems.of(this, savedRuns);
+  }
+
+  /** Keeps only what {@link #pack} has just given. */
+  void rest(PackedItems packed) {
+    top = packed;
   }
 
   /** The items as the {@code runs} of a content's message. */
   ByteString encodedRuns() {
-    return top instanceof PackedItems packed && !packed.runs.isEmpty()
-        ? packed.runs
-        : ContentForm.encode(Run.of(this));
+    ByteString known = top instanceof PackedItems packed ? packed.runs : savedRuns;
+    return known.isEmpty() ? ContentForm.encode(Run.of(this)) : known;
   }
 
   /** Items, deleted ones included. */
@@ -224,6 +229,7 @@ final class ItemTree {
     if (root().generation != generation) {
       top = root().writableBy(generation);
     }
+    savedRuns = ByteString.EMPTY;
     int at = 0;
     for (int i = 0; i < edit.steps().size(); i++) {
       Step step = edit.steps().get(i);

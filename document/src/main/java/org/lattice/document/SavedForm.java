@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
 final class SavedForm {
   private static final int FORMAT = 3;
 
-  /** A smaller conversation is quick to encode in any case, so its messages never rest. */
+  /** A smaller conversation is quick to encode in any case, so it keeps no runs and never rests. */
   private static final int LARGE_ITEMS = 32_768;
 
   /** A message is at rest once this many versions have passed without an insert in it. */
@@ -25,7 +25,7 @@ final class SavedForm {
 
   private SavedForm() {}
 
-  static ByteString write(Conversation conversation) {
+  static ByteString write(Conversation conversation, boolean allRuns) {
     ByteString.Output bytes = ByteString.newOutput();
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     AttributeTable table = new AttributeTable();
@@ -42,7 +42,12 @@ final class SavedForm {
       boolean large = conversation.totals.items() >= LARGE_ITEMS;
       for (Message message : conversation.inOrder()) {
         long age = conversation.version() - message.items.newest();
-        writeMessage(out, message, large && age >= RESTING_VERSIONS);
+        boolean atRest = large && age >= RESTING_VERSIONS;
+        PackedItems items = message.items.pack(atRest || (large && allRuns));
+        if (atRest) {
+          message.items.rest(items);
+        }
+        writeMessage(out, message, items);
       }
       out.flush();
       out.writeFixed32NoTag(checksum(bytes.toByteString()));
@@ -134,7 +139,7 @@ final class SavedForm {
     }
   }
 
-  private static void writeMessage(CodedOutputStream out, Message message, boolean atRest)
+  private static void writeMessage(CodedOutputStream out, Message message, PackedItems items)
       throws IOException {
     out.writeUInt64NoTag(message.info.id());
     out.writeUInt64NoTag(message.info.parent());
@@ -142,7 +147,7 @@ final class SavedForm {
     out.writeUInt64NoTag(message.info.timeMillis());
     out.writeBoolNoTag(message.info.deleted());
     out.writeUInt32NoTag(message.depth);
-    message.items.pack(atRest).writeTo(out);
+    items.writeTo(out);
     out.writeUInt64NoTag(message.items.attributeWeight());
   }
 

@@ -263,6 +263,27 @@ final class EncodingTest {
   }
 
   @Test
+  void runsThatWereSavedForReadersGiveWayToTheNextEdit() throws Exception {
+    Host host = randomHistory();
+    RandomEdits edits = new RandomEdits(new Random(6), 10);
+    Editor editor = host.open(ALICE);
+    editor.send(editor.local.addMessage(2, 0), editor.local.insert(2, 0, "x".repeat(40_000)));
+    editor.sync();
+    assertThat(host.conversation.saveForReaders().size())
+        .isGreaterThan(host.conversation.save().size() + 40_000);
+    for (int round = 0; round < 200; round++) {
+      ByteString saved = host.conversation.saveForReaders();
+      assertThat(Conversation.load(saved).content()).isEqualTo(editor.local.content());
+      if (round % 2 == 1) {
+        host.conversation = Conversation.load(saved);
+      }
+      editor.send(edits.act(editor.local));
+      editor.sync();
+      assertThat(host.conversation.content()).isEqualTo(editor.local.content());
+    }
+  }
+
+  @Test
   void aDamagedOrNewerSavedConversationIsNamedAsSuch() throws Exception {
     ByteString saved = randomHistory().conversation.save();
     for (int i = 0; i < saved.size(); i++) {

@@ -1,11 +1,12 @@
 package org.lattice.node;
 
-import org.lattice.simulation.FailoverDrill;
 import static java.lang.Thread.MIN_PRIORITY;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
+import org.lattice.simulation.FailoverDrill;
 
 /** The node process. */
 public final class NodeMain {

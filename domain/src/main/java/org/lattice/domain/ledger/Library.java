@@ -223,6 +223,7 @@ public final class Library {
   }
 
   private void write(Book book, Store.Batch batch, boolean withDocument) {
+    boolean busy = Segment.isFull(book.tailEntries, book.tailBytes);
     dirtyBytes -= book.tailBytes;
     histories.flush(book, batch);
     book.outbox.flush(batch);
@@ -235,7 +236,7 @@ public final class Library {
     }
     Conversation document = book.document;
     if (withDocument && document != null) {
-      byte[] saved = document.save().toByteArray();
+      byte[] saved = (busy ? document.save() : document.saveForReaders()).toByteArray();
       batch.put(Keys.DOCUMENT.of(book.id()), saved);
       if (Checkpoints.isDue(document, book.storedDocumentVersion)) {
         batch.put(Checkpoints.key(document), saved);
