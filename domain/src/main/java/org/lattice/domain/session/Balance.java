@@ -24,6 +24,10 @@ import org.lattice.platform.Loop;
 public final class Balance {
   private static final long TICK_NANOS = 50 * MILLI;
   private static final int TICKS_PER_REPORT = 5;
+
+  /** While no node has its share of a crowd, they tell each other nothing. */
+  private static final long QUIET_TICK_NANOS = SECOND;
+
   private static final long FRESH_NANOS = 1200 * MILLI;
 
   /** A smaller difference in room is noise. */
@@ -81,26 +85,36 @@ public final class Balance {
   }
 
   private void tick() {
-    double share = load.share();
-    busy += (share - busy) * (share > busy ? RISE_PER_TICK : FALL_PER_TICK);
-    Burden own =
-        Burden.newBuilder().setClients(sessions.count()).setBusy(busy).setLeads(leading).build();
+    reports.values().removeIf(report -> loop.nanos() - report.nanos() > FRESH_NANOS);
+    int all = sessions.count();
+    int most = all;
+    for (Report report : reports.values()) {
+      all += report.burden().getClients();
+      most = Math.max(most, report.burden().getClients());
+    }
+    int nodes = settings.nodeUrls().size();
+    if ((long) most * nodes < settings.crowd()) {
+      tick.after(QUIET_TICK_NANOS);
+      return;
+    }
+    Burden own = measure();
     if (ticks++ % TICKS_PER_REPORT == 0) {
       siblings.accept(own);
     }
-    reports.values().removeIf(report -> loop.nanos() - report.nanos() > FRESH_NANOS);
     // While a node is away, the other two have no time to spare for handshakes.
-    if (reports.size() == settings.nodeUrls().size() - 1) {
-      shed(own, reports.values());
+    if (reports.size() == nodes - 1 && all >= settings.crowd()) {
+      shed(own, reports.values(), all);
     }
     tick.after(TICK_NANOS);
   }
 
-  private void shed(Burden own, Collection<Report> others) {
-    int all = own.getClients() + others.stream().mapToInt(r -> r.burden().getClients()).sum();
-    if (all < settings.crowd()) {
-      return;
-    }
+  private Burden measure() {
+    double share = load.share();
+    busy += (share - busy) * (share > busy ? RISE_PER_TICK : FALL_PER_TICK);
+    return Burden.newBuilder().setClients(sessions.count()).setBusy(busy).setLeads(leading).build();
+  }
+
+  private void shed(Burden own, Collection<Report> others, int all) {
     others.stream()
         .max(Comparator.comparingDouble(report -> room(report.burden(), all)))
         .ifPresent(
