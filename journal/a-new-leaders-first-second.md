@@ -20,6 +20,13 @@ recent silence. In four runs at load averages of up to 45, there was no election
 One pause still took 0.7 s. The other follower had lately restarted, had counted its own stalls as the leader's silences, and
 refused the pre-vote. Its patience now delays only its own campaign.
 
+A freeze of the whole machine for 0.6 s then deposed a leader in a test. A node knew that it had been frozen only if its timer rang over 100 ms late,
+so a freeze about as long as its patience went unnoticed; the old timings had hidden that by luck. Trying more lengths showed the same in the client.
+Both now time the last 100 ms of a wait apart.
+
+The risk is a leader that is only slow. On cores shared about twice over, stale-400k.json changed every domain's leader once or twice. So we logged each silence that
+would have started a campaign, at a load average of 45: one in stale.json, by 6 ms, and none in stale-400k.json.
+
 Shenandoah's heap can have huge pages, and its kills took 160-180 ms, against 240-300 for ZGC in the same run. It used the same CPU, or 8%
 more in its generational mode, and its p99 after a kill was no lower (277-354 ms against 239-325), so ZGC stays. The same run showed huge pages
 for compiled code alone to save 4% of the CPU, and that was kept.

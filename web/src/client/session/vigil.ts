@@ -1,7 +1,9 @@
 const DOUBT_MEMORY_MS = 20_000;
 const DOUBT_MS = 600;
 const MAX_DOUBTS = 5;
-const LATE_MS = 100;
+/** The end of a wait is timed apart, so that no freeze of this page can span it unnoticed. */
+const LAST_CHANCE_MS = 100;
+const LATE_MS = LAST_CHANCE_MS / 2;
 
 /**
  * Holds a node to the promises in its frames. Each doubt lengthens the allowance for a while, so a
@@ -38,16 +40,27 @@ export class Vigil {
     if (promisedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
     clearTimeout(this.timer);
     this.dueAt = performance.now() + allowedMs;
+    this.wait(allowedMs, excused);
+  }
+
+  private wait(leftMs: number, excused: boolean): void {
+    const isLast = leftMs <= LAST_CHANCE_MS;
+    const delayMs = isLast ? leftMs : leftMs - LAST_CHANCE_MS;
+    const ringAt = performance.now() + delayMs;
     this.timer = setTimeout(() => {
-      if (!excused && performance.now() - this.dueAt > LATE_MS) {
+      if (!excused && performance.now() - ringAt > LATE_MS) {
         // This page was frozen itself, and frames may be waiting unread.
         this.stop();
         this.expect(DOUBT_MS, true);
         return;
       }
+      if (!isLast) {
+        this.wait(LAST_CHANCE_MS, excused);
+        return;
+      }
       this.doubts = Math.min(this.doubts + 1, MAX_DOUBTS);
       this.doubtedAt = performance.now();
       this.overdue();
-    }, allowedMs);
+    }, delayMs);
   }
 }

@@ -1,5 +1,7 @@
 package org.lattice.client;
 
+import static org.lattice.client.Vigil.LAST_CHANCE_NANOS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.net.URI;
@@ -185,15 +187,17 @@ final class Connection {
     if (!doubting) {
       left = Math.min(left, vigil.untilOverdue(now));
     }
-    if (left != Long.MAX_VALUE && (timer == null || now + left - timerAt < 0)) {
-      setTimer(Math.max(0, left), this::checkNode);
+    long delay = left > LAST_CHANCE_NANOS ? left - LAST_CHANCE_NANOS : Math.max(0, left);
+    if (left != Long.MAX_VALUE && (timer == null || now + delay - timerAt < 0)) {
+      setTimer(delay, this::checkNode);
     }
   }
 
   private void checkNode() {
     timer = null;
     long now = loop.nanos();
-    if (!doubting && Math.min(vigil.untilOverdue(now), vigil.untilSilent(now)) <= 0) {
+    if (!doubting
+        && Math.min(vigil.untilOverdue(now), vigil.untilSilent(now)) <= LAST_CHANCE_NANOS) {
       vigil.woke(now, now - timerAt);
     }
     if (vigil.untilSilent(now) <= 0) {

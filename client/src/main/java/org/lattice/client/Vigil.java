@@ -14,7 +14,11 @@ final class Vigil {
   private static final long DOUBT_MEMORY_NANOS = SECONDS.toNanos(20);
   private static final long DOUBT_NANOS = MILLISECONDS.toNanos(600);
   private static final int MAX_DOUBTS = 5;
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** The end of a wait is timed apart, so that no freeze of this client can span it unnoticed. */
+  static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long LATE_NANOS = LAST_CHANCE_NANOS / 2;
 
   private long silenceNanos;
   private long answerNanos;

@@ -79,7 +79,7 @@ class FailoverTest extends Story {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {600, 1500, 4000})
+  @ValueSource(ints = {200, 400, 500, 550, 600, 650, 700, 750, 1500, 4000})
   void aFreezeOfTheWholeMachineMovesNobody(int millis) {
     awaitSaved(startPad(BOB));
     Wire wire = new Wire(BOB);

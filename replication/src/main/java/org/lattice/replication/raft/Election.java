@@ -29,6 +29,12 @@ final class Election {
   private boolean campaigning;
   private boolean answered;
   private boolean waitedForInput;
+
+  /**
+   * The end of the wait for a leader is timed apart, so that no freeze of this node can span it.
+   */
+  private boolean lastChanceOwed;
+
   private int firstVoter = NOBODY;
 
   /** Elections since the last leader. Each vote waits for two disks, which may be slow. */
@@ -61,12 +67,14 @@ final class Election {
     // The other follower may have heard the leader a little earlier, and so campaign sooner. And if
     // it is less patient, the silences that this node has seen were its own stalls.
     leaseEndNanos = now + Patience.least(append) - Timing.STAGGER;
-    alarm.set(patience.heard(now, append) + stagger(leader));
+    alarm.set(patience.heard(now, append) - Timing.STAGGER + stagger(leader));
+    lastChanceOwed = true;
   }
 
   /** The leader resigned, or its connection closed. */
   void lost(int leader) {
     leaseEndNanos = scope.nanos();
+    lastChanceOwed = false;
     // The other follower needs a moment to hear the same news.
     alarm.set(Timing.STAGGER / 10 + stagger(leader));
   }
@@ -87,6 +95,11 @@ final class Election {
   }
 
   private void timeOut() {
+    if (lastChanceOwed) {
+      lastChanceOwed = false;
+      alarm.set(Timing.STAGGER);
+      return;
+    }
     if (alarm.lateNanos() > Timing.STAGGER && !waitedForInput) {
       // This node was paused itself, and the leader's messages may be waiting unread.
       waitedForInput = true;
