@@ -58,3 +58,38 @@ not shown it. The scenario's clients are cold too.
 Packing each leaf apart, so that a large message in use is unpacked only where it is edited.
 
 One later run had ten cores to itself: 458 ms on the cold host, 197 ms on a cold follower and 46 ms once loaded.
+
+## Second look: the client is what is left
+
+`ColdOpenBenchmark` (in `load`'s tests; its arguments are a folder and a number of restarts) fills the same kind of history
+in about two minutes, keeps it, and then takes 25 s a restart. All times below are from eight shared cores of a machine
+with a load of 17-44. With timers in the path:
+
+| Step of a first open | Before | After |
+|---|---|---|
+| Read and load the saved document | 6-26 ms | 11-12 ms |
+| Wait for the barrier, mostly for a sibling that is itself encoding | 3-72 ms | 2-23 ms |
+| Unpack and encode | 48-100 ms | 7-11 ms |
+| The Java client builds its document, the first time in its JVM | 149-180 ms | unchanged |
+| The same, later | 40-70 ms | unchanged |
+
+Above we said that storing the runs of the messages in use would not help. That was true only while the saved document was
+behind. **A save after the typing has stopped now stores every message's runs.** It takes about twice as long, so a busy
+document's saves do not. If the last save was a busy one and too few versions followed to be worth another, the open is as slow as before.
+
+Old and new by turns, three times each. The benchmark opens through three nodes on one client thread, so this is the first to finish:
+
+| ms | Old | New |
+|---|---|---|
+| Host, by a client that has loaded it before | 172, 323, 362 | 190, 208, 240 |
+| Follower, by such a client (first restart) | 268, 299, 282 | 142, 225, 297 |
+| Follower, by such a client (second restart) | 377, 342, 362 | 268, 309, 262 |
+| Host, by a JVM that has just started | 526, 940, 576 | 533, 740, 513 |
+| Loaded already | 94-168 | 74-171 |
+
+**The target is still missed.** The scenario gave 664 ms on the host and 519 on the follower before, and 603 and 439 after: one
+run each, the second beside a build. In those phases the load tool used 2-2.8 CPU-seconds for three opens.
+
+Two changes to the client failed. Giving each leaf its room at once gained nothing, and filling leaves from one buffer gained
+about 15%, within the noise. Of a cold 90 ms in a JVM of its own, protobuf's parse of 59,000 runs takes 26. What we would try next is to
+leave a client's messages encoded until they are read, as a server does.
