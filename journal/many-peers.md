@@ -16,7 +16,8 @@ third of the cores and five minutes. The longest wait for a delivery, after each
 | d2447fd: backlogs share the pace, and [a new leader's first second](a-new-leaders-first-second.md) | 8.1 s | 60 s |
 | 4a43b47: certificates checked ahead, and a backlog gains on its own typing | 3.9 s | 4.7 s |
 
-Each line holds several changes, so none can be given its share. In the last run one `saved` still took 9.6 s.
+Each line holds several changes, so none can be given its share. In the last run one `saved` still took 9.6 s. The second run of
+`federation.json --typists 0.2`, on e76b2a4, had a longest wait of 4.6 s where the first had 14.2.
 
 ## Backlogs starved the answers
 

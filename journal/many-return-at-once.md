@@ -6,7 +6,7 @@ Single runs on the virtual machines of docs/performance-fleet.md.
 
 `backfill-small.json` has 12 returning domains and had always passed. With all 150, and the archive cut to
 3,000 conversations, a one-core host went through three terms in 25 s. After 190 s four sampled members
-each still lacked 1,800-1,950 conversations, and the run was stopped. That is under 900 histories a second, where
+each still lacked 1,800-1,950 conversations, and the run was abandoned. That is under 900 histories a second, where
 the scenario's deadline needs 8,300.
 
 Nearly half of the leader's bulk work was listings, although each member needs three. Each member gets a 150th of the
