@@ -43,7 +43,7 @@ public final class Book {
   long storedIndex;
   long storedChangedIndex;
   long storedDocumentVersion;
-  long documentStoredNanos;
+  long documentDueNanos;
 
   // What the store lacks.
   final List<Segment> tail = new ArrayList<>(0);

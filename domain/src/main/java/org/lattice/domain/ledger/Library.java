@@ -40,6 +40,7 @@ public final class Library {
   private static final long IDLE_NANOS = 30 * SECOND;
 
   private static final long DOCUMENT_GAP_NANOS = 20 * SECOND;
+  private static final long LONGEST_DOCUMENT_GAP_NANOS = 120 * SECOND;
   private static final int RUSH_VERSIONS = 2048;
 
   private final Settings settings;
@@ -200,7 +201,7 @@ public final class Library {
 
   private Book load(String id) {
     Book book = new Book(id, settings.domain());
-    book.documentStoredNanos = loop.nanos();
+    book.documentDueNanos = loop.nanos() + DOCUMENT_GAP_NANOS;
     byte[] stored = store.get(Keys.BOOK.of(id));
     if (stored != null) {
       BookRow row = Stored.parse(BookRow.parser(), stored);
@@ -214,7 +215,7 @@ public final class Library {
   }
 
   private void flush(Book book) {
-    boolean due = loop.nanos() - book.documentStoredNanos >= DOCUMENT_GAP_NANOS;
+    boolean due = loop.nanos() - book.documentDueNanos >= 0;
     // Without a full block, a rush has ended, and no later write may come to store its document.
     boolean afterRush =
         book.version - book.storedDocumentVersion >= RUSH_VERSIONS
@@ -235,6 +236,7 @@ public final class Library {
       book.storedChangedIndex = book.changedIndex;
     }
     Conversation document = book.document;
+    long start = loop.nanos();
     if (withDocument && document != null) {
       byte[] saved = (busy ? document.save() : document.saveForReaders()).toByteArray();
       batch.put(Keys.DOCUMENT.of(book.id()), saved);
@@ -242,13 +244,24 @@ public final class Library {
         batch.put(Checkpoints.key(document), saved);
       }
       book.storedDocumentVersion = document.version();
-      // So that a conversation's nodes drift apart, and do not all pause to store it at once.
-      book.documentStoredNanos = loop.nanos() - loop.random().nextLong(DOCUMENT_GAP_NANOS / 4);
     }
     book.storedIndex = Math.max(book.storedIndex, book.lastDirtyIndex);
     book.firstDirtyIndex = 0;
     dirty.remove(book);
     store.write(batch.put(Keys.BOOK.of(book.id()), book.row().toByteArray()));
+    if (withDocument && document != null) {
+      long gap = documentGapNanos(loop.nanos() - start);
+      // So that a conversation's nodes drift apart, and do not all pause to store it at once.
+      book.documentDueNanos = loop.nanos() + gap - loop.random().nextLong(gap / 4);
+    }
+  }
+
+  /**
+   * A keystroke passes five loops, and storing a document stops each. That must stay well under the
+   * slowest hundredth of keystrokes, at the price of more to replay after a restart.
+   */
+  static long documentGapNanos(long tookNanos) {
+    return Math.clamp(1000 * tookNanos, DOCUMENT_GAP_NANOS, LONGEST_DOCUMENT_GAP_NANOS);
   }
 
   /** Replaying an entry costs about as much as storing 4 KiB of document. */

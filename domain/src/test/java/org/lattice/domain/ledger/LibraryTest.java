@@ -1,6 +1,8 @@
 package org.lattice.domain.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +22,13 @@ class LibraryTest {
               new TestFederation(1).keyring("a.test"),
               _ -> {})
           .library();
+
+  @Test
+  void aDocumentThatIsSlowToStoreIsStoredLessOften() {
+    assertThat(Library.documentGapNanos(MILLI)).isEqualTo(20 * SECOND);
+    assertThat(Library.documentGapNanos(50 * MILLI)).isEqualTo(50 * SECOND);
+    assertThat(Library.documentGapNanos(SECOND)).isEqualTo(120 * SECOND);
+  }
 
   @Test
   void onlyBooksThatAreInUseStayInMemory() {
