@@ -34,11 +34,8 @@ final class Intake implements Rounds.Source {
   /** A writer with more waiting than this has a backlog. */
   private static final int LIVE_DELTAS = 16;
 
-  /**
-   * Consecutive deltas of one writer share a signature, and compress well. Their operations are
-   * counted, since every reader must apply each.
-   */
-  private static final int SLICE_OPS = 32;
+  /** Consecutive deltas of one writer share a signature, and compress well. */
+  private static final int SLICE_DELTAS = 32;
 
   private static final int KEYSTROKE_BYTES = 256;
   private static final int ROUND_BYTES = 512 << 10;
@@ -66,8 +63,6 @@ final class Intake implements Rounds.Source {
 
   private record Key(String conversation, WriterId writer) {}
 
-  private record Waiting(Order order, int ops) {}
-
   /** One domain's writers. Domains take turns, however many writers each has. */
   private static final class Sender {
     /** Least recently used first. */
@@ -82,7 +77,7 @@ final class Intake implements Rounds.Source {
     final String conversation;
     final WriterId writer;
     private final Sender sender;
-    private final TreeMap<Long, Waiting> waiting = new TreeMap<>();
+    private final TreeMap<Long, Order> waiting = new TreeMap<>();
     private long proposed;
     private long received;
     private long progressNanos;
@@ -142,7 +137,7 @@ final class Intake implements Rounds.Source {
       if (proof != null) {
         order.setProof(proof);
       }
-      lane.waiting.put(number, new Waiting(order.build(), delta.ops().size()));
+      lane.waiting.put(number, order.build());
       count(lane, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
       if (!bulk && delta.bytes().size() <= KEYSTROKE_BYTES) {
         // A backlog must shrink faster than its writer types, however low the pace falls.
@@ -239,22 +234,14 @@ final class Intake implements Rounds.Source {
   private void addBacklogs(List<Lane> backlogs, long budget) {
     backlogs.sort((a, b) -> Long.signum(a.dueNanos() - b.dueNanos()));
     // However many are behind, they must gain on what is being typed.
-    long left = Math.max(SLICE_OPS, 3L * backlogs.size() / 2);
+    long left = Math.max(SLICE_DELTAS, 3L * backlogs.size() / 2);
     for (Lane lane : backlogs) {
       if (left <= 0 || budget <= 0 || !bulk.hasRoom(office.rounds().gapNanos())) {
         return;
       }
-      int deltas = 0;
-      int ops = 0;
-      for (Waiting next : lane.waiting.headMap(lane.received, true).values()) {
-        if (ops >= SLICE_OPS) {
-          break;
-        }
-        deltas++;
-        ops += next.ops();
-      }
-      long added = propose(lane, deltas, budget);
-      left -= ops;
+      long before = lane.proposed;
+      long added = propose(lane, SLICE_DELTAS, budget);
+      left -= lane.proposed - before;
       budget -= added;
       bulk.spend(
           2 * added * Math.max(0, office.book(lane.conversation).members().domains().size() - 1));
@@ -315,7 +302,7 @@ final class Intake implements Rounds.Source {
   }
 
   private Order take(Lane lane) {
-    Order order = lane.waiting.pollFirstEntry().getValue().order();
+    Order order = lane.waiting.pollFirstEntry().getValue();
     count(lane, -order.getDelta().size() - DELTA_OVERHEAD_BYTES);
     return order;
   }
