@@ -103,6 +103,26 @@ class FailoverTest extends Story {
     assertThat(leader.domain().logStatus().term()).isEqualTo(term);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallDeposesALeaderUnlessItWasSaturated(boolean saturated) {
+    OpenConversation alice = startPad(BOB);
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    SimulatedNode leader = federation.domain(A).leader();
+    long term = leader.domain().logStatus().term();
+    if (saturated) {
+      leader.process().saturate();
+    }
+    longestWait(bob, alice, 200);
+
+    leader.process().pause();
+    federation.runFor(ofMillis(500));
+    leader.process().resume();
+    federation.runFor(ofSeconds(1));
+
+    assertThat(leader.domain().logStatus().term() == term).isEqualTo(saturated);
+  }
+
   @Test
   void aClientThatStopsTypingIsSoonWrittenToRarely() {
     OpenConversation pad = startPad();

@@ -8,7 +8,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Batcher;
-import org.lattice.domain.schedule.Load;
+import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
 

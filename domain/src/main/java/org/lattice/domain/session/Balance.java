@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.Burden;
 import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Load;
+import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 
 /**

@@ -22,6 +22,7 @@ public final class SimulatedProcess implements Loop {
   private long wallOffsetMillis;
   private boolean alive = true;
   private boolean paused;
+  private long busyFromNanos = Long.MAX_VALUE;
 
   SimulatedProcess(Scheduler scheduler, String name, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -38,6 +39,16 @@ public final class SimulatedProcess implements Loop {
   @Override
   public long wallMillis() {
     return START_WALL_MILLIS + scheduler.nanos() / 1_000_000 + wallOffsetMillis;
+  }
+
+  @Override
+  public long busyNanos() {
+    return Math.max(0, scheduler.nanos() - busyFromNanos);
+  }
+
+  /** From now on it seems never to be idle, though its work still takes no time. */
+  public void saturate() {
+    busyFromNanos = Math.min(busyFromNanos, scheduler.nanos());
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.TreeMap;
+import org.lattice.platform.Load;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.scope.Alarm;
 
@@ -12,6 +13,9 @@ import org.lattice.replication.scope.Alarm;
 final class Leadership {
   /** The most that may wait to be committed, applied or written to this node's disk. */
   private static final long MAX_BACKLOG_BYTES = 32 << 20;
+
+  /** A leader that is this busy will stall, and so would any that replaced it. */
+  private static final double STRAINED_SHARE = 0.85;
 
   private final Parts parts;
   private final DiskLog log;
@@ -21,7 +25,8 @@ final class Leadership {
   private final Alarm heartbeat;
   private final Runnable unfit;
   private final Runnable unanswered;
-  private final long startNanos;
+  private final Load load;
+  private long steadyFromNanos;
   private long proposedNanos;
   private long frozenNanos;
   private boolean brisk;
@@ -34,8 +39,9 @@ final class Leadership {
     this.parts = parts;
     this.unfit = unfit;
     this.unanswered = unanswered;
-    startNanos = parts.scope().nanos();
-    proposedNanos = startNanos;
+    load = parts.scope().newLoad();
+    proposedNanos = parts.scope().nanos();
+    steadyFromNanos = proposedNanos + Timing.WARM_UP;
     log = parts.log();
     term = parts.core().term();
     openingIndex = log.last();
@@ -91,7 +97,7 @@ final class Leadership {
   }
 
   boolean isWarm() {
-    return parts.scope().nanos() - startNanos >= Timing.WARM_UP;
+    return parts.scope().nanos() - steadyFromNanos >= 0;
   }
 
   boolean isBrisk() {
@@ -126,6 +132,10 @@ final class Leadership {
   }
 
   private void tick() {
+    long strainEndNanos = parts.scope().nanos() + Timing.STRAIN;
+    if (load.share() > STRAINED_SHARE && strainEndNanos - steadyFromNanos > 0) {
+      steadyFromNanos = strainEndNanos;
+    }
     long committed = parts.core().commitIndex();
     // Time for which this node was frozen itself says nothing about its followers.
     long silent = silentNanos();

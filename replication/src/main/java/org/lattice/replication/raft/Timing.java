@@ -22,6 +22,9 @@ final class Timing {
   /** For how long a new leader gets all of that. */
   static final long WARM_UP = MILLISECONDS.toNanos(25_000);
 
+  /** The same, after a leader has had no idle time. */
+  static final long STRAIN = MILLISECONDS.toNanos(10_000);
+
   /** The head start of one follower over the other, which avoids split votes. */
   static final long STAGGER = MILLISECONDS.toNanos(100);
 

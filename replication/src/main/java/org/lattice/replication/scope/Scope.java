@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Storage;
@@ -55,6 +56,10 @@ public final class Scope {
 
   public Storage storage() {
     return world.storage;
+  }
+
+  public Load newLoad() {
+    return new Load(world.loop);
   }
 
   public long nanos() {

@@ -1,13 +1,11 @@
-package org.lattice.domain.schedule;
+package org.lattice.platform;
 
-import static org.lattice.domain.schedule.Nanos.MILLI;
-
-import org.lattice.platform.Loop;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** How busy the loop has been in about the last half second. It needs no timer. */
 public final class Load {
-  private static final long SAMPLE_NANOS = 100 * MILLI;
-  private static final long MEMORY_NANOS = 400 * MILLI;
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MEMORY_NANOS = MILLISECONDS.toNanos(400);
 
   private final Loop loop;
   private long sampledNanos;
