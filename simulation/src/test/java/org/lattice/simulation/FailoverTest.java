@@ -123,6 +123,25 @@ class FailoverTest extends Story {
     assertThat(leader.domain().logStatus().term() == term).isEqualTo(saturated);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdleReaderLeavesANodeThatIsCutOffBeforeItStopsServing(boolean leads) {
+    OpenConversation pad = startPad(BOB);
+    Wire wire = new Wire(BOB);
+    int leader = federation.domain(B).leader().number();
+    int node = leads ? leader : (leader + 1) % SimulatedDomain.NODES;
+    OpenConversation idle = federation.user(BOB, node, wire).open(PAD);
+    federation.runFor(ofSeconds(60));
+
+    federation.domain(B).network().isolate(node);
+    federation.runFor(ofMillis(1250));
+    type(pad, "a");
+    awaitText(idle, ">a", ofMillis(200));
+
+    assertThat(wire.disconnections).containsExactly("the node was overdue");
+    federation.domain(B).network().heal();
+  }
+
   @Test
   void aClientThatStopsTypingIsSoonWrittenToRarely() {
     OpenConversation pad = startPad();

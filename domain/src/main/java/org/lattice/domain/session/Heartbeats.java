@@ -29,6 +29,8 @@ final class Heartbeats {
   private static final int WRITES_PER_TURN = 64;
   private static final long LATENESS_MEMORY_NANOS = 5 * SECOND;
   private static final long WARNING_GAP_NANOS = 10 * SECOND;
+  private static final long IDLE_WARNING_NANOS = 300 * MILLI;
+  private static final long PERSISTENT_GAP_NANOS = 250 * MILLI;
   private static final ByteString OVERDUE =
       ServerFrame.newBuilder().setNextMs(1).build().toByteString();
 
@@ -46,6 +48,8 @@ final class Heartbeats {
 
   private long latenessSeenNanos;
   private long warnedNanos;
+  private long alarmedNanos;
+  private boolean idleUnwarned;
 
   /** The sessions that have one gap between frames, longest without a frame first. */
   static final class Pulse {
@@ -101,15 +105,28 @@ final class Heartbeats {
     }
   }
 
-  /** Makes their next frame overdue at once, so they leave if another node answers first. */
-  void warnTheActive() {
+  /**
+   * Makes clients' next frame overdue at once, so they leave if another node answers first. The
+   * idle are many, and are told only if the calls keep coming.
+   */
+  void warn() {
     long now = loop.nanos();
+    boolean persists = now - alarmedNanos < PERSISTENT_GAP_NANOS;
+    alarmedNanos = now;
     if (now - warnedNanos >= WARNING_GAP_NANOS) {
       warnedNanos = now;
-      for (Pulse pulse : pulses.subList(0, pulses.size() - 1)) {
-        pulse.sessions.forEach(session -> session.flush(OVERDUE));
-      }
+      idleUnwarned = true;
+      pulses.subList(0, pulses.size() - 1).forEach(Heartbeats::warn);
+    } else if (!persists) {
+      idleUnwarned = false;
+    } else if (idleUnwarned && now - warnedNanos >= IDLE_WARNING_NANOS) {
+      idleUnwarned = false;
+      warn(pulses.getLast());
     }
+  }
+
+  private static void warn(Pulse pulse) {
+    pulse.sessions.forEach(session -> session.flush(OVERDUE));
   }
 
   private void write(Session session, Pulse pulse, long now) {

@@ -76,9 +76,9 @@ public final class Sessions implements Ledger.Listener {
     }
   }
 
-  /** The node may soon stop serving. Those who would notice should look for another now. */
+  /** The node may soon stop serving. Its clients should look for another now. */
   public void seemsCutOff() {
-    heartbeats.warnTheActive();
+    heartbeats.warn();
   }
 
   public int count() {
