@@ -27,6 +27,10 @@ Both now time the last 100 ms of a wait apart.
 The risk is a leader that is only slow. On cores shared about twice over, stale-400k.json changed every domain's leader once or twice. So we logged each silence that
 would have started a campaign, at a load average of 45: one in stale.json, by 6 ms, and none in stale-400k.json.
 
+Separate machines showed more. A domain at 18,800 edits/s changed its leader 25 times, and the 200 domains about 60 times in their set-up. Deposing a leader
+that is short of time only gives the same work to a colder one, so a leader whose loop has been over 85% busy now asks for the full 0.75 s. Those two runs were not repeated. In
+twelve runs of stale.json on eight-core machines, two still had an election that no fault caused.
+
 Shenandoah's heap can have huge pages, and its kills took 160-180 ms, against 240-300 for ZGC in the same run. It used the same CPU, or 8%
 more in its generational mode, and its p99 after a kill was no lower (277-354 ms against 239-325), so ZGC stays. The same run showed huge pages
 for compiled code alone to save 4% of the CPU, and that was kept.

@@ -95,4 +95,16 @@ at this rate were not tried.
 | The load tool's lag at p99, ms | 6, 9 | 56, 42 |
 
 This is a regression, and is not fixed. One run with the pacing and the throttle alone had 253 ms. One with the pacing alone had 246, while a build shared its
-cores. The suspect: a backlog is paced in bytes and sliced in deltas, and gathered deltas bring more edits for each. Slices should count operations.
+cores. The suspect: a backlog is paced in bytes and sliced in deltas, and gathered deltas bring more edits for each.
+
+So 2fd4867 counted slices in operations. On nine separate eight-core machines, three seeds each:
+
+| | Caught up, s | Worst live or bystander p99, ms | The load tool's lag at p99, ms |
+|---|---|---|---|
+| 0.1.0 | 5.9, 8.3, 4.8 | 700, 781, 466 | 224, 226, 222 |
+| Slices in deltas (100be4a) | 5.6, 4.0, 3.7 | 634, 689, 742 | 196, 181, 267 |
+| Slices in operations | 5.7, 4.5, 4.9 | 1,126, 905, 1,116 | 403, 286, 330 |
+
+A wrong guess, and it was taken out. The live p99 follows the load tool's lag. Its profile is two thirds the 20 returning clients, parsing and applying
+some 50,000 changes each: 5 CPU-seconds, on threads that they share with the live clients. A quicker catch-up would pack that work closer together. Giving a
+live viewer that falls far behind a [leap](leaps.md) would remove it, but the load tool's audit needs every version.

@@ -56,6 +56,11 @@ Both followers now check the signatures that a leader with readers used to check
 
 A client that moves sees nothing for one round trip to its server.
 
+## When the leader has not lost them yet
+
+Moving takes time, and a busy sibling takes few. With two benchmarks and a build on the same machine, a leader of 30 s still had 2,300 clients when faults.json cut it off. Its
+idle readers left only at its Goodbye, 1.5 s later, and the last waited 5.2 s, over the limit of 5. A node that stays cut off now warns the idle too, 0.3 s after the active.
+
 ## A wrong start
 
 The first version sent 250 clients a second from each sibling to a node the moment it served again. It was still
