@@ -228,7 +228,6 @@ public final class Client {
 
   void receive(ServerMessage message) throws ProtocolViolation {
     switch (message.getKindCase()) {
-      case UPDATE -> route(message.getUpdate().getConversation(), message);
       case LEAP -> route(message.getLeap().getConversation(), message);
       case SNAPSHOT -> route(message.getSnapshot().getConversation(), message);
       case RESUMED -> route(message.getResumed().getConversation(), message);
@@ -242,6 +241,14 @@ public final class Client {
       case INBOX_CHANGED -> listener.inboxChanged(message.getInboxChanged());
       // The first two are the connection's. The last is something that a newer server added.
       case WELCOME, GOODBYE, KIND_NOT_SET -> {}
+      case UPDATE -> throw new IllegalArgumentException("an update must be read as an Update");
+    }
+  }
+
+  void receive(Update update) throws ProtocolViolation {
+    OpenConversation conversation = conversations.get(update.conversation());
+    if (conversation != null) {
+      conversation.receive(update);
     }
   }
 

@@ -7,7 +7,11 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** Hears about a client's connection, on its loop. */
 public interface ClientListener {
-  ClientListener NONE = new ClientListener() {};
+  ClientListener NONE =
+      new ClientListener() {
+        @Override
+        public void received(Update update) {}
+      };
 
   /** A node has accepted the token. */
   default void connected(URI node) {}
@@ -29,4 +33,12 @@ public interface ClientListener {
 
   /** For recording: every message, just after the client has applied or rejected it. */
   default void received(ServerMessage message) {}
+
+  /**
+   * The same for an update. Turning it into a message costs about as much as applying it, so a
+   * listener of busy conversations should override this.
+   */
+  default void received(Update update) {
+    received(update.toMessage());
+  }
 }

@@ -3,15 +3,15 @@ package org.lattice.client;
 import static org.lattice.client.Vigil.LAST_CHANCE_NANOS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.MalformedException;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
-import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Welcome;
 
@@ -38,6 +38,8 @@ final class Connection {
 
   /** A node that welcomes clients and drops them at once must not make them spin. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final String BROKE_PROTOCOL = "the node broke the protocol: ";
 
   private final Client client;
   private final Loop loop;
@@ -289,23 +291,49 @@ final class Connection {
         return;
       }
       progressed();
-      ServerFrame received;
+      Frame received;
       try {
-        received = ServerFrame.parseFrom(bytes);
-      } catch (InvalidProtocolBufferException e) {
+        received = Frame.parse(bytes);
+      } catch (IOException e) {
         fail("the node sent a malformed frame");
         return;
+      } catch (MalformedException e) {
+        fail(BROKE_PROTOCOL + e.getMessage());
+        return;
       }
-      vigil.promised(received.getNextMs());
-      for (int i = 0; i < received.getMessagesCount() && attempt == this; i++) {
-        receive(received.getMessages(i));
+      vigil.promised(received.nextMillis());
+      for (int i = 0; i < received.parts().size() && attempt == this; i++) {
+        switch (received.parts().get(i)) {
+          case Frame.Versions versions -> receive(versions.update());
+          case Frame.Other other -> receive(other.message());
+        }
       }
       if (attempt == this && welcomed) {
         keepVigil();
-        if (!received.getMoveTo().isEmpty()) {
-          moveTo(received.getMoveTo());
+        if (!received.moveTo().isEmpty()) {
+          moveTo(received.moveTo());
         }
       }
+    }
+
+    private void receive(Update update) {
+      String violation = null;
+      try {
+        client.receive(update);
+      } catch (ProtocolViolation e) {
+        violation = e.getMessage();
+      }
+      listener.received(update);
+      if (goesOn(violation)) {
+        activeAt = loop.nanos();
+      }
+    }
+
+    private boolean goesOn(@Nullable String violation) {
+      if (attempt == this && violation != null) {
+        fail(BROKE_PROTOCOL + violation);
+      }
+      return attempt == this;
     }
 
     private void receive(ServerMessage message) {
@@ -313,17 +341,13 @@ final class Connection {
       try {
         client.receive(message);
       } catch (ProtocolViolation e) {
-        violation = "the node broke the protocol: " + e.getMessage();
+        violation = e.getMessage();
       }
       listener.received(message);
-      if (attempt != this) {
+      if (!goesOn(violation)) {
         return;
       }
-      if (violation != null) {
-        fail(violation);
-      } else if (message.hasUpdate()) {
-        activeAt = loop.nanos();
-      } else if (message.hasWelcome()) {
+      if (message.hasWelcome()) {
         welcome(message.getWelcome());
       } else if (message.hasGoodbye()) {
         goodbye(message.getGoodbye());

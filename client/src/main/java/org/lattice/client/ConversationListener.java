@@ -1,6 +1,6 @@
 package org.lattice.client;
 
-import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.document.Change;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Status;
 

@@ -3,17 +3,15 @@ package org.lattice.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Change;
 import org.lattice.document.Conversation;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Op;
-import org.lattice.document.Ops;
 import org.lattice.document.WriterId;
-import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Leap;
@@ -21,7 +19,6 @@ import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Snapshot;
 import org.lattice.protocol.proto.ClientProto.Status;
-import org.lattice.protocol.proto.ClientProto.Update;
 
 /**
  * A conversation that a client has open: its document, kept up to date, and one writer. It is
@@ -206,8 +203,6 @@ public final class OpenConversation {
       setStatus(message.getStatus());
     } else if (message.hasResumed()) {
       subscribed = isEditable() && message.getResumed().getVersion() == version;
-    } else if (subscribed && message.hasUpdate()) {
-      apply(message.getUpdate());
     } else if (subscribed && message.hasLeap()) {
       leap(message.getLeap());
     } else if (subscribed && message.hasCursors()) {
@@ -242,18 +237,22 @@ public final class OpenConversation {
     listener.loaded(this);
   }
 
-  private void apply(Update update) throws ProtocolViolation {
-    List<List<Op>> changes = decode(update);
+  void receive(Update update) throws ProtocolViolation {
+    if (!subscribed) {
+      return;
+    }
+    List<Change> changes = update.changes();
+    check(changes, update.version());
     LocalConversation target = document();
     WriterId own = writer.id();
     List<Op> unsent = writer.draft().movable(version);
     try {
       for (int i = 0; i < changes.size(); i++) {
-        Change change = update.getChanges(i);
-        if (isBy(own, change)) {
-          target.confirmOwn(change.getTimeMs(), writer.draft().confirm(change.getNumber()));
+        Change change = changes.get(i);
+        if (change.isBy(own)) {
+          target.confirmOwn(change.timeMillis(), writer.draft().confirm(change.number()));
         } else {
-          target.applyRemote(change.getAuthor(), change.getTimeMs(), changes.get(i), unsent);
+          target.applyRemote(change.author(), change.timeMillis(), change.ops(), unsent);
         }
       }
     } catch (IllegalArgumentException e) {
@@ -261,13 +260,13 @@ public final class OpenConversation {
       return;
     }
     long before = version;
-    version = update.getVersion();
-    hash = update.getHash();
+    version = update.version();
+    hash = update.hash();
     writer.draft().move(unsent, version, hash);
     // Only now may listeners run: an edit needs a base hash, which only an update's end has.
     for (int i = 0; i < changes.size(); i++) {
-      if (!isBy(own, update.getChanges(i))) {
-        listener.changed(before + i + 1, update.getChanges(i));
+      if (!changes.get(i).isBy(own)) {
+        listener.changed(before + i + 1, changes.get(i));
       }
     }
     listener.updated(this);
@@ -300,36 +299,21 @@ public final class OpenConversation {
   }
 
   /** Checks all that can be checked before the document changes. */
-  private List<List<Op>> decode(Update update) throws ProtocolViolation {
-    int count = update.getChangesCount();
-    if (update.getVersion() - count != version) {
+  private void check(List<Change> changes, long endVersion) throws ProtocolViolation {
+    if (endVersion - changes.size() != version) {
       throw new ProtocolViolation(
           "%s is at version %d, but the update starts from %d"
-              .formatted(id, version, update.getVersion() - count));
+              .formatted(id, version, endVersion - changes.size()));
     }
-    List<List<Op>> changes = new ArrayList<>(count);
     long number = writer.draft().confirmedNumber();
-    for (int i = 0; i < count; i++) {
-      Change change = update.getChanges(i);
-      if (isBy(writer.id(), change)) {
-        if (change.getNumber() != ++number || number > writer.draft().sealedNumber()) {
-          throw new ProtocolViolation(
-              "%s holds our delta %d out of turn".formatted(id, change.getNumber()));
-        }
-        changes.add(List.of()); // The document has them already.
-        continue;
-      }
-      try {
-        changes.add(Ops.decodeAll(change.getOpsList()));
-      } catch (MalformedException e) {
-        throw new ProtocolViolation(id + ": " + e.getMessage());
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      if (change.isBy(writer.id())
+          && (change.number() != ++number || number > writer.draft().sealedNumber())) {
+        throw new ProtocolViolation(
+            "%s holds our delta %d out of turn".formatted(id, change.number()));
       }
     }
-    return changes;
-  }
-
-  private static boolean isBy(WriterId writer, Change change) {
-    return change.getWriter() == writer.id() && change.getAuthor().equals(writer.author());
   }
 
   /** Every subscription starts live, and the server speaks only when that changes. */

@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.lattice.document.Change;
 import org.lattice.document.Delta;
 import org.lattice.document.Role;
 import org.lattice.platform.Loop;
 import org.lattice.platform.simulated.Scheduler;
-import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
@@ -145,7 +145,7 @@ final class World {
 
     @Override
     public void changed(long version, Change change) {
-      events.add(change.getAuthor() + " " + change.getNumber() + " at " + version);
+      events.add(change.author() + " " + change.number() + " at " + version);
       onChange.run();
     }
 

@@ -11,6 +11,11 @@ final class Branch extends Node {
 
   private static final int TOTALS_PER_CHILD = 3;
 
+  static {
+    // Loaded at a first backlog, it would make the JIT drop all the code that applies edits.
+    var _ = new RecentInserts(0);
+  }
+
   private Node[] children;
   private int[] totals;
   private Object identity = new Object();

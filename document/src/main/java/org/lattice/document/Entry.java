@@ -13,8 +13,6 @@ import org.lattice.document.proto.DocumentProto;
 
 /** One version of a history: a delta as submitted, what it became, and when. Immutable. */
 public final class Entry {
-  private static final int CHANGE_TIME_FIELD = 4;
-  private static final int CHANGE_OPS_FIELD = 5;
 
   private final Delta delta;
   private final List<Op> ops;
@@ -123,7 +121,7 @@ public final class Entry {
   public void writeChange(CodedOutputStream out) throws IOException {
     out.writeRawBytes(array, deltaStart(), delta.nameBytes());
     if (timeMillis != 0) {
-      out.writeUInt64(CHANGE_TIME_FIELD, timeMillis);
+      out.writeUInt64(Change.TIME_FIELD, timeMillis);
     }
     CanonicalReader in = new CanonicalReader(array, opsStart(), opsEnd());
     int field =
@@ -131,7 +129,7 @@ public final class Entry {
             ? DocumentProto.Entry.REBASED_FIELD_NUMBER
             : DocumentProto.Delta.OPS_FIELD_NUMBER;
     for (int length; (length = in.skip(field)) > 0; ) {
-      out.writeByteArray(CHANGE_OPS_FIELD, array, in.position() - length, length);
+      out.writeByteArray(Change.OPS_FIELD, array, in.position() - length, length);
     }
   }
 

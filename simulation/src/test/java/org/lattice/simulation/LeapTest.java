@@ -14,7 +14,7 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Anchor;
 import org.lattice.document.Attributes;
-import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.document.Change;
 import org.lattice.protocol.proto.ClientProto.Closed;
 
 /** A client that comes back after many versions. */

@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.lattice.client.ClientTransport;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.Transport;
@@ -33,8 +34,6 @@ import org.lattice.network.Transport;
 /** WebSockets on one loop, for any number of clients on that loop. An https URL means TLS. */
 public final class WebSocketTransport implements ClientTransport {
   /** The largest frame is a snapshot of the largest conversation. */
-  private static final int READ_BYTES = 16 << 10;
-
   private static final int MAX_FRAME_BYTES = 256 << 20;
 
   private static final int MAX_HTTP_BYTES = 8 << 10;
@@ -69,7 +68,7 @@ public final class WebSocketTransport implements ClientTransport {
             // A client with much to catch up on takes turns with the others on its loop.
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES).maxMessagesPerRead(1))
+                new AdaptiveRecvByteBufAllocator(64, 2048, Turns.TURN_BYTES).maxMessagesPerRead(1))
             .handler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -96,7 +95,7 @@ public final class WebSocketTransport implements ClientTransport {
         connecting.addListener(
             done -> {
               if (!done.isSuccess()) {
-                frames.end(describe(done.cause()));
+                frames.turns.ended(describe(done.cause()));
               }
             });
     return new ChannelSocket(connecting.channel());
@@ -161,10 +160,23 @@ public final class WebSocketTransport implements ClientTransport {
 
   private final class Frames extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
     private final Receiver receiver;
-    private boolean ended;
+    private final Turns turns;
+    private @Nullable Channel channel;
 
     Frames(Receiver receiver) {
       this.receiver = receiver;
+      this.turns = new Turns(loop, receiver, this::setReading);
+    }
+
+    private void setReading(boolean reading) {
+      if (channel != null && channel.isActive()) {
+        channel.config().setAutoRead(reading);
+      }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      channel = context.channel();
     }
 
     @Override
@@ -176,29 +188,19 @@ public final class WebSocketTransport implements ClientTransport {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame) {
-      if (!ended) {
-        ByteString bytes = ByteString.copyFrom(frame.content().nioBuffer());
-        loop.guard(() -> receiver.received(bytes));
-      }
+      ByteString bytes = ByteString.copyFrom(frame.content().nioBuffer());
+      loop.guard(() -> turns.received(bytes));
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      end("the connection closed");
+      turns.ended("the connection closed");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      end(describe(cause));
+      turns.ended(describe(cause));
       new ChannelSocket(context.channel()).close();
-    }
-
-    /** Through the loop's queue, because a failure can surface inside a connect or a send. */
-    void end(String reason) {
-      if (!ended) {
-        ended = true;
-        loop.execute(() -> receiver.closed(reason));
-      }
     }
   }
 }

@@ -4,14 +4,15 @@ import static org.lattice.load.audit.Observation.shorten;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.List;
+import org.lattice.client.Update;
+import org.lattice.document.Change;
 import org.lattice.document.Delta;
 import org.lattice.load.audit.Observation.Kind;
-import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.Resumed;
 import org.lattice.protocol.proto.ClientProto.Saved;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Snapshot;
-import org.lattice.protocol.proto.ClientProto.Update;
 
 /**
  * Notes what one client sends and receives in one conversation. It judges nothing and takes no
@@ -32,7 +33,6 @@ public record Witness(ObservationLog log, int conversation, int client) {
     switch (message.getKindCase()) {
       case SNAPSHOT -> received(micros, message.getSnapshot());
       case RESUMED -> received(micros, message.getResumed());
-      case UPDATE -> received(micros, message.getUpdate());
       case SAVED -> received(micros, message.getSaved());
       default -> {}
     }
@@ -49,15 +49,15 @@ public record Witness(ObservationLog log, int conversation, int client) {
     note(Kind.RESUMED, micros, resumed.getVersion(), 0, 0, 0);
   }
 
-  private void received(long micros, Update update) {
-    int count = update.getChangesCount();
-    long first = update.getVersion() - count + 1;
+  public void received(long micros, Update update) {
+    List<Change> changes = update.changes();
+    long first = update.version() - changes.size() + 1;
     long sum = 0;
-    for (int i = 0; i < count; i++) {
-      Change change = update.getChanges(i);
-      sum += Observation.fingerprint(first + i, change.getWriter(), change.getNumber());
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      sum += Observation.fingerprint(first + i, change.writer(), change.number());
     }
-    note(Kind.UPDATE, micros, update.getVersion(), count, sum, shorten(update.getHash()));
+    note(Kind.UPDATE, micros, update.version(), changes.size(), sum, shorten(update.hash()));
   }
 
   private void received(long micros, Saved saved) {

@@ -40,6 +40,9 @@ final class WorkerJvm {
         "-XX:SoftMaxHeapSize=" + touchedMib + "m",
         "-Xmx" + maxMib + "m",
         "-XX:+AlwaysPreTouch",
+        // Compile untaken branches too. A fault takes many at once, for all of a thread's clients.
+        "-XX:PerMethodTrapLimit=0",
+        "-XX:PerBytecodeTrapLimit=0",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:+PerfDisableSharedMem",

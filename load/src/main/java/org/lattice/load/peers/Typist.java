@@ -11,8 +11,10 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.client.Unsaved;
 import org.lattice.document.Anchor;
+import org.lattice.document.Change;
 import org.lattice.document.Delta;
-import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.document.Op;
+import org.lattice.document.Step;
 import org.lattice.protocol.proto.ClientProto.Closed;
 
 /** One client in one document. Each author types a character of their own, as in common.mjs. */
@@ -127,9 +129,9 @@ final class Typist {
 
     @Override
     public void changed(long version, Change change) {
-      for (int i = 0; i < change.getOpsCount(); i++) {
-        int author =
-            authorOf(change.getOps(i).getEdit().getSteps(0).getInsert().getText().charAt(0));
+      for (Op op : change.ops()) {
+        Step.Insert key = (Step.Insert) ((Op.Edit) op).steps().getFirst();
+        int author = authorOf(key.text().charAt(0));
         if (member.timed) {
           arrivals.arrived(member.doc, author, member.seen[author]);
         }

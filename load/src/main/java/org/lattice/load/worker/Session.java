@@ -11,6 +11,7 @@ import org.lattice.client.ClientListener;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.Editor;
 import org.lattice.client.OpenConversation;
+import org.lattice.client.Update;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.load.audit.Witness;
@@ -149,9 +150,19 @@ final class Session implements ClientListener {
     }
   }
 
+  @Override
+  public void received(Update update) {
+    Tap tap = taps.get(update.conversation());
+    if (tap != null && tap.answered) {
+      tap.witness.received(lane.micros(), update);
+    }
+    if (recorder != null) {
+      recorder.received(update.toMessage());
+    }
+  }
+
   private static String conversationOf(ServerMessage message) {
     return switch (message.getKindCase()) {
-      case UPDATE -> message.getUpdate().getConversation();
       case SAVED -> message.getSaved().getConversation();
       case SNAPSHOT -> message.getSnapshot().getConversation();
       case RESUMED -> message.getResumed().getConversation();

@@ -10,6 +10,7 @@ import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
+import org.lattice.document.MalformedException;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
@@ -118,13 +119,27 @@ final class FakeRun implements Servers {
       acks.forEach(event -> typist.received(event.micros(), event.message()));
       var reader = new Witness(log, 0, 1);
       reader.opening(0);
-      shown.forEach(event -> reader.received(event.micros(), event.message()));
+      for (Received event : shown) {
+        if (event.message().hasUpdate()) {
+          reader.received(event.micros(), read(event.message().getUpdate()));
+        } else {
+          reader.received(event.micros(), event.message());
+        }
+      }
       reader.ended(host.version(), readersContentHash);
       log.seal();
       return Audit.run(
           new Audit.Subject(plan, timeline, new Share(0, 1), copiesRead, converged, List.of(log)),
           this,
           null);
+    }
+  }
+
+  private static org.lattice.client.Update read(Update update) throws IOException {
+    try {
+      return org.lattice.client.Update.parse(update.toByteArray());
+    } catch (MalformedException e) {
+      throw new AssertionError(e);
     }
   }
 
