@@ -107,6 +107,14 @@ final class CanonicalReader {
     return length;
   }
 
+  /** Passes a repeated field. */
+  void skipAll(int field) {
+    while (has(field)) {
+      int length = length();
+      at += length;
+    }
+  }
+
   String text(int field) {
     int length = skip(field);
     int start = at - length;
@@ -220,7 +228,7 @@ final class CanonicalReader {
     return step;
   }
 
-  private Attributes attributes(int field) {
+  Attributes attributes(int field) {
     if (at == limit) {
       return Attributes.NONE;
     }
@@ -235,7 +243,7 @@ final class CanonicalReader {
   }
 
   /** Negative if it is too large, which no {@link Step} accepts. */
-  private int count(int field) {
+  int count(int field) {
     long count = integer(field);
     return count > Integer.MAX_VALUE ? -1 : (int) count;
   }

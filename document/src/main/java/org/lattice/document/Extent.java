@@ -1,7 +1,7 @@
 package org.lattice.document;
 
 /** A stretch of a message's items, and what is known of it without looking inside. */
-abstract sealed class Extent permits Node, PackedItems {
+abstract sealed class Extent permits Node, PackedItems, EncodedItems {
   /** Items, deleted ones included. */
   int size;
 

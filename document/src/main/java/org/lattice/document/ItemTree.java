@@ -17,7 +17,7 @@ final class ItemTree {
     RIGHT
   }
 
-  /** The root, or the packed items until something needs the tree. */
+  /** The root, or the packed or encoded items until something needs the tree. */
   private Extent top;
 
   /** The runs as they were last saved, until the items change. */
@@ -38,22 +38,6 @@ final class ItemTree {
   ItemTree(Extent top, long attributeWeight) {
     this.top = top;
     this.attributeWeight = attributeWeight;
-  }
-
-  /** Fills one leaf after another, which is much quicker than inserting. */
-  static ItemTree of(List<Insertion> pieces) {
-    List<Leaf> leaves = new ArrayList<>(List.of(new Leaf()));
-    long attributeWeight = 0;
-    for (Insertion piece : pieces) {
-      attributeWeight += (long) piece.remaining() * piece.attributes.weight();
-      while (piece.remaining() > 0) {
-        if (leaves.getLast().isFull()) {
-          leaves.add(new Leaf());
-        }
-        leaves.getLast().insert(leaves.getLast().size, piece);
-      }
-    }
-    return new ItemTree(Branch.above(leaves), attributeWeight);
   }
 
   /** Only for reading, from what {@link #freeze} gave. */
@@ -80,10 +64,20 @@ final class ItemTree {
     return top;
   }
 
+  /** Without unpacking anything. */
+  Extent top() {
+    return top;
+  }
+
   private Node root() {
+    if (top instanceof Node node) {
+      return node;
+    }
     if (top instanceof PackedItems packed) {
       savedRuns = packed.runs;
       top = packed.unpack();
+    } else {
+      top = ((EncodedItems) top).unpack();
     }
     return (Node) top;
   }

@@ -51,14 +51,19 @@ public final class LocalConversation extends Document {
     return new LocalConversation(author);
   }
 
-  /** Starts from a snapshot's {@link #content}. */
+  /** Starts from a snapshot's {@link #content}, all of which is checked now. */
   public static LocalConversation load(String author, ByteString content)
       throws MalformedException {
     LocalConversation local = new LocalConversation(author);
+    CanonicalReader in = new CanonicalReader(content.toByteArray());
     try {
-      DocumentProto.Content in = DocumentProto.Content.parseFrom(content);
-      local.loadSettings(in);
-      in.getMessagesList().forEach(local::loadMessage);
+      in.skipAll(DocumentProto.Content.PARTICIPANTS_FIELD_NUMBER);
+      in.skipAll(DocumentProto.Content.ATTRIBUTES_FIELD_NUMBER);
+      local.loadSettings(DocumentProto.Content.parseFrom(content.substring(0, in.position())));
+      while (in.has(DocumentProto.Content.MESSAGES_FIELD_NUMBER)) {
+        local.loadMessage(in);
+      }
+      in.leave(in.limit());
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new MalformedException("content", e);
     }
@@ -73,21 +78,18 @@ public final class LocalConversation extends Document {
     savedAttributes = Ops.attributes(in.getAttributesList());
   }
 
-  private void loadMessage(DocumentProto.Message in) {
-    checkArgument(find(in.getId()) == null, "message %s appears twice", in.getId());
-    List<Insertion> pieces = new ArrayList<>();
-    long items = 0;
-    for (DocumentProto.Run run : in.getRunsList()) {
-      items += Integer.toUnsignedLong(run.getDeleted());
-      checkArgument(items <= Limits.MESSAGE_ITEMS, "a message has too many items");
-      pieces.add(Insertion.ofDeleted(run.getDeleted(), remote));
-      pieces.add(new Insertion(run.getText(), Ops.attributes(run.getAttributesList()), remote));
-      items += pieces.getLast().remaining();
-    }
+  private void loadMessage(CanonicalReader in) {
+    int outer = in.enter();
     MessageInfo info =
         new MessageInfo(
-            in.getId(), in.getParent(), in.getAuthor(), in.getTimeMs(), in.getDeleted());
-    place(savedMessages++, new Message(info, ItemTree.of(pieces)));
+            in.integer(DocumentProto.Message.ID_FIELD_NUMBER),
+            in.integer(DocumentProto.Message.PARENT_FIELD_NUMBER),
+            in.text(DocumentProto.Message.AUTHOR_FIELD_NUMBER),
+            in.integer(DocumentProto.Message.TIME_MS_FIELD_NUMBER),
+            in.integer(DocumentProto.Message.DELETED_FIELD_NUMBER) != 0);
+    checkArgument(find(info.id()) == null, "message %s appears twice", info.id());
+    place(savedMessages++, new Message(info, EncodedItems.read(in)));
+    in.leave(outer);
   }
 
   public Op.Edit insert(long message, int position, String text) {

@@ -16,6 +16,7 @@ import org.lattice.client.Credentials;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.net.WebSocketTransport;
 import org.lattice.document.Delta;
+import org.lattice.document.Document;
 import org.lattice.document.Role;
 import org.lattice.load.plan.Actions;
 import org.lattice.load.plan.Characters;
@@ -54,7 +55,7 @@ final class ColdOpenBenchmark {
         Thread.sleep(REST_MILLIS);
         for (LocalDomain domain : federation.domains()) {
           System.out.printf(
-              "%s: cold %s ms, again %s ms%n",
+              "%s, ms until loaded/read: cold %s, again %s%n",
               domain.name(), benchmark.openOnEach(domain), benchmark.openOnEach(domain));
         }
       }
@@ -62,13 +63,16 @@ final class ColdOpenBenchmark {
     benchmark.loop.close();
   }
 
-  /** Through all three nodes at once, from connecting until the document is loaded. */
-  private List<Long> openOnEach(LocalDomain domain) {
+  /**
+   * Through all three nodes at once: from connecting until the document is loaded, and that plus
+   * the time to read all its text. The three share a thread, so they read once all have loaded.
+   */
+  private List<String> openOnEach(LocalDomain domain) {
     long start = System.nanoTime();
-    List<CompletableFuture<Long>> opens = new ArrayList<>();
+    List<CompletableFuture<Loaded>> opens = new ArrayList<>();
     for (URI node : domain.urls()) {
-      var millis = new CompletableFuture<Long>();
-      opens.add(millis);
+      var loaded = new CompletableFuture<Loaded>();
+      opens.add(loaded);
       loop.execute(
           () -> {
             Client client = connect(domain, node);
@@ -77,13 +81,22 @@ final class ColdOpenBenchmark {
                 new ConversationListener() {
                   @Override
                   public void loaded(OpenConversation conversation) {
-                    millis.complete((System.nanoTime() - start) / 1_000_000);
+                    loaded.complete(new Loaded(conversation.document(), System.nanoTime() - start));
                     loop.execute(client::disconnect);
                   }
                 });
           });
     }
-    return opens.stream().map(CompletableFuture::join).toList();
+    List<Loaded> all = opens.stream().map(CompletableFuture::join).toList();
+    return loop.call(() -> all.stream().map(Loaded::read).toList());
+  }
+
+  private record Loaded(Document document, long nanos) {
+    String read() {
+      long start = System.nanoTime();
+      document.messages().forEach(message -> document.text(message.id()));
+      return nanos / 1_000_000 + "/" + (nanos + System.nanoTime() - start) / 1_000_000;
+    }
   }
 
   private void fill(LocalFederation federation) throws Exception {
