@@ -61,15 +61,15 @@ public final class Conversation extends Document {
 
   /** Everything, stamps included. Unlike {@link #content}, it may differ between servers. */
   public ByteString save() {
-    return SavedForm.write(this, false);
+    return startSave(false).encode();
   }
 
   /**
-   * As {@link #save}, for when the typing has stopped. It takes about twice as long, and {@link
-   * #content} then needs to unpack nothing, here or after a load.
+   * As {@link #save}, in parts. {@code forReaders} is for when the typing has stopped: it takes
+   * about twice as long, and {@link #content} then needs to unpack nothing, here or after a load.
    */
-  public ByteString saveForReaders() {
-    return SavedForm.write(this, true);
+  public Save startSave(boolean forReaders) {
+    return new Save(this, forReaders);
   }
 
   public FrozenConversation freeze() {

@@ -69,6 +69,21 @@ final class ItemTree {
     return top;
   }
 
+  /** A copy to pack, of what {@link #freeze} has just given. */
+  ItemTree frozenAt(Extent root) {
+    ItemTree copy = new ItemTree(root, attributeWeight);
+    copy.savedRuns = savedRuns;
+    return copy;
+  }
+
+  /** Takes over what such a copy has encoded, unless the items have changed since. */
+  void adopt(Extent frozenRoot, ItemTree copy) {
+    if (top == frozenRoot) {
+      top = copy.top;
+      savedRuns = copy.savedRuns;
+    }
+  }
+
   private Node root() {
     if (top instanceof Node node) {
       return node;

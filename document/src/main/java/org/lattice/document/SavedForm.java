@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 
@@ -17,40 +18,45 @@ import java.util.zip.CRC32C;
 final class SavedForm {
   private static final int FORMAT = 3;
 
-  /** A smaller conversation is quick to encode in any case, so it keeps no runs and never rests. */
-  private static final int LARGE_ITEMS = 32_768;
-
-  /** A message is at rest once this many versions have passed without an insert in it. */
-  private static final int RESTING_VERSIONS = 4096;
-
   private SavedForm() {}
 
-  static ByteString write(Conversation conversation, boolean allRuns) {
+  private interface Writing {
+    void writeTo(CodedOutputStream out) throws IOException;
+  }
+
+  /** All that comes before the messages. */
+  static ByteString header(Conversation conversation) {
+    return bytesOf(
+        out -> {
+          out.writeUInt32NoTag(FORMAT);
+          out.writeStringNoTag(conversation.id());
+          out.writeUInt64NoTag(conversation.version());
+          out.writeBytesNoTag(conversation.hash());
+          out.writeUInt64NoTag(conversation.timeMillis());
+          new AttributeTable().write(out, conversation.attributes);
+          writeParticipants(out, conversation.participants());
+          writeWriters(out, conversation.writers.all());
+        });
+  }
+
+  static ByteString write(ByteString header, List<Save.Part> messages) {
+    ByteString body =
+        bytesOf(
+            out -> {
+              out.writeRawBytes(header);
+              out.writeUInt32NoTag(messages.size());
+              for (Save.Part message : messages) {
+                writeMessage(out, message);
+              }
+            });
+    return body.concat(bytesOf(out -> out.writeFixed32NoTag(checksum(body))));
+  }
+
+  private static ByteString bytesOf(Writing writing) {
     ByteString.Output bytes = ByteString.newOutput();
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
-    AttributeTable table = new AttributeTable();
     try {
-      out.writeUInt32NoTag(FORMAT);
-      out.writeStringNoTag(conversation.id());
-      out.writeUInt64NoTag(conversation.version());
-      out.writeBytesNoTag(conversation.hash());
-      out.writeUInt64NoTag(conversation.timeMillis());
-      table.write(out, conversation.attributes);
-      writeParticipants(out, conversation.participants());
-      writeWriters(out, conversation.writers.all());
-      out.writeUInt32NoTag(conversation.messageCount());
-      boolean large = conversation.totals.items() >= LARGE_ITEMS;
-      for (Message message : conversation.inOrder()) {
-        long age = conversation.version() - message.items.newest();
-        boolean atRest = large && age >= RESTING_VERSIONS;
-        PackedItems items = message.items.pack(atRest || (large && allRuns));
-        if (atRest) {
-          message.items.rest(items);
-        }
-        writeMessage(out, message, items);
-      }
-      out.flush();
-      out.writeFixed32NoTag(checksum(bytes.toByteString()));
+      writing.writeTo(out);
       out.flush();
     } catch (IOException e) {
       throw new UncheckedIOException("writing to memory failed", e);
@@ -139,15 +145,14 @@ final class SavedForm {
     }
   }
 
-  private static void writeMessage(CodedOutputStream out, Message message, PackedItems items)
-      throws IOException {
+  private static void writeMessage(CodedOutputStream out, Save.Part message) throws IOException {
     out.writeUInt64NoTag(message.info.id());
     out.writeUInt64NoTag(message.info.parent());
     out.writeStringNoTag(message.info.author());
     out.writeUInt64NoTag(message.info.timeMillis());
     out.writeBoolNoTag(message.info.deleted());
     out.writeUInt32NoTag(message.depth);
-    items.writeTo(out);
+    message.pack().writeTo(out);
     out.writeUInt64NoTag(message.items.attributeWeight());
   }
 

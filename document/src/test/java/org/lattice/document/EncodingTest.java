@@ -244,7 +244,7 @@ final class EncodingTest {
         busy.send(busy.local.insert(2, i, "k"));
         busy.sync();
       }
-      var _ = host.conversation.save();
+      var _ = save(host, false);
       if (round % 2 == 1) {
         host.restart();
       }
@@ -263,16 +263,45 @@ final class EncodingTest {
   }
 
   @Test
+  void aSaveHoldsTheVersionAtWhichItStarted() throws Exception {
+    Host host = randomHistory();
+    RandomEdits edits = new RandomEdits(new Random(7), 10);
+    Editor editor = host.open(ALICE);
+    editor.send(editor.local.addMessage(2, 0), editor.local.insert(2, 0, "x".repeat(40_000)));
+    editor.sync();
+    for (int round = 0; round < 200; round++) {
+      ByteString content = host.conversation.content();
+      long version = host.conversation.version();
+      Save save = host.conversation.startSave(round % 2 == 0);
+      editor.send(edits.act(editor.local));
+      editor.sync();
+      Conversation loaded = Conversation.load(save.encode());
+      editor.send(edits.act(editor.local));
+      editor.sync();
+      save.finish();
+      assertThat(loaded.version()).isEqualTo(version);
+      assertThat(loaded.content()).isEqualTo(content);
+      assertThat(host.conversation.content()).isEqualTo(editor.local.content());
+    }
+  }
+
+  private static ByteString save(Host host, boolean forReaders) {
+    Save save = host.conversation.startSave(forReaders);
+    ByteString saved = save.encode();
+    save.finish();
+    return saved;
+  }
+
+  @Test
   void runsThatWereSavedForReadersGiveWayToTheNextEdit() throws Exception {
     Host host = randomHistory();
     RandomEdits edits = new RandomEdits(new Random(6), 10);
     Editor editor = host.open(ALICE);
     editor.send(editor.local.addMessage(2, 0), editor.local.insert(2, 0, "x".repeat(40_000)));
     editor.sync();
-    assertThat(host.conversation.saveForReaders().size())
-        .isGreaterThan(host.conversation.save().size() + 40_000);
+    assertThat(save(host, true).size()).isGreaterThan(host.conversation.save().size() + 40_000);
     for (int round = 0; round < 200; round++) {
-      ByteString saved = host.conversation.saveForReaders();
+      ByteString saved = save(host, true);
       assertThat(Conversation.load(saved).content()).isEqualTo(editor.local.content());
       if (round % 2 == 1) {
         host.conversation = Conversation.load(saved);

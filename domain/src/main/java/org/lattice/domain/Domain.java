@@ -15,6 +15,7 @@ import org.lattice.platform.Loop;
 import org.lattice.platform.RelayPort;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Store;
+import org.lattice.platform.Worker;
 import org.lattice.replication.ReplicatedLog;
 import org.lattice.trust.Keyring;
 
@@ -31,16 +32,20 @@ public final class Domain {
   private final Parts parts;
   private @Nullable Live live;
 
-  /** {@code siblings} is a channel apart from the log's. */
+  /**
+   * {@code aside} is for computing that nobody waits for. {@code siblings} is a channel apart from
+   * the log's.
+   */
   public record Parts(
       Loop loop,
+      Worker aside,
       Store store,
       ReplicatedLog log,
       Siblings siblings,
       RelayPort relay,
       Keyring keyring) {
     Parts on(Loop other) {
-      return new Parts(other, store, log, siblings, relay, keyring);
+      return new Parts(other, aside, store, log, siblings, relay, keyring);
     }
   }
 

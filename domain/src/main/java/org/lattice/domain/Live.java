@@ -40,7 +40,9 @@ public final class Live {
 
   Live(Settings settings, Domain.Parts parts) {
     scope = new Scope(parts.loop());
-    ledger = new Ledger(settings, scope, parts.store(), parts.keyring(), parts.log()::settled);
+    ledger =
+        new Ledger(
+            settings, scope, parts.aside(), parts.store(), parts.keyring(), parts.log()::settled);
     leadership = new Leadership(settings, parts.on(scope), ledger);
     views = new Views(scope, ledger, leadership, parts.log());
     inboxes = new Inboxes(scope, views.chores(), ledger, leadership::send);

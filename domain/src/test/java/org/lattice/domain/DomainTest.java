@@ -27,7 +27,9 @@ class DomainTest {
     var process = scheduler.newProcess("node");
     var siblings = new SimulatedNetwork(scheduler, 1).attach(0, 0, process);
     var keyring = new TestFederation(1).keyring("a.test");
-    var parts = new Domain.Parts(process, store, new Log(), siblings, new NoRelay(), keyring);
+    var parts =
+        new Domain.Parts(
+            process, (_, _, _) -> {}, store, new Log(), siblings, new NoRelay(), keyring);
     new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts).start();
     ReplicatedLog.StateMachine machine = machines.getFirst();
 

@@ -79,6 +79,7 @@ final class Node {
             Settings.of(config.domain(), config.index(), urls),
             new Domain.Parts(
                 loop,
+                data.encoder(),
                 data.storage().store(),
                 log,
                 siblings.channel(DOMAIN_CHANNEL),

@@ -105,6 +105,7 @@ public final class SimulatedNode {
             settings,
             new Domain.Parts(
                 process,
+                mounted.background(),
                 mounted.store(),
                 new WatchedLog(replica, this::opened),
                 owner.network().attach(node, DOMAIN_CHANNEL, process),

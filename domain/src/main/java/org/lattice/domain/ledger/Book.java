@@ -45,6 +45,9 @@ public final class Book {
   long storedDocumentVersion;
   long documentDueNanos;
 
+  /** Its document is being encoded for the store. */
+  boolean saving;
+
   // What the store lacks.
   final List<Segment> tail = new ArrayList<>(0);
   int tailEntries;

@@ -14,8 +14,9 @@ import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.platform.Loop;
+import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Store;
+import org.lattice.platform.Worker;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.Keyring;
@@ -68,13 +69,19 @@ public final class Ledger {
   }
 
   /** {@code settled} hears how far the store is complete. */
-  public Ledger(Settings settings, Loop loop, Store store, Keyring keyring, LongConsumer settled) {
+  public Ledger(
+      Settings settings,
+      Scope loop,
+      Worker aside,
+      Store store,
+      Keyring keyring,
+      LongConsumer settled) {
     this.domain = settings.domain();
     this.store = store;
     this.trust = keyring;
     this.signers = new Signers(store, keyring);
     this.histories = new Histories(store, signers);
-    this.library = new Library(settings, loop, store, histories, settled);
+    this.library = new Library(settings, loop, aside, store, histories, settled);
     this.documents = new Documents(store, library, histories, signers.signatures());
     this.refusals = new Refusals(store);
   }

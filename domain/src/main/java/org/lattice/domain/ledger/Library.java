@@ -13,13 +13,14 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.lattice.document.Conversation;
 import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.BookRow;
 import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
+import org.lattice.platform.Worker;
 import org.lattice.protocol.Segment;
 
 /**
@@ -39,10 +40,6 @@ public final class Library {
   /** The collector's work grows with what is alive, so room in the cache is no reason to stay. */
   private static final long IDLE_NANOS = 30 * SECOND;
 
-  private static final long DOCUMENT_GAP_NANOS = 20 * SECOND;
-  private static final long LONGEST_DOCUMENT_GAP_NANOS = 120 * SECOND;
-  private static final int RUSH_VERSIONS = 2048;
-
   private final Settings settings;
   private final Loop loop;
   private final Store store;
@@ -58,17 +55,25 @@ public final class Library {
 
   private final Map<ByteString, Members> memberLists = new LruMap<>(SHARED_MEMBER_LISTS);
   private final Alarm tidy;
+  private final DocumentSaver saver;
   private long weight;
   private long dirtyBytes;
   private long appliedIndex;
 
-  Library(Settings settings, Loop loop, Store store, Histories histories, LongConsumer settled) {
+  Library(
+      Settings settings,
+      Scope loop,
+      Worker aside,
+      Store store,
+      Histories histories,
+      LongConsumer settled) {
     this.settings = settings;
     this.loop = loop;
     this.store = store;
     this.histories = histories;
     this.settled = settled;
     this.tidy = new Alarm(loop, this::tidy);
+    this.saver = new DocumentSaver(loop, aside, settings.cacheBytes() / 8, this::write);
   }
 
   /** The id must be well formed. */
@@ -127,11 +132,9 @@ public final class Library {
     }
   }
 
-  /** Stores the book's document, if that saves enough work at the next load. */
+  /** Stores the book's document soon, if that saves enough work at the next load. */
   public void keepDocument(Book book) {
-    if (documentIsWorthStoring(book)) {
-      write(book, new Store.Batch(), true);
-    }
+    saver.keep(book, false);
   }
 
   /** Counts a book again after its document changed. */
@@ -196,12 +199,12 @@ public final class Library {
       book.storedDocumentVersion = 0;
       batch.delete(Keys.DOCUMENT.of(book.id()));
     }
-    write(book, batch, false);
+    write(book, batch);
   }
 
   private Book load(String id) {
     Book book = new Book(id, settings.domain());
-    book.documentDueNanos = loop.nanos() + DOCUMENT_GAP_NANOS;
+    book.documentDueNanos = saver.nextDueNanos();
     byte[] stored = store.get(Keys.BOOK.of(id));
     if (stored != null) {
       BookRow row = Stored.parse(BookRow.parser(), stored);
@@ -215,16 +218,12 @@ public final class Library {
   }
 
   private void flush(Book book) {
-    boolean due = loop.nanos() - book.documentDueNanos >= 0;
-    // Without a full block, a rush has ended, and no later write may come to store its document.
-    boolean afterRush =
-        book.version - book.storedDocumentVersion >= RUSH_VERSIONS
-            && !Segment.isFull(book.tailEntries, book.tailBytes);
-    write(book, new Store.Batch(), (due || afterRush) && documentIsWorthStoring(book));
+    boolean busy = Segment.isFull(book.tailEntries, book.tailBytes);
+    write(book, new Store.Batch());
+    saver.flushed(book, busy);
   }
 
-  private void write(Book book, Store.Batch batch, boolean withDocument) {
-    boolean busy = Segment.isFull(book.tailEntries, book.tailBytes);
+  private void write(Book book, Store.Batch batch) {
     dirtyBytes -= book.tailBytes;
     histories.flush(book, batch);
     book.outbox.flush(batch);
@@ -235,41 +234,10 @@ public final class Library {
       batch.put(Keys.CHANGE.of(book.changedIndex, book.id()), Keys.NOTHING);
       book.storedChangedIndex = book.changedIndex;
     }
-    Conversation document = book.document;
-    long start = loop.nanos();
-    if (withDocument && document != null) {
-      byte[] saved = (busy ? document.save() : document.saveForReaders()).toByteArray();
-      batch.put(Keys.DOCUMENT.of(book.id()), saved);
-      if (Checkpoints.isDue(document, book.storedDocumentVersion)) {
-        batch.put(Checkpoints.key(document), saved);
-      }
-      book.storedDocumentVersion = document.version();
-    }
     book.storedIndex = Math.max(book.storedIndex, book.lastDirtyIndex);
     book.firstDirtyIndex = 0;
     dirty.remove(book);
     store.write(batch.put(Keys.BOOK.of(book.id()), book.row().toByteArray()));
-    if (withDocument && document != null) {
-      long gap = documentGapNanos(loop.nanos() - start);
-      // So that a conversation's nodes drift apart, and do not all pause to store it at once.
-      book.documentDueNanos = loop.nanos() + gap - loop.random().nextLong(gap / 4);
-    }
-  }
-
-  /**
-   * A keystroke passes five loops, and storing a document stops each. That must stay well under the
-   * slowest hundredth of keystrokes, at the price of more to replay after a restart.
-   */
-  static long documentGapNanos(long tookNanos) {
-    return Math.clamp(1000 * tookNanos, DOCUMENT_GAP_NANOS, LONGEST_DOCUMENT_GAP_NANOS);
-  }
-
-  /** Replaying an entry costs about as much as storing 4 KiB of document. */
-  private static boolean documentIsWorthStoring(Book book) {
-    Conversation document = book.document;
-    return document != null
-        && document.version() - book.storedDocumentVersion
-            >= Math.max(64, document.weight() / 4096);
   }
 
   private boolean tooDirty() {
@@ -311,13 +279,16 @@ public final class Library {
       }
       rotation.remove();
       boolean needed = book.pinned() || book.dirty() || !book.outbox.isEmpty();
+      if (!needed && !book.used) {
+        keepDocument(book);
+      }
+      needed |= book.saving;
       progressed |= due || !needed;
       if (needed || book.used) {
         book.used = false;
         book.consideredNanos = now;
         rotation.add(book);
       } else {
-        keepDocument(book);
         books.remove(book.id());
         weight -= book.countedWeight;
       }

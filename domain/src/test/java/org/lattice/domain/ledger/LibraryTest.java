@@ -1,13 +1,12 @@
 package org.lattice.domain.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lattice.domain.schedule.Nanos.MILLI;
-import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.Settings;
+import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.trust.testing.TestFederation;
@@ -17,18 +16,12 @@ class LibraryTest {
   private final Library library =
       new Ledger(
               Settings.of("a.test", 0, List.of("ws://node0")),
-              scheduler.newProcess("node"),
+              new Scope(scheduler.newProcess("node")),
+              (_, _, _) -> {},
               MemoryStore.opened(),
               new TestFederation(1).keyring("a.test"),
               _ -> {})
           .library();
-
-  @Test
-  void aDocumentThatIsSlowToStoreIsStoredLessOften() {
-    assertThat(Library.documentGapNanos(MILLI)).isEqualTo(20 * SECOND);
-    assertThat(Library.documentGapNanos(50 * MILLI)).isEqualTo(50 * SECOND);
-    assertThat(Library.documentGapNanos(SECOND)).isEqualTo(120 * SECOND);
-  }
 
   @Test
   void onlyBooksThatAreInUseStayInMemory() {

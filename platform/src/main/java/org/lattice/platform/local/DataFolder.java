@@ -1,5 +1,7 @@
 package org.lattice.platform.local;
 
+import static java.lang.Thread.MIN_PRIORITY;
+import static java.lang.Thread.NORM_PRIORITY;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,18 +11,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.lattice.platform.Storage;
+import org.lattice.platform.Worker;
 
 /** A node's data: {@code log/}, {@code store/} and a lock that keeps other processes out. */
 public final class DataFolder implements AutoCloseable {
   private final FileChannel lock;
   private final ThreadWorker urgent;
   private final ThreadWorker background;
+  private final ThreadWorker encoder;
   private final Storage storage;
 
   private DataFolder(Path folder, FileChannel lock, Executor loop) {
     this.lock = lock;
-    urgent = new ThreadWorker("log-writer", loop);
-    background = new ThreadWorker("storage", loop);
+    urgent = new ThreadWorker("log-writer", NORM_PRIORITY, loop);
+    background = new ThreadWorker("storage", NORM_PRIORITY, loop);
+    encoder = new ThreadWorker("encoder", MIN_PRIORITY, loop);
     storage =
         new Storage(
             new FileDisk(folder.resolve("log")),
@@ -50,11 +55,17 @@ public final class DataFolder implements AutoCloseable {
     return storage;
   }
 
+  /** Prepares what is to be stored, in the time that the loop leaves. */
+  public Worker encoder() {
+    return encoder;
+  }
+
   /** Blocks. The loop must have stopped using the storage. */
   @Override
   public void close() throws IOException {
     urgent.close();
     background.close();
+    encoder.close();
     storage.store().close();
     lock.close();
   }

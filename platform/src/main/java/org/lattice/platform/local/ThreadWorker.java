@@ -13,7 +13,8 @@ final class ThreadWorker implements Worker, AutoCloseable {
   private final ExecutorService thread;
   private final Executor loop;
 
-  ThreadWorker(String name, Executor loop) {
+  @SuppressWarnings("ThreadPriorityCheck") // A node may have one core.
+  ThreadWorker(String name, int priority, Executor loop) {
     this.loop = loop;
     this.thread =
         new ThreadPoolExecutor(
@@ -22,7 +23,7 @@ final class ThreadWorker implements Worker, AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name).daemon().factory(),
+            Thread.ofPlatform().name(name).daemon().priority(priority).factory(),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
