@@ -72,10 +72,10 @@ public final class Reception implements Ledger.Listener {
       link.blame("submits more than " + DOMAIN_DELTAS_PER_SECOND + " deltas a second");
       return;
     }
-    if (isRepeat(link, submission)) {
+    List<Delta> deltas = read(link, submission);
+    if (deltas.isEmpty() || answersRepeat(link, submission, deltas)) {
       return;
     }
-    List<Delta> deltas = new ArrayList<>(count);
     List<Proof> proofs = authenticate(link, submission, deltas);
     Set<Intake.Lane> receipts = new LinkedHashSet<>();
     for (int i = 0; i < proofs.size(); i++) {
@@ -99,7 +99,7 @@ public final class Reception implements Ledger.Listener {
         watchGap(link, lane);
       }
     }
-    receipts.forEach(lane -> link.out().addReceipts(receipt(lane, false)));
+    acknowledge(link, receipts);
   }
 
   @Override
@@ -110,43 +110,9 @@ public final class Reception implements Ledger.Listener {
     }
   }
 
-  /**
-   * Answers a submission that brings nothing new, without checking it. A host that falls behind is
-   * sent everything again, and would otherwise fall further behind for checking it twice.
-   */
-  private boolean isRepeat(Link link, Submission submission) {
-    Set<Intake.Lane> lanes = new LinkedHashSet<>();
-    for (SubmittedDelta submitted : submission.getDeltasList().reversed()) {
-      Delta delta;
-      try {
-        delta = Delta.parse(submitted.getDelta());
-      } catch (MalformedException e) {
-        return false;
-      }
-      Intake.Lane lane = intake.find(link.peer(), submitted.getConversation(), delta.writer());
-      if (lane == null || delta.number() > lane.received()) {
-        return false;
-      }
-      lanes.add(lane);
-    }
-    lanes.forEach(lane -> link.out().addReceipts(receipt(lane, false)));
-    return true;
-  }
-
-  /** Fills in the deltas and returns a proof for each, or none if anything is wrong. */
-  private List<Proof> authenticate(Link link, Submission submission, List<Delta> deltas) {
-    Signer signer = office.admissions().find(submission.getSigner());
-    if (signer == null) {
-      link.out().addSignerRequests(submission.getSigner());
-      return List.of();
-    }
-    if (!office.admissions().vouches(signer, office.loop().wallMillis())) {
-      return reject(link, "signed deltas with an expired or revoked key");
-    }
-    if (submission.getSiblings().size() > MOST_STEM_BYTES) {
-      return reject(link, "submitted deltas with an oversized signature");
-    }
-    List<ByteString> leaves = new ArrayList<>();
+  /** The deltas, or none if one is malformed or not the peer's to submit here. */
+  private List<Delta> read(Link link, Submission submission) {
+    List<Delta> deltas = new ArrayList<>(submission.getDeltasCount());
     for (SubmittedDelta submitted : submission.getDeltasList()) {
       String conversation = submitted.getConversation();
       if (!Names.isConversation(conversation)
@@ -163,7 +129,45 @@ public final class Reception implements Ledger.Listener {
         return reject(link, "submitted a delta as " + delta.writer().author());
       }
       deltas.add(delta);
-      leaves.add(Leaves.delta(conversation, delta));
+    }
+    return deltas;
+  }
+
+  /**
+   * Answers a submission that brings nothing new, without checking its signature. A host that falls
+   * behind is sent everything again, and would otherwise fall further behind for checking it twice.
+   */
+  private boolean answersRepeat(Link link, Submission submission, List<Delta> deltas) {
+    Set<Intake.Lane> lanes = new LinkedHashSet<>();
+    for (int i = deltas.size() - 1; i >= 0; i--) {
+      Delta delta = deltas.get(i);
+      Intake.Lane lane =
+          intake.find(link.peer(), submission.getDeltas(i).getConversation(), delta.writer());
+      if (lane == null || delta.number() > lane.received()) {
+        return false;
+      }
+      lanes.add(lane);
+    }
+    acknowledge(link, lanes);
+    return true;
+  }
+
+  /** A proof for each delta, or none if the peer's signature does not hold. */
+  private List<Proof> authenticate(Link link, Submission submission, List<Delta> deltas) {
+    Signer signer = office.admissions().find(submission.getSigner());
+    if (signer == null) {
+      link.out().addSignerRequests(submission.getSigner());
+      return List.of();
+    }
+    if (!office.admissions().vouches(signer, office.loop().wallMillis())) {
+      return reject(link, "signed deltas with an expired or revoked key");
+    }
+    if (submission.getSiblings().size() > MOST_STEM_BYTES) {
+      return reject(link, "submitted deltas with an oversized signature");
+    }
+    List<ByteString> leaves = new ArrayList<>(deltas.size());
+    for (int i = 0; i < deltas.size(); i++) {
+      leaves.add(Leaves.delta(submission.getDeltas(i).getConversation(), deltas.get(i)));
     }
     Proof stem =
         Proof.newBuilder()
@@ -232,6 +236,10 @@ public final class Reception implements Ledger.Listener {
                 DOMAIN_DELTAS_PER_SECOND, DOMAIN_DELTAS_PER_SECOND, office.loop().nanos()));
   }
 
+  private static void acknowledge(Link link, Set<Intake.Lane> lanes) {
+    lanes.forEach(lane -> link.out().addReceipts(receipt(lane, false)));
+  }
+
   private static Receipt receipt(Intake.Lane lane, boolean gap) {
     return Receipt.newBuilder()
         .setConversation(lane.conversation)
@@ -242,7 +250,7 @@ public final class Reception implements Ledger.Listener {
         .build();
   }
 
-  private static List<Proof> reject(Link link, String error) {
+  private static <T> List<T> reject(Link link, String error) {
     link.blame(error);
     return List.of();
   }
