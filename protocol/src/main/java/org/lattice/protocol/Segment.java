@@ -157,13 +157,6 @@ public final class Segment {
         : new Segment(conversation, outline.afterHash(), versions, proof);
   }
 
-  /** Keeps only the bytes. A decoded entry is some thirty objects for the collector to move. */
-  public void forgetDecoded() {
-    encoded = bytes();
-    versions = null;
-    head = null;
-  }
-
   /** The part after a version that lies before the end. */
   public Segment suffix(long version) {
     return version <= after()

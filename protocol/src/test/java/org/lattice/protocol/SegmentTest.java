@@ -79,8 +79,8 @@ class SegmentTest {
   void aSegmentIsSignedAlikeWhetherOrNotItIsDecoded() {
     typeUpTo(3);
     Segment signed = history.segment(2, 3);
-    Segment unsigned = signed.prefix(3);
-    unsigned.forgetDecoded();
+    Segment unsigned =
+        new Segment(signed.conversation(), signed.outline(), signed.prefix(3).bytes());
 
     assertThat(unsigned.head()).isNull();
     assertThat(unsigned.signed(requireNonNull(signed.head())).bytes()).isEqualTo(signed.bytes());

@@ -44,8 +44,7 @@ public final class Appends {
     Outline outline =
         new Outline(
             append.getAfter(),
-            // Sharing the book's copy leaves less for the collector to move.
-            append.getAfterHash().equals(book.hash) ? book.hash : append.getAfterHash(),
+            append.getAfterHash(),
             append.getEnd(),
             append.getEndHash(),
             append.getTimeMs(),

@@ -49,7 +49,7 @@ public final class Book {
   boolean saving;
 
   // What the store lacks.
-  final List<Segment> tail = new ArrayList<>(0);
+  final Tail tail;
   int tailEntries;
   long tailBytes;
   long firstDirtyIndex;
@@ -78,6 +78,7 @@ public final class Book {
     this.hosted = host.equals(ownDomain);
     this.hash = ByteString.EMPTY;
     this.outbox = new Outbox(id);
+    this.tail = new Tail(id);
   }
 
   public String id() {

@@ -83,16 +83,6 @@ public final class Histories {
     book.timeMillis = segment.outline().timeMillis();
   }
 
-  /**
-   * Shrinks the newest segment, once it has been shown, if it is a lone entry. Its outline then has
-   * all its hashes. Longer ones belong to busy conversations, whose tails are soon flushed.
-   */
-  void compact(Book book) {
-    if (!book.tail.isEmpty() && book.tail.getLast().size() == 1) {
-      book.tail.getLast().forgetDecoded();
-    }
-  }
-
   /** Moves the tail into blocks. */
   void flush(Book book, Store.Batch batch) {
     for (int next = 0; next < book.tail.size(); ) {
@@ -149,22 +139,21 @@ public final class Histories {
 
   /** The segments from an index on that make one block. */
   private static List<Segment> group(List<Segment> tail, int from) {
-    int end = from;
+    List<Segment> parts = new ArrayList<>(tail.size() - from);
     int entries = 0;
     long bytes = 0;
-    while (end < tail.size()) {
-      Segment next = tail.get(end);
+    for (Segment next : tail.subList(from, tail.size())) {
       entries += next.size();
       bytes += next.entryBytes();
-      if (end > from && Segment.isFull(entries, bytes)) {
+      if (!parts.isEmpty() && Segment.isFull(entries, bytes)) {
         break;
       }
-      end++;
+      parts.add(next);
       if (next.endsAtRemoval()) {
         break;
       }
     }
-    return tail.subList(from, end);
+    return parts;
   }
 
   /** Searches backwards, since nearly every caller wants the newest entries. */

@@ -175,7 +175,7 @@ public final class Library {
       if (Segment.isFull(book.tailEntries, book.tailBytes)) {
         flush(book);
       } else {
-        histories.compact(book);
+        book.tail.compact();
       }
     }
     // Keeps step with the log when it brings more than the timer clears.
