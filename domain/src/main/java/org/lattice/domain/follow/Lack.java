@@ -97,6 +97,11 @@ final class Lack {
     return proposed < target && (arrived.isEmpty() || arrived.firstKey() > proposed);
   }
 
+  /** Whether versions are missing that nobody is known to wait for. */
+  boolean isBackfill() {
+    return !urgent && proposed < target;
+  }
+
   boolean satisfied() {
     return held >= target && arrived.isEmpty() && !inquiry && !pulling;
   }

@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Office;
@@ -31,7 +32,7 @@ public final class Tracker {
   private static final int MOST_EARLY_PUSHES = 4096;
   private static final int LIST_WHILE_LACKS_BELOW = 8192;
 
-  private static final int BEHIND_FROM_LACKS = 512;
+  private static final int MANY_LACKS = 512;
 
   private final Office office;
   private final Link link;
@@ -168,9 +169,11 @@ public final class Tracker {
 
   /**
    * Whether a backfill is under way, so that a conversation may be far behind without our knowing.
+   * Live traffic does not count, however late: the nodes would ask after every open conversation
+   * just when the leader has no time to spare.
    */
   public boolean behind() {
-    return listing || fetcher.missing() >= BEHIND_FROM_LACKS;
+    return listing || hasMany(Lack::isBackfill);
   }
 
   /** Whether nothing is known or suspected to be missing. */
@@ -203,16 +206,16 @@ public final class Tracker {
     if (question.isOpen()) {
       return;
     }
-    if (fetcher.isFull() || (fetcher.missing() >= LIST_WHILE_LACKS_BELOW && !allStuck())) {
+    if (fetcher.isFull()
+        || (fetcher.missing() >= LIST_WHILE_LACKS_BELOW && hasMany(lack -> !lack.recorded))) {
       gap.within(100 * MILLI);
     } else {
       question.ask(ListRequest.newBuilder().setSince(position()));
     }
   }
 
-  private boolean allStuck() {
-    return fetcher.lacks().stream().filter(lack -> !lack.recorded).limit(BEHIND_FROM_LACKS).count()
-        < BEHIND_FROM_LACKS;
+  private boolean hasMany(Predicate<Lack> kind) {
+    return fetcher.lacks().stream().filter(kind).limit(MANY_LACKS).count() == MANY_LACKS;
   }
 
   private void tick() {

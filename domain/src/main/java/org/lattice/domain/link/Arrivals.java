@@ -14,7 +14,13 @@ import org.lattice.platform.Loop;
 final class Arrivals {
   private static final long SLICE_NANOS = 3 * MILLI;
   private static final long LONGEST_SLICE_NANOS = 40 * MILLI;
-  private static final long MOST_BYTES = 16 << 20;
+
+  /**
+   * Five seconds of the largest domain's traffic. A dropped push costs far more than a late one:
+   * each of its conversations must be pulled, and holds its later pushes until then.
+   */
+  private static final long MOST_BYTES = 80 << 20;
+
   private static final int FRAME_OVERHEAD_BYTES = 100;
 
   private final Loop loop;

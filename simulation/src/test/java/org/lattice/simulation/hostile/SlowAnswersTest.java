@@ -14,6 +14,7 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.protocol.proto.FederationProto.Pull;
 import org.lattice.protocol.proto.FederationProto.Range;
+import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.simulation.User;
 
 /** A host that many peers wait for answers slowly. That must not lead to more work for it. */
@@ -79,6 +80,30 @@ class SlowAnswersTest extends HostileStory {
     }
 
     assertThat(pullsHeard()).hasSize(2);
+  }
+
+  @Test
+  void lateLiveTrafficDoesNotMakeAFollowerAskAfterEveryOpenConversation() {
+    ScriptedHistory pad = evesPad("pad");
+    evil.publish(B, pad, 0);
+    awaitText(user(BOB, B, false).open(pad.id()), "hi>");
+    pause(1);
+    evil.setAnswering(false);
+    int pullsBefore = pullsHeard().size();
+
+    var push = evil.nextPush(B);
+    for (int i = 0; i < 600; i++) {
+      push.addHeadsBuilder().setConversation(EVIL + "/" + i).setVersion(1);
+    }
+    evil.send(B, Packet.newBuilder().setPush(push));
+    pause(1);
+    evil.setAnswering(true);
+    pause(5);
+
+    assertThat(pullsHeard().stream().skip(pullsBefore).flatMap(p -> p.getRangesList().stream()))
+        .extracting(Range::getConversation)
+        .contains(EVIL + "/599")
+        .doesNotContain(pad.id());
   }
 
   private OpenConversation share(String name, String text) {
