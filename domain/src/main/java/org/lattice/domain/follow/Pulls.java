@@ -68,15 +68,17 @@ final class Pulls {
   private static final class Request {
     final long id;
     final boolean urgent;
+    final int timeoutsBefore;
     final List<Outcome> asked = new ArrayList<>();
     long heardNanos;
     int parts;
     @Nullable History last;
     @Nullable String problem;
 
-    Request(long id, boolean urgent, long now) {
+    Request(long id, boolean urgent, int timeoutsBefore, long now) {
       this.id = id;
       this.urgent = urgent;
+      this.timeoutsBefore = timeoutsBefore;
       this.heardNanos = now;
     }
   }
@@ -192,7 +194,7 @@ final class Pulls {
   }
 
   private void request(SequencedSet<Lack> queue, boolean isUrgent, int mostRanges) {
-    Request request = new Request(nextId++, isUrgent, loop.nanos());
+    Request request = new Request(nextId++, isUrgent, timeouts, loop.nanos());
     Pull.Builder pull = Pull.newBuilder().setId(request.id).setUrgent(isUrgent);
     while (!queue.isEmpty() && pull.getRangesCount() < mostRanges) {
       Lack lack = queue.removeFirst();
@@ -247,7 +249,10 @@ final class Pulls {
       if (left > 0) {
         watch.within(left);
       } else {
-        timeouts += request.last == null ? 1 : 0;
+        // Requests that were on their way together are lost together, and that counts once.
+        if (request.last == null && request.timeoutsBefore == timeouts) {
+          timeouts++;
+        }
         finish(request);
       }
     }
