@@ -244,6 +244,7 @@ public final class OpenConversation {
     List<Change> changes = update.changes();
     check(changes, update.version());
     LocalConversation target = document();
+    target.prefetch(changes);
     WriterId own = writer.id();
     List<Op> unsent = writer.draft().movable(version);
     try {

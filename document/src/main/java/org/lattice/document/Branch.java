@@ -146,6 +146,11 @@ final class Branch extends Node {
   }
 
   @Override
+  int touch(int position) {
+    return children.length + totals[totals.length / 2] + totals[totals.length - 1];
+  }
+
+  @Override
   Branch copy() {
     return new Branch(this);
   }

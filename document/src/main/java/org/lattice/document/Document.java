@@ -2,7 +2,6 @@ package org.lattice.document;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class Document
     permits Conversation, FrozenConversation.Reading, LocalConversation {
   private final List<Message> inOrder = new ArrayList<>(2);
-  private final Map<Long, Message> byId = HashMap.newHashMap(2);
+  private final MessageTable byId = new MessageTable();
 
   /** Spares a typist's next keystroke the look-up. */
   private @Nullable Message lastFound;
@@ -126,6 +125,10 @@ public abstract sealed class Document
     return inOrder;
   }
 
+  final MessageTable byId() {
+    return byId;
+  }
+
   final @Nullable Message find(long id) {
     if (lastFound == null || lastFound.id != id) {
       lastFound = byId.get(id);
@@ -143,7 +146,7 @@ public abstract sealed class Document
 
   /** Puts a message at an index of the order, moving it if it is here already. */
   final void place(int index, Message message) {
-    if (byId.put(message.info.id(), message) != null) {
+    if (!byId.put(message)) {
       inOrder.remove(inOrder.lastIndexOf(message));
     }
     inOrder.add(index, message);

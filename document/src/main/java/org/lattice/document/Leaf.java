@@ -2,9 +2,6 @@ package org.lattice.document;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +22,35 @@ final class Leaf extends Node {
   private int capacity;
 
   /** The code points, until {@link #wide} replaces it. */
-  private byte[] latin = NO_BYTES;
+  byte[] latin = NO_BYTES;
 
-  /** A code point, or for a deleted item {@link #deletedAt} the version that first deleted it. */
+  /**
+   * A code point and its {@link Styles style}, or {@link #deletedAt} its first deleting version.
+   */
   private int @Nullable [] wide;
 
   /** Who inserted each item, and when. Empty while all have {@link #newest} and one writer. */
-  private int[] versions = NO_INTS;
+  int[] versions = NO_INTS;
 
-  private int[] writers = NO_INTS;
-  private int onlyWriter;
+  int[] writers = NO_INTS;
+  int onlyWriter;
 
-  /** Null, as an element too, stands for no attributes. */
-  private @Nullable Attributes @Nullable [] attributes;
+  /** Each is in use: attributes that no item has count towards no limit, so must not be kept. */
+  private Styles styles = Styles.PLAIN;
 
   private @Nullable FormatMark @Nullable [] marks;
+
+  Leaf() {}
+
+  Leaf(byte[] latin) {
+    this.latin = latin;
+    size = capacity = latin.length;
+  }
+
+  Leaf(int[] items) {
+    wide = items;
+    size = capacity = items.length;
+  }
 
   static int deletedAt(int version) {
     return ~version;
@@ -47,7 +58,15 @@ final class Leaf extends Node {
 
   /** A code point, or a negative number for a deleted item. */
   int item(int index) {
-    return wide == null ? latin[index] & 0xff : wide[index];
+    return wide == null ? latin[index] & 0xff : Styles.unstyled(wide[index]);
+  }
+
+  int[] items(int from, int to) {
+    int[] items = new int[to - from];
+    for (int i = from; i < to; i++) {
+      items[i - from] = item(i);
+    }
+    return items;
   }
 
   boolean wasLiveAt(int index, int version) {
@@ -80,43 +99,41 @@ final class Leaf extends Node {
   }
 
   Attributes attributes(int index) {
-    Attributes found = attributes == null ? null : attributes[index];
-    return found == null ? Attributes.NONE : found;
+    return wide == null ? Attributes.NONE : styles.of(wide[index]);
+  }
+
+  boolean hasAttributes() {
+    return !styles.isPlain();
   }
 
   /** Whether all items are live, Latin-1 and without attributes. */
   boolean isPlainText() {
-    return wide == null && attributes == null;
+    return wide == null;
   }
 
   /** Of items that are all live. */
   String text(int from, int to) {
-    return wide == null
-        ? new String(latin, from, to - from, ISO_8859_1)
+    if (wide == null) {
+      return new String(latin, from, to - from, ISO_8859_1);
+    }
+    return hasAttributes()
+        ? new String(items(from, to), 0, to - from)
         : new String(wide, from, to - from);
   }
 
-  /** Where the items stop being like the one at {@code from}: deleted, or with its attributes. */
-  @SuppressWarnings("ReferenceEquality") // Ending too soon is harmless, and most are shared.
+  /** Where the items stop being like the one at {@code from}: deleted, or in its style. */
   int alikeEnd(int from) {
-    if (live == 0) {
+    if (wide == null || live == 0) {
       return size;
     }
-    int end = live == size ? size : from + 1;
-    while (end < size && (item(end) ^ item(from)) >= 0) {
+    int end = from + 1;
+    while (end < size && Styles.number(wide[end]) == Styles.number(wide[from])) {
       end++;
-    }
-    if (attributes != null && item(from) >= 0) {
-      for (int i = from + 1; i < end; i++) {
-        if (attributes[i] != attributes[from]) {
-          return i;
-        }
-      }
     }
     return end;
   }
 
-  private boolean isUniform() {
+  boolean isUniform() {
     return versions.length == 0;
   }
 
@@ -217,11 +234,8 @@ final class Leaf extends Node {
     if (wide != null || !insertion.takeLatin(latin, position, count)) {
       insertion.take(widened(), position, count);
     }
-    if (attributes == null && !insertion.attributes.isEmpty()) {
-      attributes = new Attributes[capacity];
-    }
-    if (attributes != null) {
-      Arrays.fill(attributes, position, end, insertion.attributes);
+    if (!insertion.attributes.isEmpty()) {
+      styles = styles.add(widened(), position, end, insertion.attributes);
     }
     live += insertion.isDeleted() ? 0 : count;
     return count;
@@ -240,8 +254,10 @@ final class Leaf extends Node {
         live--;
         weight -= attributes(i).weight();
         widened()[i] = deletedAt(version);
-        setAttributes(i, Attributes.NONE);
       }
+    }
+    if (weight != 0) {
+      setAttributes(allAttributes());
     }
     return weight;
   }
@@ -252,16 +268,18 @@ final class Leaf extends Node {
       marks = new FormatMark[capacity];
     }
     long weight = 0;
+    Attributes[] attributes = allAttributes();
     for (int i = from; i < to; i++) {
       if (item(i) >= 0) {
-        formatting.visit(attributes(i), marks == null ? null : marks[i]);
-        weight += formatting.attributes().weight() - attributes(i).weight();
-        setAttributes(i, formatting.attributes());
+        formatting.visit(attributes[i], marks == null ? null : marks[i]);
+        weight += formatting.attributes().weight() - attributes[i].weight();
+        attributes[i] = formatting.attributes();
         if (marks != null) {
           marks[i] = formatting.marks();
         }
       }
     }
+    setAttributes(attributes);
     return weight;
   }
 
@@ -272,7 +290,20 @@ final class Leaf extends Node {
     right.generation = generation;
     right.become(this, at, size);
     become(this, 0, at);
+    if (hasAttributes()) {
+      right.setAttributes(right.allAttributes());
+      setAttributes(allAttributes());
+    }
     return right;
+  }
+
+  @Override
+  int touch(int position) {
+    if (size == 0) {
+      return 0;
+    }
+    int at = Math.min(position, size - 1);
+    return item(at) + item(size - 1);
   }
 
   @Override
@@ -291,7 +322,7 @@ final class Leaf extends Node {
   }
 
   /** Recounts, and drops the stamp columns if they say nothing. */
-  private void summarize() {
+  void summarize() {
     live = liveBefore(size);
     if (isUniform()) {
       return;
@@ -318,7 +349,7 @@ final class Leaf extends Node {
     wide = source.wide == null || count == 0 ? null : Arrays.copyOfRange(source.wide, from, to);
     versions = stamped ? Arrays.copyOfRange(source.versions, from, to) : NO_INTS;
     writers = stamped ? Arrays.copyOfRange(source.writers, from, to) : NO_INTS;
-    attributes = source.attributes == null ? null : Arrays.copyOfRange(source.attributes, from, to);
+    styles = source.styles;
     marks = source.marks == null ? null : Arrays.copyOfRange(source.marks, from, to);
   }
 
@@ -341,9 +372,6 @@ final class Leaf extends Node {
       System.arraycopy(versions, position, versions, to, moved);
       System.arraycopy(writers, position, writers, to, moved);
     }
-    if (attributes != null) {
-      System.arraycopy(attributes, position, attributes, to, moved);
-    }
     if (marks != null) {
       System.arraycopy(marks, position, marks, to, moved);
     }
@@ -360,78 +388,17 @@ final class Leaf extends Node {
     return wide;
   }
 
-  private void setAttributes(int index, Attributes value) {
-    if (attributes == null) {
-      if (value.isEmpty()) {
-        return;
-      }
-      attributes = new Attributes[capacity];
-    }
-    attributes[index] = value;
-  }
-
-  /** Writes the columns as they are. Marks exist only on clients, which never save. */
-  void writeTo(CodedOutputStream out, AttributeTable table) throws IOException {
-    out.writeUInt32NoTag(size);
-    out.writeBoolNoTag(wide == null);
-    if (wide == null) {
-      out.writeRawBytes(latin, 0, size);
-    } else {
-      writeDifferences(out, wide);
-    }
-    out.writeBoolNoTag(isUniform());
-    if (isUniform()) {
-      out.writeUInt32NoTag(newest);
-      out.writeUInt32NoTag(onlyWriter);
-    } else {
-      writeDifferences(out, versions);
-      writeDifferences(out, writers);
-    }
-    out.writeBoolNoTag(attributes != null);
-    for (int i = 0; attributes != null && i < size; i++) {
-      table.write(out, attributes(i));
-    }
-  }
-
-  static Leaf readFrom(CodedInputStream in, AttributeTable table) throws IOException {
-    Leaf leaf = new Leaf();
-    leaf.size = in.readUInt32();
-    if (leaf.size < 0 || leaf.size > MAX_ITEMS) {
-      throw new IOException("a leaf of " + leaf.size + " items");
-    }
-    leaf.capacity = leaf.size;
-    if (in.readBool()) {
-      leaf.latin = in.readRawBytes(leaf.size);
-    } else {
-      leaf.wide = leaf.readDifferences(in);
-    }
-    if (in.readBool()) {
-      leaf.newest = in.readUInt32();
-      leaf.onlyWriter = in.readUInt32();
-    } else {
-      leaf.versions = leaf.readDifferences(in);
-      leaf.writers = leaf.readDifferences(in);
-    }
-    if (in.readBool()) {
-      for (int i = 0; i < leaf.size; i++) {
-        leaf.setAttributes(i, table.read(in));
-      }
-    }
-    leaf.summarize();
-    return leaf;
-  }
-
-  private void writeDifferences(CodedOutputStream out, int[] column) throws IOException {
+  private Attributes[] allAttributes() {
+    Attributes[] attributes = new Attributes[size];
     for (int i = 0; i < size; i++) {
-      out.writeSInt32NoTag(column[i] - (i == 0 ? 0 : column[i - 1]));
+      attributes[i] = attributes(i);
     }
+    return attributes;
   }
 
-  private int[] readDifferences(CodedInputStream in) throws IOException {
-    int[] column = new int[size];
-    for (int i = 0; i < size; i++) {
-      column[i] = in.readSInt32() + (i == 0 ? 0 : column[i - 1]);
-    }
-    return column;
+  /** Takes one for each item. */
+  void setAttributes(Attributes[] attributes) {
+    boolean staysLatin = wide == null && Arrays.stream(attributes).allMatch(Attributes::isEmpty);
+    styles = staysLatin ? Styles.PLAIN : Styles.assign(widened(), attributes);
   }
 }

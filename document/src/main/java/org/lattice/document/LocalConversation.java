@@ -38,6 +38,9 @@ public final class LocalConversation extends Document {
   private Attributes savedAttributes = Attributes.NONE;
   private int savedMessages;
 
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the reads.
+  private int prefetched;
+
   /** The stamp of other people's changes. Its view is what the host has. */
   private Stamp remote = remoteStamp(0);
 
@@ -168,6 +171,13 @@ public final class LocalConversation extends Document {
       }
     }
     unsaved.add(op);
+  }
+
+  /** Optional: makes these changes quicker to apply, if they are the next. */
+  public void prefetch(List<Change> changes) {
+    if (changes.size() >= Prefetch.LEAST_CHANGES) {
+      prefetched = Prefetch.of(byId(), changes);
+    }
   }
 
   /**

@@ -20,6 +20,9 @@ abstract sealed class Node extends Extent permits Branch, Leaf {
 
   abstract long update(int from, int to, Update update);
 
+  /** For {@link Prefetch}: reads what an insert near a position would. */
+  abstract int touch(int position);
+
   abstract Node copy();
 
   final Node writableBy(int generation) {

@@ -35,7 +35,7 @@ final class PackedItems extends Extent {
     List<Leaf> leaves = items.leaves();
     out.writeUInt32NoTag(leaves.size());
     for (Leaf leaf : leaves) {
-      leaf.writeTo(out, table);
+      LeafForm.write(leaf, out, table);
     }
     out.flush();
     return new PackedItems(items.size(), items.live(), items.newest(), bytes.toByteString(), runs);
@@ -53,7 +53,7 @@ final class PackedItems extends Extent {
   static Node readLeaves(CodedInputStream in, AttributeTable table) throws IOException {
     List<Leaf> leaves = new ArrayList<>();
     for (int left = in.readUInt32(); left > 0; left--) {
-      leaves.add(Leaf.readFrom(in, table));
+      leaves.add(LeafForm.read(in, table));
     }
     return Branch.above(leaves);
   }

@@ -66,7 +66,8 @@ final class Turns {
     if (waiting.isEmpty()) {
       drained();
     } else {
-      loop.execute(this::takeTurn);
+      // A timer runs once a turn, as a socket is read. Tasks share a budget with others' sends.
+      loop.schedule(0, this::takeTurn);
     }
   }
 
