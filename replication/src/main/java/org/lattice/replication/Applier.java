@@ -32,6 +32,10 @@ final class Applier {
   private final DiskLog log;
   private final DurableStore store;
   private final Member member;
+
+  /** Differs from node to node, so that a majority's disks are not busy with a flush at once. */
+  private final long flushBytes;
+
   private long applied;
   private Position settled;
   private long flushed;
@@ -44,6 +48,7 @@ final class Applier {
     this.log = log;
     this.settled = settled;
     store = scope.storage().store();
+    flushBytes = settings.flushBytes() - scope.random().nextLong(settings.flushBytes() / 3 + 1);
     applied = settled.index();
     // Counting from here, a node that restarts often still compacts.
     flushed = log.first();
@@ -84,7 +89,7 @@ final class Applier {
   }
 
   private void flushIfDue() {
-    if (flushing || log.bytesBetween(flushed, settled.index()) < settings.flushBytes()) {
+    if (flushing || log.bytesBetween(flushed, settled.index()) < flushBytes) {
       return;
     }
     flushing = true;

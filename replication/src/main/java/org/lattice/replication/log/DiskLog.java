@@ -141,9 +141,14 @@ public final class DiskLog {
     entries.put(index, entry.term(), tail.endAddress());
     cache.put(index, entry);
     tail.end += record.bytes();
-    if (tail.end >= segmentBytes / 2 && spares.isEmpty() && !preallocating) {
+    if (spares.isEmpty() && !preallocating && tail.end >= preallocationOffset()) {
       preallocate();
     }
+  }
+
+  /** Filling a file slows the disk's syncs, so siblings must not all do so at the same entry. */
+  private int preallocationOffset() {
+    return Math.floorMod(tail.header.salt(), segmentBytes * 3 / 4);
   }
 
   private void startSegment() {
