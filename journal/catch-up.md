@@ -34,3 +34,15 @@ The gap is smaller than the 256-fold difference in requests suggests, and live t
 either way, since both are paced. Neither side comes near the link: the product moves 8.7 MB in 6.8 s, a
 tenth of it. So something else bounds a short backfill, perhaps the pacer's slow start, the listing's
 pages or code that is not yet compiled. We did not find out which.
+
+## Timeouts that counted many times
+
+After a whole domain restarted, a few readers sometimes waited 12-22 s, where the rest had everything in 10. It showed in one of nine restarts on
+an idle machine, never in a recorded one, and in none of 200 simulated ones. We first suspected the start-up drill, and then the clients' redialling.
+
+Reading `Pulls` gave another suspect. Its patience doubled for each request that timed out, and sixteen may be on their way at once. A simulated burst of loss,
+moved frame by frame through a catch-up, confirmed the flaw: after 2.6 s of loss the last conversation came 17.7 s later, because other traffic kept the link up
+and nothing else asked again. Requests that were sent together now count once, and the same case takes 0.4 s. `LostPullsTest` keeps it.
+
+Whether that was the cause of the slow restarts is not shown. Conversations that are open only on a follower node are pulled as backfill, with its 2 s of patience, and
+the same burst still costs them 5 s.

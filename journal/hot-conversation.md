@@ -53,7 +53,7 @@ its checkpoints are further apart. That price was not measured.
 | Second minute | 100, 100, 102 | 133, 137, 140 |
 
 The first minute has spikes of 190-270 ms at seconds 0, 14 and 39 in every run. The first is where the host's first store falls. The others
-are not explained; a store, and the store's first flush on all nodes at once, are suspected. Writing a frozen copy off the loop is the real cure for stores.
+are not explained; a store, and the store's first flush on all nodes at once, are suspected. Writing a frozen copy off the loop is the real cure for stores. [Both were done later](stalls-in-step.md), and the spikes were mostly something else.
 
 ## The collapse at 10,000 keystrokes/s
 
