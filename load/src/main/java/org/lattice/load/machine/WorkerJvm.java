@@ -13,8 +13,8 @@ import org.lattice.load.scenario.Typing;
  */
 final class WorkerJvm {
   private static final long LEAST_MIB = 256;
-  private static final long MOST_TOUCHED_MIB = 8 << 10;
-  private static final long MOST_MIB = 16 << 10;
+  private static final long MOST_TOUCHED_MIB = 16 << 10;
+  private static final long MOST_MIB = 24 << 10;
   private static final double MIB_PER_CLIENT = 0.1;
 
   /** Room for garbage, and for documents that every client in a hot conversation keeps. */
