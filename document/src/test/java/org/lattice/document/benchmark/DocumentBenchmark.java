@@ -17,6 +17,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
 import org.lattice.document.LocalConversation;
+import org.lattice.document.MalformedException;
 import org.lattice.document.Op;
 import org.lattice.document.Step;
 import org.lattice.document.Transform;
@@ -93,7 +94,7 @@ public final class DocumentBenchmark {
         () -> {
           List<LocalConversation> all = new ArrayList<>();
           for (ByteString content : traffic.contentBefore) {
-            all.add(LocalConversation.load(AUTHOR, content));
+            all.add(unpackedClient(content));
           }
           return each(
               parsed,
@@ -212,7 +213,7 @@ public final class DocumentBenchmark {
           () -> {
             List<LocalConversation> clients = new ArrayList<>();
             while (clients.size() < shape[0]) {
-              clients.add(LocalConversation.load(AUTHOR, content));
+              clients.add(unpackedClient(content));
               for (int i = 0; i < shape[1]; i++) {
                 clients.getLast().insert(MESSAGE, typing.random.nextInt(200_000), "k");
               }
@@ -243,8 +244,14 @@ public final class DocumentBenchmark {
       String name = "1,000 characters and " + keystrokes + " scattered keystrokes";
       heapOf(name, 20_000, () -> unpacked(saved), conversation.weight());
       ByteString content = conversation.content();
-      heapOf(name + ", client", 20_000, () -> LocalConversation.load(AUTHOR, content), 0);
+      heapOf(name + ", client", 20_000, () -> unpackedClient(content), 0);
     }
+  }
+
+  private static LocalConversation unpackedClient(ByteString content) throws MalformedException {
+    LocalConversation client = LocalConversation.load(AUTHOR, content);
+    client.messages().forEach(message -> client.text(message.id()));
+    return client;
   }
 
   /** Reading an item makes the message's tree. */
