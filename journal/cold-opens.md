@@ -93,3 +93,34 @@ run each, the second beside a build. In those phases the load tool used 2-2.8 CP
 Two changes to the client failed. Giving each leaf its room at once gained nothing, and filling leaves from one buffer gained
 about 15%, within the noise. Of a cold 90 ms in a JVM of its own, protobuf's parse of 59,000 runs takes 26. What we would try next is to
 leave a client's messages encoded until they are read, as a server does.
+
+## Third look: a client's messages stay encoded
+
+A client now reads the messages' headers, checks every run, and keeps each message's bytes until it is read or edited (`EncodedItems`).
+Putting off the check too would be quicker still, but a bad snapshot would then fail inside some later read. Its content is encoded again from the trees,
+not echoed, so the load tool's final hash tests as much as before. The reader is the canonical one, so unknown fields in a snapshot are now an error.
+
+A document of a million edits (1.67 MB) in a JVM of its own, in CPU time, three runs:
+
+| ms | Old | New |
+|---|---|---|
+| First load | 91-104 | 22-28 |
+| First load, and reading all its text | 115-134 | 96-99 |
+| Fifth load | 19-33 | 4-7 |
+| Fifth load, and reading all its text | 30-45 | 22-27 |
+
+So most of the gain is work put off. A large message pays its share at its first read or edit.
+
+`own/long-history.json`, once, on eight cores of a machine with a load of about 25: the slowest open took **182 ms on the cold host, 151 on the
+cold follower** and 35 once loaded, where the last run had 603 and 439. The machine was also less busy than then.
+
+`ColdOpenBenchmark` now also reports the time until all the text has been read. Two restarts each, by turns, three opens a restart:
+
+| ms until loaded, and until read | Old | New |
+|---|---|---|
+| Host, by a JVM that has just started | 385-626, and 417-645 | 370-434, and 445-475 (one restart) |
+| Host, by the JVM that filled it | | 120-147, and 163-219 (one restart) |
+| Follower | 154-248, and 173-270 | 108-207, and 127-230 |
+| Loaded already | 29-186, and 43-206 | 20-70, and 40-104 |
+
+The target holds in the scenario, narrowly. It does not hold for a JVM's very first connection, nor always if reading every message counts.

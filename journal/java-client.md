@@ -47,3 +47,61 @@ transport wrapper in the replay tool and not a feature of the library.
 
 One run against three real nodes, timing one edit from the fault until it was saved: 166 ms when the
 client's node was killed, and 3.7 s when it was paused, which only silence reveals.
+
+## Applying edits, a second time
+
+In `stale.json` the returning clients held up the live ones on their threads, and in `hot.json --rate 5` the clients took a third of the
+machine. `ApplyBenchmark` (in `load`'s tests) feeds frames of both shapes to clients and the audit's `Witness`, with a worker's JVM flags.
+Unless it says otherwise, every figure here is from four or eight cores, at low priority, of a machine with a load of 15-55.
+
+| For each change, once compiled; the four run side by side | `stale` | `hot` | Allocated |
+|---|---|---|---|
+| Before | 405-450 ns | 920-1,140 ns | 1,410-1,480 B |
+| Updates read without the generated classes | 260-320 | 790-1,030 | 540-610 |
+| And attributes in the items' spare bits | 260-340 | 790-880 | 530-600 |
+| And a flat table of messages, and prefetching | 270-340 | 540-600 | 550-620 |
+
+That is 1.4 and 1.8 times cheaper, not the several times that we wanted. The audit's own work was under 5%.
+
+**The stale return was mostly the JIT.** The benchmark gave half a microsecond where the scenario seemed to take five. A recording showed
+some forty deoptimisations within 0.4 s of the heal: a backlog brings the first edits of three steps, the first long lists of operations
+and the first remembered counts, so the whole path fell back to slow code. The worker now compiles untaken branches too (`PerMethodTrapLimit=0`),
+and `Branch` loads `RecentInserts` early, which was the last cause. We did not measure these apart from the new parser. A program with one client
+would not notice; one with many may want the same flags.
+
+**A large frame was handled in one go.** Sockets were read 16 KiB at a time, but a frame counts only once it is whole. `Turns` now cuts it
+between messages and stops the socket meanwhile. It is in the transport, because replay's `Gate` needs a frame handled when the call returns. The first
+version went on through the loop's tasks, which get 1 ms a turn and include every client's sends. It now uses a timer, which runs once a turn.
+That was reasoned, not shown: the two hot runs that raised the suspicion were beside other work, and a repeat was fine.
+
+| `stale.json`, the return | The load tool's lag at p99, ms | Worst live p99, ms |
+|---|---|---|
+| Before, on an idle 32-core machine | 154 | 280 |
+| With the parser, flags and turns, on all 32 cores | | 98 |
+| Before, on eight crowded cores | 188 | 420 |
+| With the parser, flags and turns, there | 69 | 242 |
+| With everything, there | 328, 139 | 815, 386 |
+| Shorter runs by turns: with the timer and prefetching | 49, 61 | 223, 269 |
+| The same, without those two | 62, 40 | 267, 196 |
+
+The eight cores are full during a return. The two bad runs made us try the last two rows, which show no difference.
+
+**A hot conversation waits for memory.** An edit follows about ten pointers, and 300 clients' places of typing do not fit in any cache.
+Finding the message alone was 21% of the benchmark and 31% of a real run.
+
+| Tried | Result |
+|---|---|
+| `Prefetch`: one step along every change's pointers at a time | 10-20% alone, and perhaps 10% worse for a stale return. We dropped it once. |
+| `MessageTable` for the hash map | Nothing alone in a real run. The misses moved to the next pointer. |
+| `Styles` for a column of references | Little time alone. A document of a million edits shrank from 17.1 to 9.9 MB with uncompressed references. |
+| All three | 30%. Kept. |
+| Prefetching every line of a leaf | Nothing. |
+| Shenandoah with huge pages | Within the noise. |
+| Queueing edits to messages that nobody has read | Not built. The load tool would time a delivery that had not been applied. |
+
+With 300 clients on two domains at 6,000 keystrokes/s, the load tool took 4.0-4.3 cores before, 3.2-3.4 with the parser, and 2.3-2.6 with everything.
+
+A full `hot.json --rate 5` before `Styles` had its worker stall for seconds in the second minute. By our estimate its documents took 6.7 GB of the 8 GiB
+that the collector aimed for. A busy worker may now start with 16 GiB. There was no collector's log, so that cause is a guess.
+
+`ClientListener.received(Update)` still builds the protobuf message unless it is overridden, so that existing recorders miss nothing.
