@@ -75,4 +75,4 @@ would save packets. We did not, because it adds to every keystroke's time on rea
 At the full load the first leader was deposed after 10 s, and the domain went through 26 terms, each of which moved thousands of clients.
 It recovered 20 s after the typing stopped, with nothing lost. Once it was behind, a sixth of two nodes' samples went on
 searching the list of conversations being fetched, once for each open one. That is now a map (e76b2a4), but the run was not repeated.
-An overloaded leader should shed load and keep its term; nothing does that yet.
+An overloaded leader should shed load and keep its term; nothing does that yet. [The next look](largest-domain.md) found other limits.
