@@ -23,7 +23,8 @@ We considered steps on the loop, which need no thread. One message may hold most
 have had to be resumable. We also considered a size below which the loop encodes at once, and chose one path, because the simulation's documents are all small and would never have
 tested the other.
 
-Saves had been spaced by a thousand times their cost, up to two minutes, which a restart then had to replay. They are 20-40 s apart again.
+Saves had been spaced by a thousand times their cost, up to two minutes, which a restart then had to replay. They are 15-20 s apart again. The runs
+above had 20-40 s, until a test showed that a quickly written history then had no checkpoint to read an old version from.
 
 With `--rate 5` the 20 s beat went. In `hot.json` the change showed nothing, and the same seconds were bad as before: 6, 19, 33, 46.
 

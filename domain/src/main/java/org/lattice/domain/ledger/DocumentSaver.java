@@ -35,7 +35,7 @@ final class DocumentSaver {
 
   /** Varies, so that a conversation's nodes do not all work at once. */
   long nextDueNanos() {
-    return loop.nanos() + GAP_NANOS + loop.random().nextLong(GAP_NANOS);
+    return loop.nanos() + GAP_NANOS - loop.random().nextLong(GAP_NANOS / 4);
   }
 
   /** The book's changes have just been written. {@code busy} if they filled a block. */
