@@ -62,7 +62,8 @@ def check_recording(folder: Path, jobs: int, limits_s: dict[str, float]) -> Find
                 if event["event"] == "disconnected":
                     connections[event["client"]].append(offset)
         buckets = sorted(Path(scratch).iterdir(), key=_size, reverse=True)
-        run = _Run(Outages(faults, phases), sessions.tokens, Waits(phases, limits_s))
+        outages = Outages(faults, phases)
+        run = _Run(outages, sessions.tokens, Waits(phases, outages, limits_s))
         check = partial(_check_bucket, connections, run)
         for result in pool.map(check, buckets):
             findings.add(result)

@@ -51,6 +51,11 @@ class Outages:
         ends = (end - CLOCK_SLACK_US for start, end in spans if start + CLOCK_SLACK_US < sent_us)
         return max((end for end in ends if sent_us < end), default=None)
 
+    def next_start(self, domains: set[str], from_us: float) -> float:
+        """When one of `domains` next loses its majority or its link. Infinite if none does."""
+        spans = (self._without_majority[each] + self._without_link[each] for each in domains)
+        return min((start for each in spans for start, _ in each if start >= from_us), default=inf)
+
 
 def _is_open(spans: list[tuple[float, float]]) -> bool:
     return bool(spans) and spans[-1][1] == inf

@@ -7,17 +7,22 @@ from math import inf
 from checker.delta import domain_of
 from checker.findings import Findings, Promise
 from checker.history import History
+from checker.outages import Outages
 from checker.recording import Event
 from checker.wire import Json
 
 
 class Waits:
-    """A wait belongs to the phase in which it began, and begins no earlier than the first Open."""
+    """A wait belongs to the phase in which it began, and begins no earlier than the first Open.
 
-    def __init__(self, phases: list[Json], limits_s: dict[str, float]) -> None:
+    If a later phase takes out a whole domain that it needs, it counts only until then.
+    """
+
+    def __init__(self, phases: list[Json], outages: Outages, limits_s: dict[str, float]) -> None:
         self._starts_us = [phase["time_us"] for phase in phases]
         self._names = [phase["name"] for phase in phases]
         self._end_us = phases[-1]["end_us"]
+        self._outages = outages
         self._limits_s = limits_s
 
     def check(self, history: History, events: list[Event], findings: Findings) -> None:
@@ -45,10 +50,16 @@ class Waits:
                     began_us = max(time_us, opened_us[event.client])
                     if domain != reader and self._starts_us[0] <= began_us < self._end_us:
                         phase = bisect_right(self._starts_us, began_us) - 1
-                        longest_us[phase] = max(longest_us[phase], event.time_us - began_us)
+                        ended_us = self._ended(phase, {domain, history.host, reader}, event.time_us)
+                        longest_us[phase] = max(longest_us[phase], ended_us - began_us)
         for phase, wait_us in longest_us.items():
             name, wait_s = self._names[phase], wait_us / 1e6
             findings.note_wait(phase, name, wait_s)
             if name in self._limits_s:
                 in_time, where = wait_s <= self._limits_s[name], history.conversation
                 findings.expect(Promise.IN_TIME, in_time, where, f"{wait_s:.2f} s in {name}")
+
+    def _ended(self, phase: int, needed: set[str], arrived_us: int) -> float:
+        if phase + 1 == len(self._starts_us) or arrived_us <= self._starts_us[phase + 1]:
+            return arrived_us
+        return min(arrived_us, self._outages.next_start(needed, self._starts_us[phase + 1]))

@@ -100,6 +100,32 @@ class OutageTest(RecordingTest):
             event["time_us"] += 10_000_000
         self.assertIn(Promise.IN_TIME, self.check(outage=10).broken)
 
+    def is_late_despite(self, fault: str, *targets: str, after_s: int = 0) -> bool:
+        """Delays updates by 100 s, and adds faults in a new phase, `after_s` after the last."""
+        for event in self.all("update"):
+            event["time_us"] += 100_000_000
+        phase = self.last("end_us")
+        start_us = phase["end_us"]
+        self.events.append(phase | {"name": "next", "time_us": start_us, "end_us": start_us * 100})
+        noted = {"event": "fault", "time_us": start_us + after_s * 1_000_000, "fault": fault}
+        self.events += [noted | {"target": target} for target in targets]
+        return Promise.IN_TIME in self.check(outage=30).broken
+
+    def test_wait_ends_when_a_later_phase_crashes_its_host(self) -> None:
+        self.assertFalse(self.is_late_despite("kill", "d0-node0", "d0-node1", "d0-node2"))
+
+    def test_wait_ends_when_a_later_phase_cuts_its_hosts_link(self) -> None:
+        self.assertFalse(self.is_late_despite("link_held", HOST))
+
+    def test_wait_was_too_long_before_the_outage(self) -> None:
+        self.assertTrue(self.is_late_despite("link_held", HOST, after_s=31))
+
+    def test_wait_goes_on_through_the_loss_of_one_node(self) -> None:
+        self.assertTrue(self.is_late_despite("kill", self.last("fault", fault="kill")["target"]))
+
+    def test_wait_goes_on_through_another_domains_outage(self) -> None:
+        self.assertTrue(self.is_late_despite("link_held", "d9.test"))
+
     def test_refuses_a_limit_for_no_phase(self) -> None:
         self.assertRaises(RecordingError, self.check, outgae=1)
 
