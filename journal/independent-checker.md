@@ -57,6 +57,21 @@ whether a killed node led, and has no faults at all when they come from outside.
 **Scratch files are compressed** (zlib, level 1). They were as large as the recording, and the check of one run
 shared a disk with the next run's logs.
 
+## A wait that runs into the next phase's outage
+
+On `faults.json` with seeds 601-604 (9edd078), the checker failed `--limit other-restarted=5` each time, with waits of
+13-19 s, and nothing else. The next phase kills all three nodes of one domain. All the late deliveries (31, 8, 51 and 3,
+of about 290,000 in each run) needed that domain, and had been sent in the phase's last 45 ms. The rest took at most 0.47 s.
+
+| Option | Result |
+|---|---|
+| Give that phase no limit | A slow restart would pass. |
+| Ignore each phase's last second | It would also hide waits that no outage explains. |
+| Count a wait only until a later phase takes out a domain that it needs | Chosen. A wait that was already too long still fails. |
+
+This rule was written after those failures, and the same recordings were then checked again. It counts until the fault was
+*noted*, which is up to 0.4 s after the phase began, so it errs against the servers.
+
 ## Where the docs left us to guess
 
 The first five and the removal entry are now in the docs.
