@@ -124,3 +124,6 @@ cold follower** and 35 once loaded, where the last run had 603 and 439. The mach
 | Loaded already | 29-186, and 43-206 | 20-70, and 40-104 |
 
 The target holds in the scenario, narrowly. It does not hold for a JVM's very first connection, nor always if reading every message counts.
+
+Three later runs, on a machine that was about 1.7 times slower, did not repeat that result: 254, 291 and 297 ms on the cold host, and 187, 242 and 163 on a cold
+follower. So the target holds only for a loaded conversation, or on a quick machine.
