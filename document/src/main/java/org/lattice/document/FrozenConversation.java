@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Conversation} at one version, which another thread may read while the original changes.
- * It shares the original's items, so making one costs two references a message.
+ * It shares the original's items, so making one costs one small object a message.
  */
 public final class FrozenConversation {
   private final String id;
@@ -16,8 +16,7 @@ public final class FrozenConversation {
   private final ByteString hash;
   private final Map<String, Role> participants;
   private final Attributes attributes;
-  private final MessageInfo[] infos;
-  private final Extent[] roots;
+  final List<Message.Frozen> messages;
 
   FrozenConversation(Conversation original) {
     id = original.id();
@@ -25,13 +24,7 @@ public final class FrozenConversation {
     hash = original.hash();
     participants = ImmutableMap.copyOf(original.participants());
     attributes = original.attributes;
-    List<Message> messages = original.inOrder();
-    infos = new MessageInfo[messages.size()];
-    roots = new Extent[messages.size()];
-    for (int i = 0; i < roots.length; i++) {
-      infos[i] = messages.get(i).info;
-      roots[i] = messages.get(i).items.freeze();
-    }
+    messages = original.inOrder().stream().map(Message::freeze).toList();
   }
 
   public String id() {
@@ -50,9 +43,7 @@ public final class FrozenConversation {
   /** Each call indexes the messages anew, so make it on the thread that reads. */
   public Document document() {
     Document document = new Reading(participants, attributes);
-    for (int i = 0; i < roots.length; i++) {
-      document.place(i, new Message(infos[i], new ItemTree(roots[i])));
-    }
+    messages.forEach(message -> document.place(document.messageCount(), message.thaw()));
     return document;
   }
 

@@ -36,13 +36,13 @@ final class ItemTree {
   }
 
   ItemTree(Extent top, long attributeWeight) {
-    this.top = top;
-    this.attributeWeight = attributeWeight;
+    this(top, attributeWeight, ByteString.EMPTY);
   }
 
-  /** Only for reading, from what {@link #freeze} gave. */
-  ItemTree(Extent frozen) {
-    top = frozen;
+  ItemTree(Extent top, long attributeWeight, ByteString savedRuns) {
+    this.top = top;
+    this.attributeWeight = attributeWeight;
+    this.savedRuns = savedRuns;
   }
 
   private ItemTree(ItemTree original) {
@@ -69,14 +69,11 @@ final class ItemTree {
     return top;
   }
 
-  /** A copy to pack, of what {@link #freeze} has just given. */
-  ItemTree frozenAt(Extent root) {
-    ItemTree copy = new ItemTree(root, attributeWeight);
-    copy.savedRuns = savedRuns;
-    return copy;
+  ByteString savedRuns() {
+    return savedRuns;
   }
 
-  /** Takes over what such a copy has encoded, unless the items have changed since. */
+  /** Takes over what a frozen copy has encoded, unless the items have changed since. */
   void adopt(Extent frozenRoot, ItemTree copy) {
     if (top == frozenRoot) {
       top = copy.top;

@@ -1,5 +1,7 @@
 package org.lattice.document;
 
+import com.google.protobuf.ByteString;
+
 /** A message in a {@link Document}. */
 final class Message {
   final long id;
@@ -9,6 +11,16 @@ final class Message {
   /** 1 at the top level. Only servers keep it. */
   int depth;
 
+  /** A message as it stood. Immutable. */
+  record Frozen(MessageInfo info, int depth, Extent root, long attributeWeight, ByteString runs) {
+    /** A copy for one thread to read or pack. */
+    Message thaw() {
+      Message message = new Message(info, new ItemTree(root, attributeWeight, runs));
+      message.depth = depth;
+      return message;
+    }
+  }
+
   Message(MessageInfo info) {
     this(info, new ItemTree());
   }
@@ -17,6 +29,10 @@ final class Message {
     this.id = info.id();
     this.info = info;
     this.items = items;
+  }
+
+  Frozen freeze() {
+    return new Frozen(info, depth, items.freeze(), items.attributeWeight(), items.savedRuns());
   }
 
   void markDeleted() {

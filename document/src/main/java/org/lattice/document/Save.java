@@ -2,7 +2,6 @@ package org.lattice.document;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,51 +15,25 @@ public final class Save {
   /** A message is at rest once this many versions have passed without an insert in it. */
   private static final int RESTING_VERSIONS = 4096;
 
+  private final Conversation original;
   private final ByteString header;
-  private final List<Part> parts;
+  private final FrozenConversation frozen;
+  private final boolean large;
+  private final boolean allRuns;
+  private List<Message> encoded = List.of();
 
-  /** One message as it stood. */
-  static final class Part {
-    final MessageInfo info;
-    final int depth;
-    final ItemTree items;
-    private final ItemTree original;
-    private final Extent root;
-    private final boolean atRest;
-    private final boolean withRuns;
-
-    private Part(Message message, boolean atRest, boolean withRuns) {
-      this.info = message.info;
-      this.depth = message.depth;
-      this.original = message.items;
-      this.root = original.freeze();
-      this.items = original.frozenAt(root);
-      this.atRest = atRest;
-      this.withRuns = withRuns;
-    }
-
-    PackedItems pack() throws IOException {
-      PackedItems packed = items.pack(withRuns);
-      if (atRest) {
-        items.rest(packed);
-      }
-      return packed;
-    }
-  }
-
-  Save(Conversation conversation, boolean allRuns) {
-    header = SavedForm.header(conversation);
-    parts = new ArrayList<>(conversation.messageCount());
-    boolean large = conversation.totals.items() >= LARGE_ITEMS;
-    for (Message message : conversation.inOrder()) {
-      boolean atRest = large && conversation.version() - message.items.newest() >= RESTING_VERSIONS;
-      parts.add(new Part(message, atRest, atRest || (large && allRuns)));
-    }
+  Save(Conversation original, boolean allRuns) {
+    this.original = original;
+    this.header = SavedForm.header(original);
+    this.frozen = original.freeze();
+    this.large = original.totals.items() >= LARGE_ITEMS;
+    this.allRuns = allRuns;
   }
 
   /** What {@link Conversation#load} reads. */
   public ByteString encode() {
-    return SavedForm.write(header, parts);
+    encoded = frozen.messages.stream().map(Message.Frozen::thaw).toList();
+    return SavedForm.write(header, encoded, this::pack);
   }
 
   /**
@@ -68,6 +41,17 @@ public final class Save {
    * meanwhile keep their encoded forms, which are smaller and ready to send.
    */
   public void finish() {
-    parts.forEach(part -> part.original.adopt(part.root, part.items));
+    for (int i = 0; i < encoded.size(); i++) {
+      original.inOrder().get(i).items.adopt(frozen.messages.get(i).root(), encoded.get(i).items);
+    }
+  }
+
+  private PackedItems pack(ItemTree items) throws IOException {
+    boolean atRest = large && frozen.version() - items.newest() >= RESTING_VERSIONS;
+    PackedItems packed = items.pack(atRest || (large && allRuns));
+    if (atRest) {
+      items.rest(packed);
+    }
+    return packed;
   }
 }

@@ -24,6 +24,10 @@ final class SavedForm {
     void writeTo(CodedOutputStream out) throws IOException;
   }
 
+  interface Packing {
+    PackedItems pack(ItemTree items) throws IOException;
+  }
+
   /** All that comes before the messages. */
   static ByteString header(Conversation conversation) {
     return bytesOf(
@@ -39,14 +43,14 @@ final class SavedForm {
         });
   }
 
-  static ByteString write(ByteString header, List<Save.Part> messages) {
+  static ByteString write(ByteString header, List<Message> messages, Packing packing) {
     ByteString body =
         bytesOf(
             out -> {
               out.writeRawBytes(header);
               out.writeUInt32NoTag(messages.size());
-              for (Save.Part message : messages) {
-                writeMessage(out, message);
+              for (Message message : messages) {
+                writeMessage(out, message, packing.pack(message.items));
               }
             });
     return body.concat(bytesOf(out -> out.writeFixed32NoTag(checksum(body))));
@@ -145,14 +149,15 @@ final class SavedForm {
     }
   }
 
-  private static void writeMessage(CodedOutputStream out, Save.Part message) throws IOException {
+  private static void writeMessage(CodedOutputStream out, Message message, PackedItems items)
+      throws IOException {
     out.writeUInt64NoTag(message.info.id());
     out.writeUInt64NoTag(message.info.parent());
     out.writeStringNoTag(message.info.author());
     out.writeUInt64NoTag(message.info.timeMillis());
     out.writeBoolNoTag(message.info.deleted());
     out.writeUInt32NoTag(message.depth);
-    message.pack().writeTo(out);
+    items.writeTo(out);
     out.writeUInt64NoTag(message.items.attributeWeight());
   }
 

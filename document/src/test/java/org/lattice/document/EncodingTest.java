@@ -237,8 +237,7 @@ final class EncodingTest {
     Host host = randomHistory();
     RandomEdits edits = new RandomEdits(new Random(5), 10);
     Editor stale = host.open(BOB);
-    Editor busy = host.open(ALICE);
-    busy.send(busy.local.addMessage(2, 0), busy.local.insert(2, 0, "x".repeat(40_000)));
+    Editor busy = makeLarge(host);
     for (int round = 0; round < 4; round++) {
       for (int i = 0; i < 4_200; i++) {
         busy.send(busy.local.insert(2, i, "k"));
@@ -266,9 +265,7 @@ final class EncodingTest {
   void aSaveHoldsTheVersionAtWhichItStarted() throws Exception {
     Host host = randomHistory();
     RandomEdits edits = new RandomEdits(new Random(7), 10);
-    Editor editor = host.open(ALICE);
-    editor.send(editor.local.addMessage(2, 0), editor.local.insert(2, 0, "x".repeat(40_000)));
-    editor.sync();
+    Editor editor = makeLarge(host);
     for (int round = 0; round < 200; round++) {
       ByteString content = host.conversation.content();
       long version = host.conversation.version();
@@ -285,6 +282,14 @@ final class EncodingTest {
     }
   }
 
+  /** Adds message 2, with enough text for saves to keep runs, and returns its writer. */
+  private static Editor makeLarge(Host host) throws Exception {
+    Editor editor = host.open(ALICE);
+    editor.send(editor.local.addMessage(2, 0), editor.local.insert(2, 0, "x".repeat(40_000)));
+    editor.sync();
+    return editor;
+  }
+
   private static ByteString save(Host host, boolean forReaders) {
     Save save = host.conversation.startSave(forReaders);
     ByteString saved = save.encode();
@@ -296,9 +301,7 @@ final class EncodingTest {
   void runsThatWereSavedForReadersGiveWayToTheNextEdit() throws Exception {
     Host host = randomHistory();
     RandomEdits edits = new RandomEdits(new Random(6), 10);
-    Editor editor = host.open(ALICE);
-    editor.send(editor.local.addMessage(2, 0), editor.local.insert(2, 0, "x".repeat(40_000)));
-    editor.sync();
+    Editor editor = makeLarge(host);
     assertThat(save(host, true).size()).isGreaterThan(host.conversation.save().size() + 40_000);
     for (int round = 0; round < 200; round++) {
       ByteString saved = save(host, true);

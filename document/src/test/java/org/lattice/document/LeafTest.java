@@ -67,7 +67,7 @@ class LeafTest {
     table.write(out, BOLD);
     out.flush();
     Leaf leaf = LeafForm.read(bytes.toByteString().newCodedInput(), new AttributeTable());
-    assertThat(Run.of(new ItemTree(leaf)))
+    assertThat(Run.of(new ItemTree(leaf, 0)))
         .containsExactly(new Run(0, "a", Attributes.NONE), new Run(0, "é", BOLD));
     assertThat(leaf.version(1)).isEqualTo(5);
   }
