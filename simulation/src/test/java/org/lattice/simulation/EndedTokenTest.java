@@ -18,7 +18,11 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Cursor;
+import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** Once the call that ends a token has returned, no node takes anything over it. */
@@ -87,6 +91,36 @@ class EndedTokenTest extends Story {
     home.network().heal();
 
     assertOnlyTheFirstWasTaken();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"amy@a.test, REVOKED", "bob@b.test, DISABLED", "bob@b.test, NEW_PASSWORD"})
+  void itsCursorGoesAndItNeitherSendsNorSeesAnother(String address, Ending ending) {
+    String home = Names.domainOf(address);
+    SimulatedNode leader = federation.domain(home).leader();
+    RawClient client = writingThrough(sibling(home, leader, 1), address);
+    client.request(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(PAD)));
+    federation.await("it is in", () -> !client.received(ServerMessage::hasSnapshot).isEmpty());
+    ClientMessage.Builder cursor =
+        ClientMessage.newBuilder()
+            .setCursors(
+                Cursors.newBuilder()
+                    .setConversation(PAD)
+                    .addCursors(Cursor.newBuilder().setWriter(1)));
+    client.request(cursor);
+    federation.await("alice sees it", () -> !alice.cursors().isEmpty());
+
+    end(address, ending, leader);
+    assertTurnedAway(client);
+    List<ServerMessage> seen = client.received(ServerMessage::hasCursors);
+    for (int i = 0; i < 10; i++) {
+      client.request(cursor);
+      alice.showCursor(User.FIRST_MESSAGE, 0, i % 2);
+      federation.runFor(ofMillis(200));
+    }
+
+    assertThat(alice.cursors()).isEmpty();
+    assertThat(client.received(ServerMessage::hasCursors)).isNotEmpty().isEqualTo(seen);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,8 +50,7 @@ class ManyPeersTest {
 
   @Test
   void aLostLastPushIsStillMadeUpForEverywhere() {
-    List<OpenConversation> readers =
-        names.stream().skip(1).map(name -> federation.user("bob@" + name).open(pad.id())).toList();
+    List<OpenConversation> readers = openEverywhere();
     typeSlowly();
     federation.relay().intercept(parcel -> !parcel.from().equals("d0.test"));
     User.type(pad, "!");
@@ -61,6 +61,31 @@ class ManyPeersTest {
         "all have it",
         Duration.ofSeconds(2),
         () -> readers.stream().allMatch(reader -> User.text(reader).contains("!")));
+  }
+
+  @Test
+  void aRoundOfManySmallEditsIsPushedAndNeedNotBePulled() {
+    List<OpenConversation> readers = openEverywhere();
+    federation.runFor(Duration.ofSeconds(5));
+    federation.relay().intercept(parcel -> parcel.from().equals("d0.test"));
+
+    // Even compressed, this for every reader is more than a round may spend on pastes.
+    Random random = new Random(1);
+    for (int i = 0; i < 32; i++) {
+      User.type(pad, new String(random.ints(900, '!', '~').toArray(), 0, 900));
+    }
+
+    federation.await(
+        "all have it",
+        Duration.ofSeconds(2),
+        () -> readers.stream().allMatch(reader -> User.text(reader).length() == 1 + 32 * 900));
+  }
+
+  private List<OpenConversation> openEverywhere() {
+    return names.stream()
+        .skip(1)
+        .map(name -> federation.user("bob@" + name).open(pad.id()))
+        .toList();
   }
 
   private void typeSlowly() {
