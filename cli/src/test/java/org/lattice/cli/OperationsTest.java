@@ -172,6 +172,7 @@ class OperationsTest {
             "/admin/inspect", "[null]",
             "/admin/history", "[{\"conversation\":\"a/b\",\"after_version\":-1,\"limit\":1}]",
             "/admin/accounts", "[{\"name\":\"x\",\"token\":\"short\"}]",
+            "/admin/accounts?keep-tokens=1", "[]",
             "/admin/proceed-without", "",
             "/admin/resume", "",
             "/v1/sign-in", "{\"name\":\"alice\"}")

@@ -37,24 +37,24 @@ public final class AdminApi {
     List<String> secrets = List.of(readSecret(node.config().paths().adminSecret()));
     new AdminApi(router, secrets)
         .add("GET", "/admin/status", _ -> Response.json(NodeStatus.of(node)).now())
-        .add("GET", "/admin/accounts", accounts::list)
-        .add("POST", "/admin/accounts", accounts::put)
+        .add("GET", "/admin/accounts", accounts::list, "after", "limit")
+        .add("POST", "/admin/accounts", accounts::put, "keep_tokens")
         .add("GET", "/admin/accounts/{name}", accounts::get)
         .add("POST", "/admin/accounts/{name}/disable", accounts::disable)
         .add("GET", "/admin/accounts/{name}/tokens", accounts::tokens)
-        .add("POST", "/admin/accounts/{name}/tokens", accounts::issueToken)
+        .add("POST", "/admin/accounts/{name}/tokens", accounts::issueToken, "label")
         .add("DELETE", "/admin/accounts/{name}/tokens/{id}", accounts::revokeToken)
-        .add("GET", "/admin/heads", conversations::page)
+        .add("GET", "/admin/heads", conversations::page, "after", "limit")
         .add("POST", "/admin/heads", conversations::heads)
         .add("POST", "/admin/inspect", conversations::inspect)
         .add("POST", "/admin/history", conversations::history)
-        .add("GET", "/admin/content", conversations::content)
-        .add("GET", "/admin/export", conversations::export)
+        .add("GET", "/admin/content", conversations::content, "conversation")
+        .add("GET", "/admin/export", conversations::export, "conversation")
         .add("GET", "/admin/backup", new BackupCall(node))
         .add("POST", "/admin/step-down", _ -> control.stepDown())
-        .add("POST", "/admin/proceed-without", control::proceedWithout)
+        .add("POST", "/admin/proceed-without", control::proceedWithout, "node")
         .add("POST", "/admin/end-recovery", _ -> control.endRecovery())
-        .add("POST", "/admin/resume", control::resume)
+        .add("POST", "/admin/resume", control::resume, "conversation")
         .add("POST", "/admin/cut", _ -> control.setCut(true))
         .add("POST", "/admin/heal", _ -> control.setCut(false));
 
@@ -77,7 +77,7 @@ public final class AdminApi {
     return secret;
   }
 
-  private AdminApi add(String method, String path, Router.Handler handler) {
+  private AdminApi add(String method, String path, Router.Handler handler, String... query) {
     router.add(
         method,
         path,
@@ -86,6 +86,7 @@ public final class AdminApi {
           if (secrets.stream().noneMatch(s -> MessageDigest.isEqual(given, s.getBytes(UTF_8)))) {
             throw HttpException.unauthorized("That is not this node's secret.");
           }
+          request.allowQuery(List.of(query));
           return handler.handle(request);
         });
     return this;

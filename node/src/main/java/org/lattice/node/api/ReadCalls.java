@@ -141,11 +141,11 @@ final class ReadCalls {
         page.versions().isEmpty()
             ? Update.newBuilder().setConversation(conversation).setVersion(after).build()
             : Messages.update(conversation, page.versions());
+    boolean more = update.getVersion() < page.head();
     return protobuf
         ? Response.bytes(PROTOBUF, update.toByteArray())
-        : Bodies.json(
-            new Changes(
-                ChangeBody.all(update), update.getVersion(), update.getVersion() < page.head()));
+            .header("Lattice-More", Boolean.toString(more))
+        : Bodies.json(new Changes(ChangeBody.all(update), update.getVersion(), more));
   }
 
   private static Single single(Document document, long version, long id) {

@@ -144,7 +144,7 @@ final class RichText {
     }
     Paragraph text = new Paragraph();
     if (line.kind().equals("check")) {
-      text.appendChild(new Text(line.marker().get("checked") == null ? "☐ " : "☑ "));
+      text.appendChild(new Text(isOn(line.marker(), "checked") ? "☑ " : "☐ "));
     }
     ListItem item = new ListItem();
     item.appendChild(fill(text, line));
@@ -159,8 +159,7 @@ final class RichText {
       int start = VISIBLE.indexIn(text);
       int end = VISIBLE.lastIndexIn(text) + 1;
       Node marked = start < 0 ? null : mark(text.substring(start, end), span.attributes());
-      if (marked == null
-          || (marked instanceof Text && span.attributes().get("underline") == null)) {
+      if (marked == null || (marked instanceof Text && !isOn(span.attributes(), "underline"))) {
         plain.append(text); // Joined, so that the renderer sees what the pieces would spell.
       } else {
         addPlain(block, plain.append(text, 0, start));
@@ -180,18 +179,20 @@ final class RichText {
   }
 
   private static Node mark(String text, Attributes attributes) {
-    Node node = attributes.get("code") == null ? new Text(text) : new Code(text);
-    node = wrap(node, attributes, "italic", Emphasis::new);
-    node = wrap(node, attributes, "bold", StrongEmphasis::new);
-    node = wrap(node, attributes, "strike", () -> new Strikethrough("~~"));
+    Node node = isOn(attributes, "code") ? new Code(text) : new Text(text);
+    node = wrap(node, isOn(attributes, "italic"), Emphasis::new);
+    node = wrap(node, isOn(attributes, "bold"), StrongEmphasis::new);
+    node = wrap(node, isOn(attributes, "strike"), () -> new Strikethrough("~~"));
     String link = requireNonNullElse(attributes.get("link"), "");
-    return SAFE_LINK.matcher(link).matches()
-        ? wrap(node, attributes, "link", () -> new Link(link, null))
-        : node;
+    return wrap(node, SAFE_LINK.matcher(link).matches(), () -> new Link(link, null));
   }
 
-  private static Node wrap(Node inner, Attributes attributes, String key, Supplier<Node> mark) {
-    if (attributes.get(key) == null) {
+  private static boolean isOn(Attributes attributes, String key) {
+    return "1".equals(attributes.get(key));
+  }
+
+  private static Node wrap(Node inner, boolean wanted, Supplier<Node> mark) {
+    if (!wanted) {
       return inner;
     }
     Node outer = mark.get();
@@ -201,7 +202,7 @@ final class RichText {
 
   /** Markdown has no underline of its own. */
   private static void addMarked(Node block, Node marked, Attributes attributes) {
-    boolean underlined = attributes.get("underline") != null;
+    boolean underlined = isOn(attributes, "underline");
     if (underlined) {
       block.appendChild(html("<u>"));
     } else if (marked instanceof Code && block.getLastChild() instanceof Code) {

@@ -1,12 +1,10 @@
 package org.lattice.node.api;
 
-import com.google.common.collect.Sets;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.lattice.domain.Domain;
@@ -26,15 +24,16 @@ public final class UserApi {
   private static final String CONVERSATION = "/v1/conversations/{host}/{name}";
   private static final int MOST_WAITING_TO_RENDER = 64;
 
-  private static final Set<String> QUERY_NAMES =
-      Set.of("after", "format", "limit", "parent", "q", "version", "wait");
-
   /** Runs once the token has been checked. */
   interface Handler {
     CompletableFuture<Response> handle(Call call);
   }
 
-  record Route(String method, String path, Handler handler) {}
+  record Route(String method, String path, Handler handler, List<String> query) {
+    Route(String method, String path, Handler handler, String... query) {
+      this(method, path, handler, List.of(query));
+    }
+  }
 
   private UserApi() {}
 
@@ -49,19 +48,20 @@ public final class UserApi {
 
   static List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/conversations", InboxCalls::list),
-        new Route("POST", "/v1/conversations", WriteCalls::create),
-        new Route("GET", CONVERSATION, ReadCalls::conversation),
-        new Route("PATCH", CONVERSATION, WriteCalls::setAttributes),
-        new Route("POST", CONVERSATION + "/messages", WriteCalls::post),
-        new Route("GET", CONVERSATION + "/messages/{id}", ReadCalls::message),
-        new Route("PATCH", CONVERSATION + "/messages/{id}", WriteCalls::edit),
-        new Route("DELETE", CONVERSATION + "/messages/{id}", WriteCalls::delete),
-        new Route("PUT", CONVERSATION + "/participants/{address}", WriteCalls::setParticipant),
-        new Route("DELETE", CONVERSATION + "/participants/{address}", WriteCalls::remove),
-        new Route("GET", CONVERSATION + "/changes", ReadCalls::changes),
-        new Route("GET", CONVERSATION + "/events", EventStream::ofConversation),
-        new Route("GET", CONVERSATION + "/export", ReadCalls::export),
+        new Route("GET", "/v1/conversations", InboxCalls::list, "q", "parent", "after", "limit"),
+        new Route("POST", "/v1/conversations", WriteCalls::create, "wait"),
+        new Route("GET", CONVERSATION, ReadCalls::conversation, "version"),
+        new Route("PATCH", CONVERSATION, WriteCalls::setAttributes, "wait"),
+        new Route("POST", CONVERSATION + "/messages", WriteCalls::post, "wait"),
+        new Route("GET", CONVERSATION + "/messages/{id}", ReadCalls::message, "version"),
+        new Route("PATCH", CONVERSATION + "/messages/{id}", WriteCalls::edit, "wait"),
+        new Route("DELETE", CONVERSATION + "/messages/{id}", WriteCalls::delete, "version", "wait"),
+        new Route(
+            "PUT", CONVERSATION + "/participants/{address}", WriteCalls::setParticipant, "wait"),
+        new Route("DELETE", CONVERSATION + "/participants/{address}", WriteCalls::remove, "wait"),
+        new Route("GET", CONVERSATION + "/changes", ReadCalls::changes, "after", "limit"),
+        new Route("GET", CONVERSATION + "/events", EventStream::ofConversation, "after"),
+        new Route("GET", CONVERSATION + "/export", ReadCalls::export, "format", "version"),
         new Route("PUT", CONVERSATION + "/read", InboxCalls::markRead),
         new Route("GET", "/v1/events", EventStream::ofInbox),
         new Route("GET", "/v1/refused", InboxCalls::refused),
@@ -73,12 +73,7 @@ public final class UserApi {
 
   private static CompletableFuture<Response> serve(
       Call.Server server, Route route, Request request) {
-    // A misspelt "version" would otherwise be answered with the newest one.
-    Set<String> unknown = Sets.difference(request.queryNames(), QUERY_NAMES);
-    if (!unknown.isEmpty()) {
-      throw HttpException.badRequest(
-          "There is no query parameter " + unknown.iterator().next() + ".");
-    }
+    request.allowQuery(route.query());
     return server
         .signIn()
         .authenticate(request)

@@ -11,8 +11,11 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.LogicalType;
 
 /** JSON as the HTTP APIs speak it: snake_case names, bytes in base64, and no nulls. */
 public final class Json {
@@ -22,6 +25,10 @@ public final class Json {
           .changeDefaultPropertyInclusion(
               all -> all.withValueInclusion(JsonInclude.Include.NON_NULL))
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          // An attribute given as true would be stored as "true", which no reader takes for "1".
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text -> text.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .addModule(
               new SimpleModule()
                   .addSerializer(ByteString.class, new BytesWriter())

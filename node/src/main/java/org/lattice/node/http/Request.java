@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -71,8 +70,13 @@ public final class Request {
     return Objects.requireNonNull(parameters.get(name), name);
   }
 
-  public Set<String> queryNames() {
-    return query.keySet();
+  /** A misspelt or misplaced parameter would otherwise be answered as if it had been left out. */
+  public void allowQuery(Collection<String> names) {
+    for (String name : query.keySet()) {
+      if (!names.contains(name)) {
+        throw HttpException.badRequest("This call has no query parameter " + name + ".");
+      }
+    }
   }
 
   public String query(String name) {

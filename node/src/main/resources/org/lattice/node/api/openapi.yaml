@@ -181,6 +181,7 @@ paths:
       summary: Create a conversation on your own domain, as its owner
       parameters:
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Wait"
       requestBody:
         required: true
         content:
@@ -397,7 +398,7 @@ paths:
                   version: { type: integer, description: The `after` of the next page. }
                   more: { type: boolean }
             application/x-protobuf:
-              schema: { description: A lattice.client.Update. }
+              schema: { description: A lattice.client.Update. The header Lattice-More gives `more`. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/conversations/{host}/{name}/events:

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class DescriptionTest {
   @Test
@@ -17,6 +20,21 @@ class DescriptionTest {
     UserApi.routes().forEach(route -> routes.add(route.method() + " " + route.path()));
 
     assertThat(Description.operations()).containsExactlyInAnyOrderElementsOf(routes);
+  }
+
+  @Test
+  void eachRouteTakesExactlyItsDescribedQueryParameters() {
+    for (UserApi.Route route : UserApi.routes()) {
+      JsonNode path = Description.ROOT.get("paths").get(route.path());
+      Stream<JsonNode> parameters =
+          Stream.of(path, path.get(route.method().toLowerCase(Locale.ROOT)))
+              .flatMap(owner -> owner.path("parameters").valueStream());
+      assertThat(parameters.map(Description::resolve))
+          .filteredOn(parameter -> parameter.get("in").asString().equals("query"))
+          .extracting(parameter -> parameter.get("name").asString())
+          .as("%s %s", route.method(), route.path())
+          .containsExactlyInAnyOrderElementsOf(route.query());
+    }
   }
 
   @Test

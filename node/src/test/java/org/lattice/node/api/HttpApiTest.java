@@ -228,6 +228,10 @@ class HttpApiTest {
     assertThat(alice.call("GET " + pad + "/changes?after=2").at("/more")).isEqualTo("false");
     Answer binary = alice.call("GET " + pad + "/changes", "", "Accept", "application/x-protobuf");
     assertThat(Update.parseFrom(binary.response().body()).getChangesCount()).isEqualTo(2);
+    assertThat(binary.response().headers().firstValue("Lattice-More")).contains("false");
+    Answer part =
+        alice.call("GET " + pad + "/changes?limit=1", "", "Accept", "application/x-protobuf");
+    assertThat(part.response().headers().firstValue("Lattice-More")).contains("true");
     assertThat(alice.call("GET " + pad + "/export?format=html").text())
         .contains("<p>db is down</p>");
     assertThat(alice.call("GET " + pad + "/export?version=1").text()).contains("🔥 db is down");
@@ -368,6 +372,8 @@ class HttpApiTest {
       {post, "{'spans':[{'text':'x','attributes':{'a b':'1'}}]}", "400", "attribute key"},
       {post, "{'spans':[{'text':'x','attributes':{'bold':null}}]}", "400", "is a string"},
       {post + "?wiat=1", "{'text':'x'}", "400", "no query parameter wiat"},
+      {post, "{'spans':[{'text':'x','attributes':{'bold':true}}]}", "400", "bold is malformed"},
+      {"GET " + pad + "/changes?version=1", "", "400", "no query parameter version"},
       {post + "?wait=soon", "{'text':'x'}", "400", "wait must be"},
       {edit, "{'text':'x'}", "400", "version is missing"},
       {edit, "{'version':9,'text':'x'}", "400", "the newest is 1"},
@@ -479,7 +485,9 @@ class HttpApiTest {
           case "PATCH" -> path.contains("/messages") ? "{'version':1,'text':'x'}" : "{'title':'x'}";
           default -> "";
         };
-    return caller.call(route.method() + " " + path + "?version=1", body);
+    return caller.call(
+        route.method() + " " + path + (route.query().contains("version") ? "?version=1" : ""),
+        body);
   }
 
   private Process example(String file, String... arguments) throws Exception {

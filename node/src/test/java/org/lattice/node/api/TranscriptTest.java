@@ -54,6 +54,15 @@ class TranscriptTest {
   }
 
   @Test
+  void onlyTheValueOneTurnsAStyleOn() {
+    document.addMessage(1, 0);
+    line("roll ", "line", "check", "checked", "0");
+    type("back", "bold", "false", "code", "0", "underline", "no");
+
+    assertThat(transcript().markdown()).endsWith("- ☐ roll back\n");
+  }
+
+  @Test
   void typedTextNeverBecomesMarkup() {
     List<String> pieces =
         List.of(
