@@ -40,6 +40,12 @@ export interface InboxPage {
   readonly next?: string | null;
 }
 
+export interface ChangesPage {
+  readonly changes: readonly Change[];
+  /** Whether the conversation had later versions when it was read. */
+  readonly more: boolean;
+}
+
 export interface RefusedText {
   readonly id: string;
   readonly conversation: string;
@@ -116,13 +122,15 @@ export class HttpApi {
     await this.call(`conversations/${conversation}/read`, { method: "PUT", body: { version } });
   }
 
-  async changes(conversation: string, after: number, limit: number): Promise<Change[]> {
+  async changes(conversation: string, after: number, limit: number): Promise<ChangesPage> {
     const response = await this.call(`conversations/${conversation}/changes`, {
       query: { after, limit },
       accept: "application/x-protobuf",
     });
     const update = fromBinary(UpdateSchema, new Uint8Array(await response.arrayBuffer()));
-    return update.changes.map(decodeChange);
+    // A node of 0.1.0 does not say.
+    const more = update.changes.length > 0 && response.headers.get("Lattice-More") !== "false";
+    return { changes: update.changes.map(decodeChange), more };
   }
 
   async export(conversation: string, format: ExportFormat): Promise<Blob> {

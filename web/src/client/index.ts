@@ -4,6 +4,7 @@ export {
   attributesOf,
   difference,
   NO_ATTRIBUTES,
+  patched,
   sameAttributes,
 } from "./document/attributes";
 export { Edits, newMessage, spansOf } from "./document/edits";

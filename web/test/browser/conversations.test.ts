@@ -234,6 +234,16 @@ test("playback shows each version and who wrote what", async () => {
   await expect.poll(() => conversation.document?.messages[0]?.text).toBe("From Alice. From Bob.!");
 });
 
+test("playback has the whole of a long history, even if this device's clock is slow", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Hello"));
+  for (let i = 0; i < 5000; i++) conversation.edit((edits) => edits.setAttribute("n", String(i)));
+  await saved(conversation);
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.page.clock.setFixedTime(Date.now() - 3_600_000);
+  await alice.button("Play back the history").click();
+  await alice.reads("Version 5,002 of 5,002");
+});
+
 test("exports download", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("Keep <this> safe"));
   await saved(conversation);

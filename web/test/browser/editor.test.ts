@@ -175,6 +175,23 @@ test("a very long paragraph edits and copies as one", async () => {
   expect(await bob.page.evaluate(() => navigator.clipboard.readText())).toBe(edited);
 });
 
+test("typing in a program's line that ends in CR LF changes nothing else", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("one two\r\nthree"));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.point(0, "one");
+  await bob.type("!");
+  await expect
+    .poll(() => conversation.document?.messages[0]?.runs)
+    .toMatchObject([{ deleted: 0, text: "one! two\r\nthree" }]);
+});
+
+test("each of a pasted page's blocks is a line", async () => {
+  const { bob, stored } = await bobComposes();
+  const html = "<header>a</header><details><summary>b</summary>c</details><footer>d</footer>";
+  await bob.paste({ "text/html": html, "text/plain": "" });
+  await expect.poll(stored).toBe("a\nb\nc\nd");
+});
+
 test("emoji next to emoji", async () => {
   const { id } = await startConversation([BOB], (edits) => edits.post("a😀b🇯🇵👨‍👩‍👧c"));
   const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];

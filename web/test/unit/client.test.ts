@@ -215,6 +215,25 @@ test("after a refusal, keeps the text and carries on as a new writer", async () 
   expect(node().deltas.at(-1)?.writer).not.toBe(old.writer);
 });
 
+test("an earlier writer's typing is shown until it is saved", async () => {
+  await type("abc");
+  client.release(conversation);
+  conversation = client.open(ID);
+  expect(conversation.earlierTyping()).toBe("abc");
+  node().tell({ case: "saved", value: answer(1) });
+  expect(conversation.earlierTyping()).toBe("bc");
+  node().tell({ case: "saved", value: answer(3) });
+  expect(conversation.earlierTyping()).toBe("");
+});
+
+test("takes as many participants at once as a conversation may have", () => {
+  const pair = new Pair("");
+  pair.iDo((edits) => {
+    for (let i = 0; i < 50_000; i++) edits.setParticipant(`u${i}@a.example`, "reader");
+  });
+  expect([pair.mine.participants.size, pair.theirs.participants.size]).toEqual([50_000, 50_000]);
+});
+
 test("waits when deferred, then sends the rest in order", async () => {
   await type("ab");
   node().tell({ case: "deferred", value: { ...answer(2), retryMs: 500, reason: "Busy." } });

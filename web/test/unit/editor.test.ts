@@ -159,6 +159,36 @@ test("a very long line is shown in segments that leave no trace", () => {
   );
 });
 
+test.each([FORMATS.bold, FORMATS.bullet])(
+  "$label takes one step for any number of lines",
+  ({ command }) => {
+    const editor = new Editor(new Pair("line\n".repeat(2000))).run(selectAll);
+    const before = editor.state.doc;
+    for (const changes of [true, false]) {
+      command(editor.state, (tr) => expect(tr.steps).toHaveLength(1));
+      editor.run(command);
+      expect(editor.state.doc.eq(before)).toBe(!changes);
+      expect(shownTo(editor.pair.theirs.messages[0])?.eq(editor.state.doc)).toBe(true);
+    }
+  },
+);
+
+test("items in any order are placed as they are one by one", () => {
+  const { items } = new Pair("x".repeat(3000)).message;
+  const some = [...items.slice(200, 900), ...items.slice(0, 600).reverse(), ...items.slice(2990)];
+  expect(items.placed(some).map(({ position }) => position)).toEqual(
+    some.map((item) => items.positionAfter(item) - 1),
+  );
+});
+
+test("an anchor that names no reply is copied without the empty value that a host rejects", () => {
+  const editor = new Editor(new Pair("\ufffc"));
+  editor.run(({ tr, doc }, dispatch) => (dispatch?.(tr.insert(2, doc.slice(1, 2).content)), true));
+  expect(editor.pair.message.runs).toEqual([
+    { deleted: 0, text: "\ufffc\ufffc", attributes: new Map() },
+  ]);
+});
+
 test("attributes that are unknown or unsafe are not shown, and survive editing", () => {
   const pair = new Pair("ab");
   pair.theyDo((edits, message) =>

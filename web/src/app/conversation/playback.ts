@@ -17,7 +17,6 @@ export class Playback {
   /** The message that changed last. */
   lastMessage: number | undefined;
   private readonly changes: Change[] = [];
-  private readonly openedMs = Date.now();
   private closed = false;
 
   /** The change that made the current version. */
@@ -29,10 +28,9 @@ export class Playback {
     try {
       for (let more = true; more && !this.closed && this.changes.length < MAX_VERSIONS;) {
         const page = await api.changes(conversation, this.changes.length, PAGE_VERSIONS);
-        this.changes.push(...page);
+        this.changes.push(...page.changes);
         this.loaded.value = this.changes.length;
-        // A busy conversation always has a few more.
-        more = page.length > 0 && (page.at(-1)?.timeMs ?? 0) < this.openedMs;
+        more = page.more;
       }
       this.seek(this.changes.length);
       this.state.value = this.changes.length < MAX_VERSIONS ? "ready" : "truncated";

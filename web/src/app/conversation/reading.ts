@@ -49,8 +49,10 @@ async function findUnread(stage: Stage, { id }: Conversation): Promise<void> {
   const entry = inbox.entry(id);
   // On a first visit everything is new, which is not worth marking.
   if (!entry || entry.unread === 0 || entry.readVersion === 0) return;
-  const changes = await api.changes(id, entry.readVersion, UNREAD_VERSIONS).catch(() => []);
-  const ops = changes.flatMap((change) => (change.author === address ? [] : change.ops));
+  const page = await api.changes(id, entry.readVersion, UNREAD_VERSIONS).catch(() => undefined);
+  const ops = (page?.changes ?? []).flatMap((change) =>
+    change.author === address ? [] : change.ops,
+  );
   stage.unread.value = new Set(ops.flatMap((op) => (op.kind === "edit" ? [op.message] : [])));
 }
 

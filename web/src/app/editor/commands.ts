@@ -1,6 +1,7 @@
 import { toggleMark } from "prosemirror-commands";
-import type { Node } from "prosemirror-model";
+import { Fragment, type Node } from "prosemirror-model";
 import { type Command, type EditorState, TextSelection, type Transaction } from "prosemirror-state";
+import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import {
   hrefOf,
   type LineAttrs,
@@ -36,11 +37,17 @@ export function setLine(tr: Transaction, position: number, attrs: Partial<LineAt
 
 function changeLines(change: (attrs: LineAttrs) => Partial<LineAttrs>): Command {
   return (state, dispatch) => {
-    const { tr } = state;
-    for (const { node, position } of selectedLines(state)) {
-      setLine(tr, position, change(lineAttrs(node)));
-    }
-    dispatch?.(tr.scrollIntoView());
+    const { tr, selection } = state;
+    const lines = selectedLines(state);
+    const from = lines[0]?.position ?? 0;
+    const changed = Fragment.from(
+      lines.map(({ node }) =>
+        node.type.create({ ...node.attrs, ...change(lineAttrs(node)) }, node.content),
+      ),
+    );
+    // One step, because each costs a pass over all the message's lines.
+    tr.replaceWith(from, from + changed.size, changed);
+    dispatch?.(tr.setSelection(selection.getBookmark().resolve(tr.doc)).scrollIntoView());
     return true;
   };
 }
@@ -58,7 +65,16 @@ export function hasTextStyle(state: EditorState, style: TextStyle): boolean {
 }
 
 export function toggleTextStyle(style: TextStyle): Command {
-  return toggleMark(schema.marks[style]);
+  const type = schema.marks[style];
+  return (state, dispatch) => {
+    const { tr, selection } = state;
+    const { from, to, $from, $to } = selection;
+    if ($from.sameParent($to) && $from.depth > 0) return toggleMark(type)(state, dispatch);
+    // That would take a step for each line, and each step a pass over all of them.
+    const MarkStep = hasTextStyle(state, style) ? RemoveMarkStep : AddMarkStep;
+    dispatch?.(tr.step(new MarkStep(from, to, type.create())).scrollIntoView());
+    return true;
+  };
 }
 
 export function toggleLineStyle(style: LineStyle): Command {

@@ -12,7 +12,12 @@ import {
 } from "./schema";
 
 const IGNORED = /^(script|style|head|title|meta|template|noscript|iframe|object|svg|input|select)$/;
-const BLOCKS = /^(p|div|li|ul|ol|dl|dd|dt|tr|pre|h[1-6]|blockquote|section|article|table|hr)$/;
+const BLOCKS = new Set(
+  `address article aside blockquote caption center dd details div dl dt fieldset figcaption figure
+  footer form h1 h2 h3 h4 h5 h6 header hr legend li main nav ol p pre section summary table tr ul`.split(
+    /\s+/,
+  ),
+);
 
 const TAG_LINES: Readonly<Record<string, LineStyle>> = {
   h1: "h1",
@@ -82,7 +87,7 @@ class Reader {
     const tag = element.localName;
     if (IGNORED.test(tag)) return;
     const context = contextOf(element, outer);
-    const isBlock = BLOCKS.test(tag);
+    const isBlock = BLOCKS.has(tag);
     if (isBlock) this.endLine();
     if (tag === "br") this.endLine(context.attrs);
     if (tag === "img") this.text(element.getAttribute("alt") ?? "", context);

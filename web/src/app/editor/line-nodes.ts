@@ -18,7 +18,8 @@ export function lineNode(line: readonly Item[], attrs: LineAttrs, showAuthors: b
       item.attributes !== first?.attributes || (showAuthors && item.author !== first.author);
     if (differs || item.char === ANCHOR_MARKER) endSpan();
     first ??= item;
-    text += item.char;
+    // ProseMirror would read it back as a space, and so take all the text up to it for new.
+    text += item.char === "\r" ? " " : item.char;
     if (item.char === ANCHOR_MARKER) endSpan();
   }
   endSpan();

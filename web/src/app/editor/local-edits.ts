@@ -10,6 +10,7 @@ import {
 import {
   ANCHOR_MARKER,
   type Attributes,
+  attributesOf,
   difference,
   type Edits,
   Item,
@@ -17,6 +18,7 @@ import {
   LINE_MARKER,
   type Message,
   NO_ATTRIBUTES,
+  patched,
   sameAttributes,
   spansOf,
 } from "../../client";
@@ -144,7 +146,8 @@ function tokens(doc: Node, from: number, to: number): Item[] {
     if (node.type === schema.nodes.line) {
       if (position >= from) result.push(new Item(LINE_MARKER, attributesOfLine(lineAttrs(node))));
     } else if (node.type === schema.nodes.anchor) {
-      result.push(new Item(ANCHOR_MARKER, new Map(attributes).set("reply", replyOf(node))));
+      const reply = attributesOf({ reply: replyOf(node) });
+      result.push(new Item(ANCHOR_MARKER, patched(attributes, reply)));
     } else {
       const text = node.textContent.slice(Math.max(0, from - position), to - position);
       for (const token of itemsOf({ text, attributes })) {

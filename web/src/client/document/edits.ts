@@ -158,9 +158,7 @@ export function newMessage(author: string, parent: number): Message {
 
 /** Sorts a message's items and groups the neighbours. */
 export function stretchesOf(message: Message, items: readonly Item[]): Stretch[] {
-  const placed = items
-    .map((item) => ({ item, position: message.items.positionAfter(item) - 1 }))
-    .sort((a, b) => a.position - b.position);
+  const placed = message.items.placed(items).sort((a, b) => a.position - b.position);
   const stretches: Stretch[] = [];
   for (const { item, position } of placed) {
     const last = stretches.at(-1);

@@ -131,12 +131,23 @@ export class ItemList {
   positionAfter(item: Item | undefined): number {
     if (!item) return 0;
     const { chunk, index } = this.placeOf(item);
-    let position = index + 1;
-    for (const other of this.chunks) {
-      if (other === chunk) break;
-      position += other.items.length;
-    }
-    return position;
+    return this.startOf(chunk) + index + 1;
+  }
+
+  /** Where each item stands, counted as `positionAfter` does. Neighbours share the search. */
+  placed(items: readonly Item[]): { item: Item; position: number }[] {
+    let last: { chunk: Chunk; index: number } | undefined;
+    let start = 0;
+    return items.map((item) => {
+      if (last?.chunk.items[last.index + 1] === item) {
+        last.index++;
+      } else {
+        const place = this.placeOf(item);
+        if (place.chunk !== last?.chunk) start = this.startOf(place.chunk);
+        last = place;
+      }
+      return { item, position: start + last.index };
+    });
   }
 
   /** The item on the left of a position as the server counts: without unsaved items. */
@@ -234,6 +245,15 @@ export class ItemList {
   private placeOf(item: Item): { chunk: Chunk; index: number } {
     if (!item.chunk) throw new RangeError("The item is not in a message.");
     return { chunk: item.chunk, index: item.chunk.items.indexOf(item) };
+  }
+
+  private startOf(chunk: Chunk): number {
+    let start = 0;
+    for (const other of this.chunks) {
+      if (other === chunk) break;
+      start += other.items.length;
+    }
+    return start;
   }
 
   private savedRange(from: number, count: number): Item[] {

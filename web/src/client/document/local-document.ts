@@ -31,7 +31,8 @@ export class LocalDocument {
   private readonly unsavedMessages = new Set<Message>();
   private readonly savedSettings = new Settings();
   private readonly unsavedSettings: Op[] = [];
-  private settings = new Settings();
+  /** The two together. Made when it is next read, since one delta may change thousands. */
+  private merged: Settings | undefined;
 
   /** Reads a lattice.document.Content. */
   static load(bytes: Uint8Array): LocalDocument {
@@ -72,7 +73,7 @@ export class LocalDocument {
         this.markDeleted(this.require(op.id));
       } else {
         this.savedSettings.apply(op);
-        this.mergeSettings();
+        this.settingsChanged();
       }
     }
     return end;
@@ -116,7 +117,7 @@ export class LocalDocument {
       participants.set(address, decodeRole(role));
     }
     for (const { key, value } of content.attributes) attributes.set(key, value);
-    this.mergeSettings();
+    this.settingsChanged();
 
     const counts = new Map(unseen.map(({ message, counts }) => [message, counts]));
     const edited: number[] = [];
@@ -168,7 +169,7 @@ export class LocalDocument {
 
   setUnsaved(op: Op): void {
     this.unsavedSettings.push(op);
-    this.mergeSettings();
+    this.settingsChanged();
   }
 
   markDeleted(message: Message): void {
@@ -188,9 +189,16 @@ export class LocalDocument {
     this.outlineRevision++;
   }
 
-  private mergeSettings(): void {
-    this.settings = new Settings(this.savedSettings);
-    for (const op of this.unsavedSettings) this.settings.apply(op);
+  private get settings(): Settings {
+    if (!this.merged) {
+      this.merged = new Settings(this.savedSettings);
+      for (const op of this.unsavedSettings) this.merged.apply(op);
+    }
+    return this.merged;
+  }
+
+  private settingsChanged(): void {
+    this.merged = undefined;
     this.outlineRevision++;
   }
 

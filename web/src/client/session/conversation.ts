@@ -46,6 +46,8 @@ export class Conversation {
   head: Head = { version: 0, hash: new Uint8Array() };
   private writer: Writer;
   private place: Place | undefined;
+  /** A page asks on every frame, and reading a long backlog takes many. */
+  private earlier = { key: "", text: "" };
   private cursorSentMs = 0;
   private cursorTimer: ReturnType<typeof setTimeout> | undefined;
 
@@ -83,7 +85,12 @@ export class Conversation {
   /** Unsaved typing of earlier writers. The document does not show it until the host has it. */
   earlierTyping(): string {
     const earlier = this.parts.outbox.of(this.id).filter((it) => it.writer !== this.writer.id);
-    return earlier.map((backlog) => typedText(backlog.submissions)).join("\n\n");
+    const key = earlier.map((it) => `${it.writer}:${it.submissions.length}`).join();
+    if (key !== this.earlier.key) {
+      const text = earlier.map((backlog) => typedText(backlog.submissions)).join("\n\n");
+      this.earlier = { key, text };
+    }
+    return this.earlier.text;
   }
 
   /** Applies edits here and sends them. If `change` throws, what it did until then still counts. */

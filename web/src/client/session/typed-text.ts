@@ -71,7 +71,8 @@ function insert(passages: Passage[], position: number, chars: string[]): void {
   }
   if (around) {
     const at = position - around.position;
-    around.chars = around.chars.slice(0, at).concat(chars, around.chars.slice(at));
+    // In place, because typing goes on at the end of what may be a long paste.
+    for (const char of chars.concat(around.chars.splice(at))) around.chars.push(char);
   } else {
     passages.push({ position, chars });
     passages.sort((a, b) => a.position - b.position);
