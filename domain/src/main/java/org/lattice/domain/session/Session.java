@@ -47,6 +47,7 @@ final class Session implements Connection, Inboxes.Watcher {
   Heartbeats.@Nullable Pulse pulse;
 
   long beatDueNanos;
+  Outflow.Due due = Outflow.Due.NONE;
 
   /** When it connected, or was last asked to move. */
   long disturbedNanos;
@@ -126,16 +127,24 @@ final class Session implements Connection, Inboxes.Watcher {
 
   void send(ByteString encoded) {
     if (!closed) {
-      if (unsent.isEmpty()) {
-        sessions.flushSoon(this);
-      }
+      sessions.outflow().writeSoon(this);
       unsent = unsent.concat(encoded);
     }
   }
 
-  void sendLiveUpdate(ByteString encoded) {
+  /** For a message that goes to all of a conversation's viewers on this node. */
+  void sendShared(ByteString encoded, int viewers) {
+    if (viewers <= Outflow.CROWD) {
+      send(encoded);
+    } else if (!closed) {
+      sessions.outflow().writeInTurn(this);
+      unsent = unsent.concat(encoded);
+    }
+  }
+
+  void sendLiveUpdate(ByteString encoded, int viewers) {
     sessions.heartbeats().quicken(this);
-    send(encoded);
+    sendShared(encoded, viewers);
   }
 
   /** Otherwise a client that opens large documents and reads none could fill the heap. */

@@ -1,14 +1,10 @@
 package org.lattice.domain.session;
 
-import static org.lattice.domain.schedule.Nanos.MICRO;
-import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
@@ -24,13 +20,8 @@ import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Welcome;
 
-/** This node's clients: who may connect, and when their sockets are written. */
+/** This node's clients: who may connect, and who must leave. */
 public final class Sessions implements Ledger.Listener {
-  /** After writing to many sockets, wait in proportion: the next writes then carry more each. */
-  private static final long REST_PER_WRITE_NANOS = 60 * MICRO;
-
-  private static final long LONGEST_REST_NANOS = 25 * MILLI;
-
   /** A client that has just come, or has just been asked to move, is left in peace. */
   private static final long SETTLED_NANOS = 5 * SECOND;
 
@@ -39,12 +30,11 @@ public final class Sessions implements Ledger.Listener {
   private final Views views;
   private final Inboxes inboxes;
   private final Heartbeats heartbeats;
+  private final Outflow outflow;
 
   /** Longest undisturbed first. */
   private final LinkedHashSet<Session> all = new LinkedHashSet<>();
 
-  private List<Session> unflushed = new ArrayList<>();
-  private long restUntilNanos;
   private boolean serving;
 
   public Sessions(Settings settings, Loop loop, Views views, Inboxes inboxes) {
@@ -53,7 +43,7 @@ public final class Sessions implements Ledger.Listener {
     this.views = views;
     this.inboxes = inboxes;
     this.heartbeats = new Heartbeats(loop);
-    this.restUntilNanos = loop.nanos();
+    this.outflow = new Outflow(loop, heartbeats);
   }
 
   public Connection connect(ClientLink link) {
@@ -146,16 +136,8 @@ public final class Sessions implements Ledger.Listener {
         });
   }
 
-  void flushSoon(Session session) {
-    if (unflushed.isEmpty()) {
-      long rest = restUntilNanos - loop.nanos();
-      if (rest > MILLI / 2) {
-        loop.schedule(rest, this::flush);
-      } else {
-        loop.execute(this::flush);
-      }
-    }
-    unflushed.add(session);
+  Outflow outflow() {
+    return outflow;
   }
 
   private boolean welcome(Session session, String token) {
@@ -174,13 +156,5 @@ public final class Sessions implements Ledger.Listener {
     session.send(ServerMessage.newBuilder().setWelcome(welcome));
     session.welcome(address, key);
     return true;
-  }
-
-  private void flush() {
-    List<Session> due = unflushed;
-    unflushed = new ArrayList<>();
-    long now = loop.nanos();
-    due.forEach(session -> heartbeats.write(session, now));
-    restUntilNanos = now + Math.min(LONGEST_REST_NANOS, due.size() * REST_PER_WRITE_NANOS);
   }
 }

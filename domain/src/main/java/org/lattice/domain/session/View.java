@@ -103,7 +103,7 @@ final class View implements Room.Audience {
     ByteString encoded = Messages.encode(ServerMessage.newBuilder().setCursors(cursors));
     for (Viewer viewer : viewers) {
       if (viewer.state == Viewer.State.LIVE) {
-        viewer.session.send(encoded);
+        viewer.session.sendShared(encoded, viewers.size());
       }
     }
   }
@@ -249,7 +249,7 @@ final class View implements Room.Audience {
     for (Viewer viewer : viewers) {
       if (viewer.state == Viewer.State.LIVE) {
         update = update != null ? update : Messages.encodeUpdate(book.id(), versions);
-        viewer.session.sendLiveUpdate(update);
+        viewer.session.sendLiveUpdate(update, viewers.size());
       }
     }
     submissions.saved(versions);
