@@ -33,6 +33,8 @@ public final class Tracker {
   private static final int LIST_WHILE_LACKS_BELOW = 8192;
 
   private static final int MANY_LACKS = 512;
+  private static final int FEW_HEADS = 128;
+  private static final long SETTLED_NANOS = 10 * SECOND;
 
   private final Office office;
   private final Link link;
@@ -52,6 +54,9 @@ public final class Tracker {
   private long epoch;
   private long heard;
   private boolean listing;
+
+  /** Where the host was last asked for lost pushes. If they did not help, it must list. */
+  private long missedAfter = -1;
 
   /** An earlier leader's position is probably behind, so there is no need to wait for a hole. */
   private boolean inherited;
@@ -119,7 +124,12 @@ public final class Tracker {
       early.clear();
       survey.start();
     }
-    page.getHeadsList().forEach(head -> fetcher.announced(head, false));
+    // What a steady link has missed was typed just now, and may be open on another node.
+    boolean live =
+        !listing
+            && page.getHeadsCount() <= FEW_HEADS
+            && !link.cameBackAfter(office.loop().nanos() - SETTLED_NANOS);
+    page.getHeadsList().forEach(head -> fetcher.announced(head, live));
     heard = Math.max(heard, through.getIndex());
     listing = page.getMore();
     advance();
@@ -210,7 +220,12 @@ public final class Tracker {
         || (fetcher.missing() >= LIST_WHILE_LACKS_BELOW && hasMany(lack -> !lack.recorded))) {
       gap.within(100 * MILLI);
     } else {
-      question.ask(ListRequest.newBuilder().setSince(position()));
+      ListRequest.Builder request = ListRequest.newBuilder().setSince(position());
+      if (!listing && !early.isEmpty() && missedAfter != heard) {
+        missedAfter = heard;
+        request.setUntil(early.firstKey());
+      }
+      question.ask(request);
     }
   }
 

@@ -18,8 +18,9 @@ import org.lattice.protocol.proto.FederationProto.Push;
  * What one peer has been told. Each push says which stretch of the log it covers, and the last
  * position is repeated until the peer confirms it. A peer that sees a hole asks what changed.
  *
- * <p>That takes two round trips and whole blocks, so the last moments' pushes are kept, and sent
- * again when either side has a new leader. Nothing is kept for a longer absence.
+ * <p>That takes two round trips and whole blocks, so the last moments' pushes are kept. They are
+ * sent again to fill such a hole, and when either side has a new leader. Nothing is kept for a
+ * longer absence.
  */
 final class Feed {
   private static final int REPEATED_BYTES = 4 << 10;
@@ -30,6 +31,11 @@ final class Feed {
   private static final long LONGEST_REPEAT_NANOS = 10 * SECOND;
   private static final int RECENT_BYTES = 512 << 10;
   private static final long RECENT_NANOS = 3 * SECOND;
+
+  /** More than this is pulled, at a safe pace. */
+  private static final int REFILL_BYTES = 128 << 10;
+
+  private static final int BYTES_PER_FAVOUR = 8 << 10;
 
   /** How long before it fell silent the peer's leader may have received what it never committed. */
   private static final long COMMIT_NANOS = 40 * MILLI;
@@ -91,6 +97,28 @@ final class Feed {
     while (!recent.isEmpty() && recent.getFirst().push().getTo().getIndex() <= index) {
       forgetOldest();
     }
+  }
+
+  /** Sends the pushes between two indexes again. Returns false, having sent none, if it cannot. */
+  boolean refill(long since, long until) {
+    List<Push> missed =
+        recent.stream()
+            .map(Made::push)
+            .filter(push -> push.getTo().getIndex() > since && push.getTo().getIndex() <= until)
+            .toList();
+    int bytes = missed.stream().mapToInt(Push::getSerializedSize).sum();
+    if (missed.isEmpty()
+        || missed.getFirst().getFrom() > since
+        || bytes > REFILL_BYTES
+        || !link.grants(1 + bytes / BYTES_PER_FAVOUR)) {
+      return false;
+    }
+    // They are consecutive, so one frame can stand for them all.
+    Push.Builder joined = Push.newBuilder();
+    missed.forEach(joined::mergeFrom);
+    link.flush();
+    link.out().setPush(joined.setFrom(missed.getFirst().getFrom()));
+    return true;
   }
 
   /** The peer may have a new leader, or have been restored from a backup. */

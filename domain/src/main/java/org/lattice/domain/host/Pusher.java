@@ -19,6 +19,8 @@ import org.lattice.domain.link.Links;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.ListRequest;
+import org.lattice.protocol.proto.FederationProto.Listing;
 import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.protocol.proto.FederationProto.Push;
 import org.lattice.trust.MerkleTree;
@@ -75,6 +77,20 @@ public final class Pusher implements Ledger.Listener, Signing.Batch {
     if (position.getEpoch() == office.epoch()) {
       feed(link.peer()).confirmed(position.getIndex());
     }
+  }
+
+  /** Answers with the pushes that the peer has missed, if they are still here. */
+  public boolean refill(Link link, ListRequest request) {
+    Position since = request.getSince();
+    Feed feed = feeds.get(link.peer());
+    if (feed == null
+        || since.getEpoch() != office.epoch()
+        || !feed.refill(since.getIndex(), request.getUntil())) {
+      return false;
+    }
+    link.out().setListing(Listing.newBuilder().setId(request.getId()).setThrough(since));
+    link.flush();
+    return true;
   }
 
   public void back(Link link) {

@@ -301,7 +301,9 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   private void list(Host host, ListRequest request) {
     Link link = host.link();
     if (request.hasSince()) {
-      ListAnswer.start(office, link, request.getId(), request.getSince());
+      if (!pusher.refill(link, request)) {
+        ListAnswer.start(office, link, request.getId(), request.getSince());
+      }
       return;
     }
     Runnable report =

@@ -50,7 +50,8 @@ final class Delays {
     leastUnreported = NONE;
   }
 
-  void received(Measures measures, long now) {
+  /** Returns the frame's one-way delay, less that of the session's first. */
+  long received(Measures measures, long now) {
     int oneWay = micros(now) - measures.getSentUs();
     if (!heard) {
       origin = oneWay;
@@ -77,6 +78,7 @@ final class Delays {
     if (measures.getEchoUs() != 0) {
       sample((micros(now) - measures.getEchoUs()) * MICRO);
     }
+    return (oneWay - origin) * MICRO;
   }
 
   /** Whether bulk has arrived whose delay the peer has not been told. */

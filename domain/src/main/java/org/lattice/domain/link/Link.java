@@ -38,6 +38,7 @@ public final class Link {
   private final Loop loop;
   private final Delays delays = new Delays();
   private final Losses losses = new Losses();
+  private final Congestion congestion;
   private final Pacer pacer;
   private final Throughput answered;
   private final Bulk.Queue urgentJobs;
@@ -67,6 +68,7 @@ public final class Link {
     this.links = links;
     this.loop = loop;
     long now = loop.nanos();
+    this.congestion = new Congestion(now);
     this.pacer = new Pacer(1 << 20, 0.5, now);
     this.answered = new Throughput(SECOND, now);
     this.urgentJobs = new Bulk.Queue(pacer, true);
@@ -230,11 +232,14 @@ public final class Link {
       session = fromSession;
       delays.newSession();
       losses.newSession();
+      congestion.newSession();
     }
     Measures measures = packet.getMeasures();
-    delays.received(measures, now);
-    losses.received(sequence, measures.getCopies(), now);
-    copies = Math.clamp(measures.getWantedCopies(), 1, 3);
+    // Time spent waiting for this node says nothing about the link.
+    long arrived = links.readUpToNanos();
+    congestion.received(delays.received(measures, now) - (now - arrived), arrived);
+    losses.received(sequence, measures.getCopies(), roundTripNanos() / 2, arrived);
+    copies = Math.clamp(measures.getWantedCopies(), 1, Losses.MOST_COPIES);
     if (measures.hasQueueUs()) {
       long queue = Integer.toUnsignedLong(measures.getQueueUs()) * MICRO;
       pacer.reported(queue, roundTripNanos(), now);
@@ -334,8 +339,8 @@ public final class Link {
   }
 
   private int transmit(Packet.Builder packet, int times) {
-    Measures.Builder measures =
-        Measures.newBuilder().setCopies(times).setWantedCopies(losses.wantedCopies());
+    int wanted = congestion.isCongested(loop.nanos()) ? 1 : losses.wantedCopies();
+    Measures.Builder measures = Measures.newBuilder().setCopies(times).setWantedCopies(wanted);
     delays.stamp(measures, loop.nanos());
     if (times > 0 && links.bulk().isWatching()) {
       measures.setWantsReport(true);
@@ -350,8 +355,12 @@ public final class Link {
     if (times >= 2) {
       links.send(peer, frame);
     }
+    // Both still arrive before a repair would, which begins only when the burst is over.
     if (times >= 3) {
-      loop.schedule(roundTripNanos() / 3, () -> links.send(peer, frame));
+      loop.schedule(roundTripNanos() / 2, () -> links.send(peer, frame));
+    }
+    if (times >= 4) {
+      loop.schedule(roundTripNanos() * 5 / 4, () -> links.send(peer, frame));
     }
     return frame.length;
   }

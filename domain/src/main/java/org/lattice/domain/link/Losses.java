@@ -2,30 +2,53 @@ package org.lattice.domain.link;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.Arrays;
+
 /**
  * Counts which copies of a peer's frames arrive, and so decides how many it should send.
  *
  * <p>A retry costs a round trip, so at 1% loss retries set the p99; a second copy does not. Two is
  * the default. A busy link that loses nothing drops to one. A link that loses both copies together
- * loses in bursts, and gets a third copy, sent later.
+ * gets a third, sent later, and one whose bursts outlast that gets a fourth, later still.
  */
 final class Losses {
+  static final int MOST_COPIES = 4;
+
   private static final int WINDOW = 32;
   private static final int MEMORY_FRAMES = 1000;
   private static final long BUSY_NANOS = 20 * SECOND;
 
-  private final byte[] arrived = new byte[WINDOW];
-  private final byte[] sent = new byte[WINDOW];
+  /** Bursts come by the clock, so a busy link may see none in a thousand frames. */
+  private static final long BURST_MEMORY_NANOS = 30 * SECOND;
+
+  /** By number of copies: how many frames of a period must have needed that many. */
+  private static final int[] EVIDENCE = {0, 0, 1, 2, 4};
+
+  private final Frame[] frames = new Frame[WINDOW];
+
+  /** By number of copies: how many frames of this period needed at least that many. */
+  private final int[] needing = new int[MOST_COPIES + 1];
+
   private long newest;
   private long first;
   private long lastBulk = Long.MIN_VALUE / 2;
-
   private int wanted = 2;
   private int judged;
-  private int lossy;
-  private int lostTwo;
   private long periodStartNanos;
   private double lossRate;
+
+  private static final class Frame {
+    /** Until it arrives, as many as of the frame that showed it to be missing. */
+    int sent;
+
+    int arrived;
+    long missedNanos;
+    boolean late;
+  }
+
+  Losses() {
+    Arrays.setAll(frames, _ -> new Frame());
+  }
 
   int wantedCopies() {
     return wanted;
@@ -41,59 +64,75 @@ final class Losses {
     lastBulk = Long.MIN_VALUE / 2;
   }
 
-  /** The first copy of a frame; {@code copies} is 0 for bulk. */
-  void received(long sequence, int copies, long now) {
+  /**
+   * The first copy of a frame.
+   *
+   * @param copies 0 for bulk
+   * @param lateNanos trailing a later frame by this much is no better than being lost
+   */
+  void received(long sequence, int copies, long lateNanos, long now) {
     if (newest == 0 || sequence - newest > WINDOW) {
       // A start or an outage, which no number of copies would have crossed.
       first = sequence;
       newest = sequence - 1;
     }
+    int sent = Math.clamp(copies, 1, MOST_COPIES);
     while (newest < sequence) {
-      newest++;
+      Frame next = frame(++newest);
       if (newest - WINDOW >= first) {
-        judge(newest - WINDOW, now);
+        judge(next, now);
       }
-      arrived[slot(newest)] = 0;
+      next.sent = sent;
+      next.arrived = 0;
+      next.missedNanos = now;
+      next.late = false;
     }
     if (copies == 0) {
       lastBulk = sequence;
     }
     if (newest - sequence < WINDOW) {
-      arrived[slot(sequence)] = 1;
-      sent[slot(sequence)] = (byte) Math.clamp(copies, 1, 3);
+      Frame frame = frame(sequence);
+      frame.sent = sent;
+      frame.arrived = 1;
+      frame.late = now - frame.missedNanos > lateNanos;
     }
   }
 
   void repeated(long sequence) {
     if (sequence <= newest && newest - sequence < WINDOW) {
-      arrived[slot(sequence)] = (byte) Math.min(3, arrived[slot(sequence)] + 1);
+      Frame frame = frame(sequence);
+      frame.arrived = Math.min(frame.sent, frame.arrived + 1);
     }
   }
 
-  private void judge(long sequence, long now) {
-    int got = arrived[slot(sequence)];
-    boolean lost = got == 0 || got < sent[slot(sequence)];
-    lossRate += ((lost ? 1 : 0) - lossRate) / 256;
-    if (lost) {
-      lossy++;
-      // Bulk is sent once, so a hole near it proves nothing.
-      boolean two =
-          got == 0 ? wanted > 1 && newest - lastBulk > 2 * WINDOW : sent[slot(sequence)] - got >= 2;
-      lostTwo += two ? 1 : 0;
-      wanted = Math.max(wanted, lostTwo >= 2 ? 3 : 2);
-    }
-    if (++judged == MEMORY_FRAMES) {
-      if (lostTwo < 2) {
-        wanted = lossy == 0 && now - periodStartNanos < BUSY_NANOS ? 1 : 2;
+  private void judge(Frame frame, long now) {
+    int lost = frame.sent - frame.arrived;
+    lossRate += ((lost > 0 ? 1 : 0) - lossRate) / 256;
+    int needed = 1 + Math.max(lost, frame.late ? Math.min(frame.sent, 2) : 0);
+    // Bulk is sent once, so a hole near it proves nothing about second copies.
+    boolean maybeBulk = frame.arrived == 0 && newest - lastBulk <= 2 * WINDOW;
+    for (int copies = 2; copies <= Math.min(needed, maybeBulk ? 2 : MOST_COPIES); copies++) {
+      if (++needing[copies] >= EVIDENCE[copies]) {
+        wanted = Math.max(wanted, copies);
       }
-      judged = 0;
-      lossy = 0;
-      lostTwo = 0;
-      periodStartNanos = now;
+    }
+    if (++judged >= MEMORY_FRAMES && (wanted <= 2 || now - periodStartNanos > BURST_MEMORY_NANOS)) {
+      endPeriod(now);
     }
   }
 
-  private static int slot(long sequence) {
-    return (int) (sequence & (WINDOW - 1));
+  private void endPeriod(long now) {
+    int least = now - periodStartNanos < BUSY_NANOS ? 1 : 2;
+    while (wanted > least && needing[wanted] < EVIDENCE[wanted]) {
+      wanted--;
+    }
+    wanted = Math.max(wanted, least);
+    judged = 0;
+    Arrays.fill(needing, 0);
+    periodStartNanos = now;
+  }
+
+  private Frame frame(long sequence) {
+    return frames[(int) (sequence & (WINDOW - 1))];
   }
 }

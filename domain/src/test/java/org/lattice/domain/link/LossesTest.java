@@ -8,6 +8,8 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class LossesTest {
+  private static final long LATE_NANOS = 40 * MILLI;
+
   private final Losses losses = new Losses();
   private long sequence;
   private long now;
@@ -46,8 +48,36 @@ class LossesTest {
     send(5000, 5 * MILLI, frame -> frame % 100 == 7, 2);
     assertThat(losses.wantedCopies()).isEqualTo(3);
 
-    send(2100, 5 * MILLI, frame -> frame % 50 == 7, 1);
+    send(13_000, 5 * MILLI, frame -> frame % 50 == 7, 1);
     assertThat(losses.wantedCopies()).isEqualTo(2);
+  }
+
+  @Test
+  void burstsThatOutlastTheThirdCopyGetAFourth() {
+    send(5000, 5 * MILLI, frame -> frame % 100 == 7, 3);
+
+    assertThat(losses.wantedCopies()).isEqualTo(4);
+  }
+
+  @Test
+  void framesThatComeLongAfterTheirSuccessorsCountAsLost() {
+    for (int pair = 0; pair < 50; pair++, sequence += 2) {
+      arriveTwice(sequence + 2, 5 * MILLI);
+      arriveTwice(sequence + 1, 10 * MILLI);
+    }
+    assertThat(losses.wantedCopies()).isEqualTo(2);
+
+    for (int pair = 0; pair < 50; pair++, sequence += 2) {
+      arriveTwice(sequence + 2, 5 * MILLI);
+      arriveTwice(sequence + 1, 2 * LATE_NANOS);
+    }
+    assertThat(losses.wantedCopies()).isEqualTo(3);
+  }
+
+  private void arriveTwice(long number, long afterNanos) {
+    now += afterNanos;
+    losses.received(number, 2, LATE_NANOS, now);
+    losses.repeated(number);
   }
 
   /** Sends frames as often as is wanted. The unlucky ones lose some copies. */
@@ -58,7 +88,7 @@ class LossesTest {
       int copies = losses.wantedCopies();
       int arriving = copies - (unlucky.test(frame) ? lostCopies : 0);
       if (arriving > 0) {
-        losses.received(sequence, copies, now);
+        losses.received(sequence, copies, LATE_NANOS, now);
       }
       for (int copy = 1; copy < arriving; copy++) {
         losses.repeated(sequence);
