@@ -26,16 +26,17 @@ public final class NodeMain {
   public static void run(NodeConfig config) throws IOException {
     // A thread that has died has left its work undone, and the siblings can do without this node.
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> NettyLoop.halt(cause));
-    Thread.ofPlatform().name("rehearsal").daemon().start(() -> new Rehearsal().run());
+    Compilers.lowerOptimising();
+    startInGaps("rehearsal", () -> new Rehearsal().run());
     Node node = new Node(config);
     node.start();
-    startDrill();
+    startInGaps("drill", FailoverDrill::play);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Nothing waits for it.
-  private static void startDrill() {
-    Thread.ofPlatform().name("drill").daemon().priority(MIN_PRIORITY).start(FailoverDrill::play);
+  private static void startInGaps(String name, Runnable work) {
+    Thread.ofPlatform().name(name).daemon().priority(MIN_PRIORITY).start(work);
   }
 
   private static void stop(Node node) {

@@ -29,8 +29,6 @@ public final class JvmOptions {
     if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
       // The optimising compiler takes each node some 15 CPU-seconds, which they cannot spare.
       options.add("-XX:TieredStopAtLevel=1");
-      // There may be no gaps to compile in, and interpreted code would then keep it that way.
-      options.add("-XX:CompilerThreadPriority=0");
     }
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();

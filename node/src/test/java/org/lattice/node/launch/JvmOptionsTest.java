@@ -6,19 +6,9 @@ import org.junit.jupiter.api.Test;
 
 class JvmOptionsTest {
   @Test
-  void aNodeCompilesInTheGapsUnlessItsMachineIsTooCrowdedToHaveAny() {
+  void aNodeHasTheOptimisingCompilerUnlessItsMachineIsTooCrowded() {
     int roomy = 2 * Runtime.getRuntime().availableProcessors();
-    assertThat(compilerNiceness(roomy)).isEqualTo("10");
-    assertThat(compilerNiceness(roomy + 1)).isEqualTo("0");
-  }
-
-  /** The JVM takes the last of an option that is given twice. */
-  private static String compilerNiceness(int nodes) {
-    String option = "-XX:CompilerThreadPriority=";
-    return JvmOptions.forServer("node", JvmOptions.sharing(nodes)).stream()
-        .filter(one -> one.startsWith(option))
-        .toList()
-        .getLast()
-        .substring(option.length());
+    assertThat(JvmOptions.sharing(roomy)).doesNotContain("-XX:TieredStopAtLevel=1");
+    assertThat(JvmOptions.sharing(roomy + 1)).contains("-XX:TieredStopAtLevel=1");
   }
 }
