@@ -27,6 +27,8 @@ public final class HttpServer {
   /** A client that takes no bytes for this long, heartbeats included, is gone. */
   private static final int UNACKNOWLEDGED_MILLIS = 60_000;
 
+  private static final int DEFER_ACCEPT_SECONDS = 3;
+
   private final NettyLoop loop;
   private final Router router;
   private final Traffic traffic = new Traffic();
@@ -56,6 +58,8 @@ public final class HttpServer {
     ChannelFuture bound =
         Transport.server(loop.eventLoop())
             .handler(new AcceptPace(loop::nanos))
+            // The crowd then waits in the kernel, and not here for its first bytes.
+            .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
             // One read a turn: a client that floods us gets no more attention than one that types.
             .childOption(
@@ -65,9 +69,14 @@ public final class HttpServer {
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(4096, 8192))
             .childHandler(
                 new ChannelInitializer<>() {
+                  private @Nullable Handshakes handshakes;
+
                   @Override
                   protected void initChannel(Channel channel) {
-                    accept(channel, tls);
+                    if (handshakes == null) {
+                      handshakes = new Handshakes(channel.parent(), Handshakes.newWorker());
+                    }
+                    accept(channel, tls, handshakes);
                   }
                 })
             .bind(local)
@@ -80,7 +89,7 @@ public final class HttpServer {
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
-  private void accept(Channel channel, @Nullable Supplier<SslContext> tls) {
+  private void accept(Channel channel, @Nullable Supplier<SslContext> tls, Handshakes handshakes) {
     if (traffic.connections >= MAX_CONNECTIONS) {
       traffic.connectionsShed++;
       var _ = channel.close();
@@ -89,7 +98,7 @@ public final class HttpServer {
     traffic.connections++;
     channel.closeFuture().addListener(_ -> traffic.connections--);
     if (tls != null) {
-      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), handshakes));
     }
     InputMeter meter = new InputMeter(loop, traffic);
     channel

@@ -1,0 +1,59 @@
+package org.lattice.node.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/**
+ * Does the key exchange and signature of each TLS handshake away from the loop, in order of
+ * arrival, so that those who are typing never wait behind a crowd. While many handshakes wait, no
+ * connection is accepted. Netty skips the work for a client that has given up. Used on the loop.
+ */
+final class Handshakes implements Executor {
+  static final int MOST_WAITING = 64;
+
+  /** node.options gives it a third of a core on which the loop is never idle. */
+  private static final int PRIORITY = 2;
+
+  private final Channel listener;
+  private final Executor worker;
+  private int waiting;
+
+  Handshakes(Channel listener, Executor worker) {
+    this.listener = listener;
+    this.worker = worker;
+  }
+
+  /** One thread, which ends when it is idle and so needs no closing. */
+  @SuppressWarnings("ThreadPriorityCheck") // It only divides a full core.
+  static Executor newWorker() {
+    var threads = Thread.ofPlatform().name("handshakes").daemon().priority(PRIORITY).factory();
+    return new ThreadPoolExecutor(0, 1, 60, SECONDS, new LinkedBlockingQueue<>(), threads);
+  }
+
+  @Override
+  public void execute(Runnable handshake) {
+    if (++waiting == MOST_WAITING) {
+      listener.config().setAutoRead(false);
+    }
+    worker.execute(
+        () -> {
+          try {
+            handshake.run();
+            listener.eventLoop().execute(this::done);
+          } catch (RejectedExecutionException _) {
+            // The loop has closed.
+          }
+        });
+  }
+
+  private void done() {
+    if (--waiting == MOST_WAITING / 2) {
+      listener.config().setAutoRead(true);
+    }
+  }
+}
