@@ -190,6 +190,18 @@ test("lets busier clients reconnect first, until the user types", async () => {
   expect(sockets).toHaveLength(2);
 });
 
+test("gives way for longer when its node had a crowd", async () => {
+  for (let i = 0; i < 30; i++) {
+    await tick(2000);
+    node().heartbeat(10_000);
+  }
+  node().close();
+  await tick(1999);
+  expect(sockets).toHaveLength(1);
+  await tick(2001);
+  expect(sockets).toHaveLength(2);
+});
+
 test("waits longer each time for a snapshot that is slow to arrive", async () => {
   client.open("host.example/large");
   await tick(3001);

@@ -8,8 +8,9 @@ const MAX_PATIENCE = 64;
 const FIRST_RETRY_MS = 250;
 const MAX_RETRY_MS = 4000;
 const LONG_IDLE_MS = 50_000;
-const IDLE_PER_TURN = 100;
-const IDLE_PER_PATIENCE = 5;
+const SHORTEST_SPREAD_MS = 500;
+const LEAST_QUEUE_MS = 4000;
+const IDLE_PER_PATIENCE = 3;
 /** A frame is sent once its deltas reach this size. */
 const FRAME_BYTES = 256 << 10;
 /** What a node keeps while it checks the token, counting a little more for each message. */
@@ -66,7 +67,7 @@ export class Connection {
   private activeAt = performance.now();
   /** Waiting only to let busier clients reconnect first. */
   private givingWay = false;
-  /** The idle stand at the back of a node's queue, and leaving it would waste the node's work. */
+  /** A failed node's clients queue at the next, the idle last. To leave is to join another end. */
   private queueMs = 0;
   private open = false;
   private failures = 0;
@@ -212,17 +213,19 @@ export class Connection {
 
   /**
    * Tries each other node at once, and only then backs off. But a node that drops one client
-   * may have dropped them all, so those that have been idle longest go a moment later.
+   * may have dropped them all, so those that have been idle longest go later, and the
+   * more so in a large crowd.
    */
   private fail(dropped = false): void {
     const next = this.spare ? this.spareIndex : 1;
     this.nodes = [...this.nodes.slice(next), ...this.nodes.slice(0, next)];
     const rounds = Math.floor(++this.failures / this.nodes.length);
     if (this.state === "connected") {
-      this.queueMs = dropped || this.spare ? this.idleMs() / IDLE_PER_PATIENCE : 0;
+      this.queueMs = dropped || this.spare ? LEAST_QUEUE_MS + this.idleMs() / IDLE_PER_PATIENCE : 0;
     }
     const givingWay = dropped && rounds === 0 && this.state === "connected";
-    const turnMs = givingWay ? Math.floor(this.idleMs() / IDLE_PER_TURN) : 0;
+    const spreadMs = SHORTEST_SPREAD_MS + this.vigil.crowdMs / 2;
+    const turnMs = givingWay ? Math.floor((spreadMs * this.idleMs()) / LONG_IDLE_MS) : 0;
     const waitMs =
       rounds === 0 ? turnMs : Math.min(MAX_RETRY_MS, FIRST_RETRY_MS * 2 ** (rounds - 1));
     const spare = this.takeSpare();

@@ -4,6 +4,9 @@ const MAX_DOUBTS = 5;
 /** The end of a wait is timed apart, so that no freeze of this page can span it unnoticed. */
 const LAST_CHANCE_MS = 100;
 const LATE_MS = LAST_CHANCE_MS / 2;
+/** An idle client's promise, unless its node has a crowd. */
+const IDLE_PROMISE_MS = 3000;
+const MOST_CROWD_MS = 8000;
 
 /**
  * Holds a node to the promises in its frames. Each doubt lengthens the allowance for a while, so a
@@ -12,6 +15,8 @@ const LATE_MS = LAST_CHANCE_MS / 2;
 export class Vigil {
   /** How soon the node answers a submit. 0 promises nothing. */
   answerMs = 0;
+  /** What the node's crowd last added to an idle promise: a millisecond for each client. */
+  crowdMs = 0;
   private dueAt = Infinity;
   private doubts = 0;
   private doubtedAt = 0;
@@ -23,6 +28,7 @@ export class Vigil {
   heard(nextMs: number): void {
     this.stop();
     if (performance.now() - this.doubtedAt > DOUBT_MEMORY_MS) this.doubts = 0;
+    if (nextMs >= IDLE_PROMISE_MS) this.crowdMs = Math.min(nextMs - IDLE_PROMISE_MS, MOST_CROWD_MS);
     this.expect(nextMs);
   }
 

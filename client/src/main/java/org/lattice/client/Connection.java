@@ -160,7 +160,10 @@ final class Connection {
       await(next);
     } else {
       givingWay = inCrowd;
-      setTimer(givingWay ? Redial.turnNanos(now - activeAt, loop.random()) : waitNanos, this::dial);
+      if (givingWay) {
+        waitNanos = Redial.turnNanos(now - activeAt, vigil.crowdNanos(), loop.random());
+      }
+      setTimer(waitNanos, this::dial);
     }
     listener.disconnected(reason);
     if (next != null && next == attempt && next.open) {

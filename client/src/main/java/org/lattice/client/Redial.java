@@ -23,9 +23,9 @@ final class Redial {
 
   private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
   private static final long LONG_IDLE_NANOS = TimeUnit.SECONDS.toNanos(50);
-  private static final long LEAST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-  private static final int IDLE_PER_TURN = 100;
-  private static final int IDLE_PER_PATIENCE = 5;
+  private static final long LEAST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(6500);
+  private static final long SHORTEST_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int IDLE_PER_PATIENCE = 3;
   private static final int MAX_LEARNED_NODES = 64;
 
   private List<URI> nodes;
@@ -65,14 +65,20 @@ final class Redial {
 
   /**
    * How long to wait after a node has dropped this client. It may have dropped them all, and the
-   * next takes them as they come, so those that have been idle longest go last.
+   * next takes them as they come, so those that have been idle longest go last. A large crowd
+   * spreads further. It waits better here than in a node's queue, which a user who starts to type
+   * could not jump.
    */
-  static long turnNanos(long idleNanos, RandomGenerator random) {
-    long nanos = Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_TURN;
+  static long turnNanos(long idleNanos, long crowdNanos, RandomGenerator random) {
+    double idleness = Math.min(1, (double) idleNanos / LONG_IDLE_NANOS);
+    long nanos = (long) (idleness * (SHORTEST_SPREAD_NANOS + crowdNanos / 2));
     return nanos / 2 + random.nextLong(nanos / 2 + 1);
   }
 
-  /** A working connection was lost. Leaving the next node's queue would waste its work. */
+  /**
+   * A working connection was lost. The next node's silence now most likely means a queue, and to
+   * leave that is to join the end of another. If it has failed too, the domain has no majority.
+   */
   void lost(long idleNanos) {
     reset();
     queueNanos = Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_PATIENCE + LEAST_QUEUE_NANOS;

@@ -20,6 +20,12 @@ final class Vigil {
 
   private static final long LATE_NANOS = LAST_CHANCE_NANOS / 2;
 
+  /** An idle client's promise, unless its node has a crowd. */
+  private static final long IDLE_PROMISE_NANOS = SECONDS.toNanos(3);
+
+  private static final long MOST_CROWD_NANOS = SECONDS.toNanos(8);
+
+  private long crowdNanos;
   private long silenceNanos;
   private long answerNanos;
   private long heardAt;
@@ -47,6 +53,14 @@ final class Vigil {
   /** The frame just heard promised the next. */
   void promised(int nextMillis) {
     promiseNanos = nanos(nextMillis);
+    if (promiseNanos >= IDLE_PROMISE_NANOS) {
+      crowdNanos = Math.min(promiseNanos - IDLE_PROMISE_NANOS, MOST_CROWD_NANOS);
+    }
+  }
+
+  /** What the node's crowd last added to an idle promise: a millisecond for each client. */
+  long crowdNanos() {
+    return crowdNanos;
   }
 
   void submitted(long now) {

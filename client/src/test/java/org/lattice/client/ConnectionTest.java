@@ -179,6 +179,29 @@ class ConnectionTest {
   }
 
   @Test
+  void anIdleClientOfACrowdedNodeGivesWayForLonger() {
+    world.pass(60_000);
+    bob.wire.receiver.received(heartbeat(10_000));
+    bob.wire.cut();
+    world.pass(1900);
+    assertThat(bob.dialled).containsExactly("n0");
+    world.pass(2200);
+    assertThat(bob.client.isConnected()).isTrue();
+  }
+
+  @Test
+  void aClientThatHasLostItsNodeKeepsItsPlaceInTheNextQueue() {
+    world.pass(2000);
+    world.paused.add(NODES.get(1));
+    bob.append("a");
+    bob.wire.cut();
+    world.pass(7900);
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+    world.pass(200);
+    world.assertEveryoneSees("a");
+  }
+
+  @Test
   void learnsOfOtherNodesButNeverChangesScheme() {
     Welcome.Builder welcome =
         Welcome.newBuilder().addAllNodes(List.of("http://n1/", "http://n3", "https://n4", "::"));
