@@ -187,9 +187,51 @@ test("typing in a program's line that ends in CR LF changes nothing else", async
 
 test("each of a pasted page's blocks is a line", async () => {
   const { bob, stored } = await bobComposes();
-  const html = "<header>a</header><details><summary>b</summary>c</details><footer>d</footer>";
+  const html =
+    "<header>a</header><details><summary>b</summary>c</details><footer>d</footer>" +
+    '<span style="display: block">e</span><span style="white-space: break-spaces">f\n g</span>' +
+    "<table><tr><td><p>h</p></td><td><p>i</p></td></tr></table>";
   await bob.paste({ "text/html": html, "text/plain": "" });
-  await expect.poll(stored).toBe("a\nb\nc\nd");
+  await expect.poll(stored).toBe("a\nb\nc\nd\ne\nf\n g\nh | i");
+});
+
+test("typing goes on in a message that someone deletes, which goes if it is left empty", async () => {
+  const conversation = await startConversation([BOB], (edits) =>
+    ["one", "two"].map((it) => edits.post(it)),
+  );
+  const bob = await Person.arrive(BOB, conversation.id);
+  const remove = (index: number) =>
+    conversation.edit((edits) =>
+      edits.deleteMessage(conversation.document?.messages[index] ?? expect.unreachable()),
+    );
+  await bob.point(0, "one");
+  remove(0);
+  await bob.sees("", "two");
+  await bob.type("once more");
+  await expect.poll(() => markup(conversation)).toBe("once more");
+
+  await bob.point(1, "two");
+  remove(1);
+  await bob.sees("once more", "");
+  await bob.press("Alt+ArrowUp");
+  await bob.sees("once more");
+});
+
+test("typing that runs on after losing the right to edit starts no shortcut", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("one"));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.point(0, "one");
+  await bob.page.clock.setFixedTime(Date.now());
+  await bob.type(" o");
+  await bob.hasStatus("Saved");
+  conversation.edit((edits) => edits.setParticipant(BOB, "reader"));
+  await bob.reads("Read only");
+  await bob.type("cc");
+  expect(await bob.page.getByRole("dialog").count()).toBe(0);
+
+  await bob.page.clock.setFixedTime(Date.now() + 60_000);
+  await bob.type("c");
+  await bob.page.getByRole("dialog").waitFor();
 });
 
 test("emoji next to emoji", async () => {

@@ -159,6 +159,16 @@ test("a very long line is shown in segments that leave no trace", () => {
   );
 });
 
+test("so is one without spaces, and keys at a segment's edge delete one character", () => {
+  const text = "漢字😀".repeat(4000);
+  const editor = new Editor(new Pair(text));
+  expect(editor.state.doc.childCount).toBeGreaterThan(3);
+  const chars = [...text];
+  const edge = [...editor.state.doc.child(0).textContent].length;
+  editor.select(edge).run(commands.joinWithPrevious);
+  expect(editor.pair.message.text).toBe(chars.toSpliced(edge - 1, 1).join(""));
+});
+
 test.each([FORMATS.bold, FORMATS.bullet])(
   "$label takes one step for any number of lines",
   ({ command }) => {

@@ -93,7 +93,7 @@ export class MessageActions {
   }
 
   private step(from: Message, direction: 1 | -1): void {
-    const rows = this.stage.rows.filter(({ message }) => !message.gone);
+    const rows = this.stage.rows.filter(({ message }) => !message.gone || message === from);
     const row = rows[rows.findIndex(({ message }) => message === from) + direction];
     if (row) this.stage.focus(row.message.id);
   }

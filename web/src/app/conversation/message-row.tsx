@@ -26,6 +26,7 @@ export function rowProps(stage: Stage, { message, depth }: Row) {
     timeMs: message.timeMs,
     deleted: message.deleted,
     gone: message.gone,
+    inUse: message.gone && message === stage.inUse,
     canEdit: stage.canEdit(),
     isDraft: stage.outline.isDraft(message),
     isSummary: stage.document.attributes.get("summary") === String(message.id),
@@ -56,7 +57,7 @@ export function MessageRow(props: RowProps) {
       style={{ "--depth": Math.min(depth, MAX_INDENT_LEVELS) }}
       aria-label={label}
     >
-      {props.gone ? (
+      {props.gone && !props.inUse ? (
         <p class="deleted">This message was deleted.</p>
       ) : (
         <div class="card">
@@ -66,7 +67,9 @@ export function MessageRow(props: RowProps) {
             {!isDraft && <time title={fullTime(timeMs)}>{messageTime(timeMs)}</time>}
             {isSummary && <span class="tag">Summary</span>}
             {isUnread && <span class="tag">New</span>}
-            {props.deleted && <span class="tag plain">Edited while being deleted</span>}
+            {props.deleted && (
+              <span class="tag plain">{props.gone ? "Deleted" : "Edited while being deleted"}</span>
+            )}
           </div>
           {quote !== undefined && (
             <p class="quote">

@@ -43,8 +43,8 @@ export class Outline {
     if (this.replyDraft === draft) this.replyDraft = undefined;
   }
 
-  /** A deleted message keeps its row only while a reply needs it. */
-  rows(withDrafts: boolean): Row[] {
+  /** A deleted message keeps its row only while a reply needs it, or while it is `inUse`. */
+  rows(withDrafts: boolean, inUse?: Message): Row[] {
     const messages = this.document.messages;
     if (withDrafts && this.replyDraft && this.isDraft(this.replyDraft))
       messages.push(this.replyDraft);
@@ -52,7 +52,7 @@ export class Outline {
     // Replies come after their parents, so going backwards meets each family from the bottom up.
     const lastToFirst = new Map<number, Message[]>();
     for (const message of messages.reverse()) {
-      if (message.gone && !lastToFirst.has(message.id)) continue;
+      if (message.gone && message !== inUse && !lastToFirst.has(message.id)) continue;
       const siblings = lastToFirst.get(message.parent) ?? [];
       siblings.push(message);
       lastToFirst.set(message.parent, siblings);

@@ -54,6 +54,11 @@ export class Stage implements EditorHost {
     return !this.conversation;
   }
 
+  /** The message being edited. It stays even if someone deletes it, or the next keys would be lost. */
+  get inUse(): Message | undefined {
+    return this.canEdit() ? this.active.peek()?.editor.message : undefined;
+  }
+
   canEdit(): boolean {
     return this.conversation?.document === this.document && this.conversation.canEdit;
   }
@@ -161,7 +166,7 @@ export class Stage implements EditorHost {
       for (const editor of stale) editor.refresh(peersIn(editor));
       if (!newRows) return;
       this.shownOutline = outline;
-      this.rows = this.outline.rows(this.canEdit());
+      this.rows = this.outline.rows(this.canEdit(), this.inUse);
       list.setRows(this.rows);
     });
     if (follows && (active?.parent ?? 0) === 0) list.scrollToEnd();

@@ -138,7 +138,7 @@ export const joinWithPrevious: Command = (state, dispatch) => {
   const previous = $from.index(0) > 0 ? state.doc.child($from.index(0) - 1) : undefined;
   const insideCode = line === "code" && previous && lineAttrs(previous).line === "code";
   if (!continues && !insideCode && (line || indent > 0)) return unwrapLine(state, dispatch);
-  // What parts two segments is the space that ends the first.
+  // What parts two segments is the character that ends the first.
   const from = $from.pos - (continues ? 3 : 2);
   if (previous) dispatch?.(state.tr.delete(from, $from.pos).scrollIntoView());
   return true;

@@ -87,7 +87,10 @@ class Reader {
     const tag = element.localName;
     if (IGNORED.test(tag)) return;
     const context = contextOf(element, outer);
-    const isBlock = BLOCKS.has(tag);
+    // Word processors put a paragraph in every cell, and a row should still be one line.
+    const isBlock =
+      (BLOCKS.has(tag) || element.style.display === "block") &&
+      !element.matches(":is(td, th) > :is(p, div):only-child");
     if (isBlock) this.endLine();
     if (tag === "br") this.endLine(context.attrs);
     if (tag === "img") this.text(element.getAttribute("alt") ?? "", context);
@@ -129,7 +132,7 @@ function contextOf(element: HTMLElement, outer: Context): Context {
     lists,
     attrs: lineAttrsOf(element, outer.attrs, lists),
     marks: marksOf(element, outer.marks),
-    keepSpaces: outer.keepSpaces || tag === "pre" || /^pre(-wrap)?$/.test(element.style.whiteSpace),
+    keepSpaces: outer.keepSpaces || tag === "pre" || /^(pre|break)/.test(element.style.whiteSpace),
   };
 }
 

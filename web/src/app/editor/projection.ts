@@ -5,7 +5,9 @@ import { lineAttrsFrom } from "./schema";
 
 /** A browser lays a paragraph out whole for each keystroke, so longer lines are shown in parts. */
 const LONG_LINE_ITEMS = 8000;
-const SEGMENT_ITEMS = { least: 500, usual: 2000 };
+const SEGMENT_ITEMS = { least: 500, usual: 2000, withoutSpace: 3000 };
+/** Printable ASCII and common CJK: one UTF-16 unit each, and seldom joined to what follows. */
+const BREAKABLE = /^[!-~\u3000-\u9fff]$/;
 
 /** An item that an editor shows but that is not in the message. */
 export function isPhantom(item: Item): boolean {
@@ -36,7 +38,7 @@ class Line {
  */
 export class Projection {
   private lines: Line[] = [];
-  /** The spaces that end segments. They keep doing so, which keeps the text from jumping. */
+  /** The items that end segments. They keep doing so, which keeps the text from jumping. */
   private readonly breaks = new WeakSet<Item>();
 
   constructor(
@@ -158,14 +160,17 @@ export class Projection {
 
   private segments(line: Item[]): Item[][] {
     if (line.length < SEGMENT_ITEMS.least) return [line];
-    const isBreak = (item: Item) => item.char === " " && this.breaks.has(item);
+    const isBreak = (item: Item) => this.breaks.has(item);
     if (line.length <= LONG_LINE_ITEMS && !line.some(isBreak)) return [line];
     const segments: Item[][] = [];
     let segment: Item[] = [];
     for (const item of line) {
       const length = segment.push(item);
-      if (length < SEGMENT_ITEMS.least || item.char !== " ") continue;
-      if (length < SEGMENT_ITEMS.usual && !isBreak(item)) continue;
+      const isDue =
+        item.char === " "
+          ? length >= SEGMENT_ITEMS.usual
+          : length >= SEGMENT_ITEMS.withoutSpace && BREAKABLE.test(item.char);
+      if (length < SEGMENT_ITEMS.least || !(isDue || isBreak(item))) continue;
       this.breaks.add(item);
       segments.push(segment);
       segment = [phantomMarker()];

@@ -15,10 +15,25 @@ const PAGE_KEYS = [
   { key: "?", label: "Keyboard shortcuts", run: () => openDialog(<ShortcutsDialog />) },
 ];
 
+const TYPING_PAUSE_MS = 2000;
+
+let typing: { readonly editor: Element; readonly timeMs: number } | undefined;
+
+/** Typing that runs on in a message that has just become read-only is not a shortcut either. */
+function isTyping(target: Element): boolean {
+  const runsOn =
+    typing &&
+    (target === typing.editor || target === document.body) &&
+    Date.now() - typing.timeMs < TYPING_PAUSE_MS;
+  const editor = runsOn ? typing?.editor : target.closest("[contenteditable=true]");
+  typing = editor ? { editor, timeMs: Date.now() } : undefined;
+  return typing !== undefined;
+}
+
 export function handlePageKey(event: KeyboardEvent): void {
   const { target, key, ctrlKey, metaKey, altKey } = event;
   const inField =
-    target instanceof Element && target.closest("input, select, dialog, [contenteditable=true]");
+    target instanceof Element && (isTyping(target) || target.closest("input, select, dialog"));
   const shortcut = PAGE_KEYS.find((it) => it.key === key);
   if (!shortcut || inField || ctrlKey || metaKey || altKey) return;
   event.preventDefault();
