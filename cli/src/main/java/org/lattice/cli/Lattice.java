@@ -3,6 +3,7 @@ package org.lattice.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import org.lattice.cli.operate.AccountsCommand;
 import org.lattice.cli.operate.BackupCommand;
@@ -83,6 +84,7 @@ public final class Lattice {
         switch (cause) {
           case NoSuchFileException e -> e.getFile() + ": no such file";
           case AccessDeniedException e -> e.getFile() + ": permission denied";
+          case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
           case IOException e -> e.getMessage();
           case ConfigException e -> e.getMessage();
           case BenchException e -> e.getMessage();

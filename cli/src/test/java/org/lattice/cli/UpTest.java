@@ -54,6 +54,12 @@ class UpTest {
     awaitEnd(children);
   }
 
+  @Test
+  void saysWhenItsFolderIsAFile() throws Exception {
+    Path file = Files.createFile(dir.resolve("file"));
+    assertThat(Run.lattice("up", "--dir", file).fails()).contains("a file is in the way");
+  }
+
   private Process up() throws IOException {
     Path output = dir.resolve("output");
     Process up =
