@@ -49,6 +49,7 @@ this only while listing what the leader's check leaves open.
   the same rate; it does not need them to agree.
 
 Cursors are not checked this way. A node that is behind passes them on until it catches up or stops serving.
+Once it has applied the change, it closes the session and withdraws its cursor.
 
 ## Two changes at once
 

@@ -25,7 +25,7 @@ time, and rebuilding only the near ones 2.5%.
 
 - **Segments.** A line of over 8,000 items is shown as several blocks, parted after spaces by markers
   that exist only in the view. A space that ends a segment goes on doing so, or the text would jump.
-  The price is a short last row every 2,000 characters. A line with no spaces is not split.
+  The price is a short last row every 2,000 characters. A line with no spaces was not split [until later](using-the-app-hard.md).
 - **Near lines only.** While a message of over 10,000 items keeps changing, lines far from the screen
   lag. They catch up when scrolled near, when selected, or after 700 ms of quiet.
 - **Pacing.** After drawing remote changes, the page rests three times as long as that frame took, up
