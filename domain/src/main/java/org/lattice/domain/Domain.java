@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
@@ -34,7 +35,8 @@ public final class Domain {
 
   /**
    * {@code aside} is for computing that nobody waits for. {@code siblings} is a channel apart from
-   * the log's.
+   * the log's. {@code spareCore}, if there is one, checks signatures ahead of the loop, and may
+   * drop jobs.
    */
   public record Parts(
       Loop loop,
@@ -43,9 +45,10 @@ public final class Domain {
       ReplicatedLog log,
       Siblings siblings,
       RelayPort relay,
-      Keyring keyring) {
+      Keyring keyring,
+      @Nullable Executor spareCore) {
     Parts on(Loop other) {
-      return new Parts(other, aside, store, log, siblings, relay, keyring);
+      return new Parts(other, aside, store, log, siblings, relay, keyring, spareCore);
     }
   }
 

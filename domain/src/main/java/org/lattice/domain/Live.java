@@ -14,6 +14,7 @@ import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Acquaintances;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Lookahead;
 import org.lattice.domain.program.Rewinds;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.schedule.Scope;
@@ -55,6 +56,9 @@ public final class Live {
             burden -> leadership.tellSiblings(Note.newBuilder().setBurden(burden)));
     rewinds = new Rewinds(this, scope);
     leadership.listen(views);
+    if (parts.spareCore() != null) {
+      ledger.listen(new Lookahead(ledger, parts.spareCore()));
+    }
     ledger.listen(views);
     ledger.listen(sessions);
     ledger.listen(inboxes);

@@ -29,7 +29,7 @@ class DomainTest {
     var keyring = new TestFederation(1).keyring("a.test");
     var parts =
         new Domain.Parts(
-            process, (_, _, _) -> {}, store, new Log(), siblings, new NoRelay(), keyring);
+            process, (_, _, _) -> {}, store, new Log(), siblings, new NoRelay(), keyring, null);
     new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts).start();
     ReplicatedLog.StateMachine machine = machines.getFirst();
 

@@ -25,7 +25,7 @@ public final class Dialer {
   private long waitNanos = FIRST_WAIT_NANOS;
   private @Nullable String loggedProblem;
   private @Nullable Connection connection;
-  private @Nullable String problem = "not connected yet";
+  private volatile @Nullable String problem = "not connected yet";
 
   Dialer(Endpoint endpoint, InetSocketAddress address, Connection.Listener listener) {
     this.endpoint = endpoint;

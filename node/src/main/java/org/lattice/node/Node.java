@@ -7,6 +7,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Settings;
@@ -24,6 +27,7 @@ import org.lattice.node.session.ClientSocket;
 import org.lattice.node.session.PasswordHasher;
 import org.lattice.node.session.SignIn;
 import org.lattice.platform.local.DataFolder;
+import org.lattice.relay.CrossThreadPort;
 import org.lattice.relay.RelayClient;
 import org.lattice.replication.Replica;
 import org.lattice.replication.ReplicaSettings;
@@ -38,9 +42,17 @@ final class Node {
   private static final int DOMAIN_CHANNEL = 1;
   private static final long HANDOVER_NANOS = SECONDS.toNanos(3);
 
+  /**
+   * With fewer, more threads would only compete with the collector, the compiler and the kernel.
+   */
+  private static final int CORES_FOR_HELPERS = 3;
+
+  private static final int MOST_WAITING_CHECKS = 256;
+
   private final NodeConfig config;
   private final NodeKeys keys;
   private final NettyLoop loop;
+  private final NettyLoop relayLoop;
   private final DataFolder data;
   private final TcpSiblings siblings;
   private final RelayClient relay;
@@ -56,6 +68,8 @@ final class Node {
     this.config = config;
     keys = new NodeKeys(config);
     loop = new NettyLoop("loop", NettyLoop::halt);
+    boolean helped = Runtime.getRuntime().availableProcessors() >= CORES_FOR_HELPERS;
+    relayLoop = helped ? new NettyLoop("relay", NettyLoop::halt) : loop;
     data = NodeData.open(config, loop::execute);
     var addresses = config.nodes().stream().map(NodeConfig.Member::address).toList();
     siblings =
@@ -66,7 +80,7 @@ final class Node {
                 config.domain(), config.index(), addresses, config.listening().siblings()));
     relay =
         new RelayClient(
-            loop, keys.relay(), new RelayClient.Target(config.domain(), config.relay()));
+            relayLoop, keys.relay(), new RelayClient.Target(config.domain(), config.relay()));
     log =
         new Replica(
             ReplicaSettings.of(config.index(), config.nodes().size()),
@@ -83,8 +97,21 @@ final class Node {
                 data.storage().store(),
                 log,
                 siblings.channel(DOMAIN_CHANNEL),
-                relay,
-                keys.keyring()));
+                helped ? new CrossThreadPort(loop, relayLoop, relay) : relay,
+                keys.keyring(),
+                helped ? spareCore() : null));
+  }
+
+  /** The loop has long since done the oldest jobs itself. */
+  private static Executor spareCore() {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        SECONDS,
+        new ArrayBlockingQueue<>(MOST_WAITING_CHECKS),
+        Thread.ofPlatform().name("signatures").daemon().factory(),
+        new ThreadPoolExecutor.DiscardOldestPolicy());
   }
 
   void start() throws IOException {
@@ -141,6 +168,7 @@ final class Node {
       }
     }
     loop.close();
+    relayLoop.close();
     data.close();
     LOG.info("Stopped");
   }

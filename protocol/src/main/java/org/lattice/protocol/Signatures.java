@@ -21,7 +21,7 @@ public final class Signatures {
   public static final long GRACE_MILLIS = 5 * 60_000;
 
   private final Function<ByteString, @Nullable Signer> signers;
-  private final Verifier verifier = new Verifier();
+  private final Verifier verifier;
 
   /**
    * One signature that a segment needs.
@@ -50,7 +50,12 @@ public final class Signatures {
 
   /** The function finds signer info by its id. */
   public Signatures(Function<ByteString, @Nullable Signer> signers) {
+    this(signers, new Verifier());
+  }
+
+  public Signatures(Function<ByteString, @Nullable Signer> signers, Verifier verifier) {
     this.signers = signers;
+    this.verifier = verifier;
   }
 
   /** The signatures that together cover every entry. No cryptography runs but hashing. */

@@ -110,7 +110,9 @@ public final class SimulatedNode {
                 new WatchedLog(replica, this::opened),
                 owner.network().attach(node, DOMAIN_CHANNEL, process),
                 federation.relay().attach(settings.domain(), process),
-                federation.trust().keyring(settings.domain())));
+                federation.trust().keyring(settings.domain()),
+                // So that a domain has nodes of both kinds.
+                node == 1 ? Runnable::run : null));
     process.execute(domain::start);
     return new Life(process, replica, domain);
   }

@@ -2,20 +2,23 @@ package org.lattice.trust;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Checks proofs, and remembers recently verified roots so that a batch costs one signature check.
- * Whether the signer is trusted is {@link Trust}'s question. For one thread.
+ * Whether the signer is trusted is {@link Trust}'s question. Thread-safe.
  */
 public final class Verifier {
   private static final int REMEMBERED_ROOTS = 4096;
 
   /** Indexed by the root's first bytes; a collision only costs another check. */
-  private final @Nullable Verified[] verified = new Verified[REMEMBERED_ROOTS];
+  private final AtomicReferenceArray<@Nullable Verified> verified =
+      new AtomicReferenceArray<>(REMEMBERED_ROOTS);
 
-  private long signatureChecks;
+  private final AtomicLong signatureChecks = new AtomicLong();
 
   public boolean verify(Signer signer, ByteString leaf, Proof proof) {
     if (!proof.getSigner().equals(signer.id())) {
@@ -26,21 +29,21 @@ public final class Verifier {
       return false;
     }
     int slot = (root[0] << Byte.SIZE | (root[1] & 0xff)) & (REMEMBERED_ROOTS - 1);
-    Verified known = verified[slot];
+    Verified known = verified.get(slot);
     if (known != null && known.matches(signer, root, proof.getSignature())) {
       return true;
     }
-    signatureChecks++;
+    signatureChecks.incrementAndGet();
     if (!signer.signed(MerkleTree.signedMessage(signer.id(), root), proof.getSignature())) {
       return false;
     }
-    verified[slot] = new Verified(signer, root, proof.getSignature());
+    verified.set(slot, new Verified(signer, root, proof.getSignature()));
     return true;
   }
 
   /** How many proofs needed an Ed25519 check. */
   public long signatureChecks() {
-    return signatureChecks;
+    return signatureChecks.get();
   }
 
   /** Includes the signature: a proof that passes here is stored, and others will check it. */

@@ -20,6 +20,7 @@ import org.lattice.domain.link.Links;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.protocol.Leaves;
+import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Receipt;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.proto.FederationProto.Submission;
@@ -102,6 +103,25 @@ public final class Reception implements Ledger.Listener {
     acknowledge(link, receipts);
   }
 
+  /** Only makes a later {@link #submit} cheaper. For any thread. */
+  public static void checkAhead(Signatures signatures, String peer, Submission submission) {
+    int count = submission.getDeltasCount();
+    if (count == 0
+        || count > SUBMISSION_DELTAS
+        || submission.getSiblings().size() > MOST_STEM_BYTES) {
+      return;
+    }
+    List<Delta> deltas = new ArrayList<>(count);
+    try {
+      for (SubmittedDelta submitted : submission.getDeltasList()) {
+        deltas.add(Delta.parse(submitted.getDelta()));
+      }
+    } catch (MalformedException _) {
+      return;
+    }
+    var _ = proofsIfSigned(signatures, peer, submission, deltas);
+  }
+
   @Override
   public void refused(Book book, Refusal refusal) {
     if (book.hosted()) {
@@ -165,27 +185,27 @@ public final class Reception implements Ledger.Listener {
     if (submission.getSiblings().size() > MOST_STEM_BYTES) {
       return reject(link, "submitted deltas with an oversized signature");
     }
+    List<Proof> proofs =
+        proofsIfSigned(office.ledger().signers().signatures(), link.peer(), submission, deltas);
+    return proofs.isEmpty() ? reject(link, "submitted deltas that it had not signed") : proofs;
+  }
+
+  private static List<Proof> proofsIfSigned(
+      Signatures signatures, String peer, Submission submission, List<Delta> deltas) {
     List<ByteString> leaves = new ArrayList<>(deltas.size());
     for (int i = 0; i < deltas.size(); i++) {
       leaves.add(Leaves.delta(submission.getDeltas(i).getConversation(), deltas.get(i)));
     }
     Proof stem =
         Proof.newBuilder()
-            .setSigner(signer.id())
+            .setSigner(submission.getSigner())
             .setSignature(submission.getSignature())
             .setTurns(submission.getTurns())
             .setSiblings(submission.getSiblings())
             .build();
     List<Proof> proofs = new MerkleTree(leaves).proofs(stem);
     // The first leaf lies deepest, so if its proof holds they all do.
-    if (!office
-        .ledger()
-        .signers()
-        .signatures()
-        .signed(link.peer(), leaves.getFirst(), proofs.getFirst())) {
-      return reject(link, "submitted deltas that it had not signed");
-    }
-    return proofs;
+    return signatures.signed(peer, leaves.getFirst(), proofs.getFirst()) ? proofs : List.of();
   }
 
   private void watchGap(Link link, Intake.Lane lane) {

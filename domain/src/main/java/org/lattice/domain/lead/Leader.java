@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.Domain;
@@ -26,6 +27,7 @@ import org.lattice.domain.ledger.Admissions;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Lookahead;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Signing;
@@ -45,6 +47,7 @@ import org.lattice.protocol.proto.FederationProto.ListRequest;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.trust.Signer;
 
 /**
@@ -72,6 +75,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   private final Exchange exchange;
   private final Doorman doorman;
   private final Lease lease;
+  private final @Nullable Lookahead lookahead;
   private final Consumer<Head> reached;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
@@ -95,6 +99,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     this.links = new Links(scope, relay, parts.keyring(), chores, this);
     this.doorman = new Doorman(ledger.store(), rounds);
     this.lease = new Lease(scope, parts.log());
+    this.lookahead = parts.spareCore() == null ? null : new Lookahead(ledger, parts.spareCore());
     this.holding = new Holding(office);
     this.recovery = new Recovery(office, links, holding);
     this.reception = new Reception(office, links, recovery::takesEdits);
@@ -183,7 +188,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     }
     // As host.
     if (packet.hasSubmission()) {
-      reception.submit(link, packet.getSubmission(), packet.getMeasures().getCopies() == 0);
+      submit(link, packet.getSubmission(), packet.getMeasures().getCopies() == 0);
     }
     if (packet.hasConfirmed()) {
       pusher.confirmed(link, packet.getConfirmed());
@@ -296,6 +301,16 @@ public final class Leader implements Ledger.Listener, Links.Handler {
         .forEach(
             (peer, reason) -> peers.add(new PeerStatus(peer, false, 0, 0, 0, 0, false, reason)));
     return peers;
+  }
+
+  private void submit(Link link, Submission submission, boolean bulk) {
+    if (lookahead == null) {
+      reception.submit(link, submission, bulk);
+      return;
+    }
+    // The spare core checks it while the loop reads the frames that came with it.
+    lookahead.check(signatures -> Reception.checkAhead(signatures, link.peer(), submission));
+    scope.execute(() -> reception.submit(link, submission, bulk));
   }
 
   private void list(Host host, ListRequest request) {

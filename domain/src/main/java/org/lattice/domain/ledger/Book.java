@@ -45,6 +45,9 @@ public final class Book {
   long storedDocumentVersion;
   long documentDueNanos;
 
+  /** The hashes of the last few versions before the stored one, newest first. Often none. */
+  ByteString earlierHashes = ByteString.EMPTY;
+
   /** Its document is being encoded for the store. */
   boolean saving;
 

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
+import org.lattice.trust.crypto.Hashes;
 
 /**
  * Each conversation's entries: blocks in the store, then a tail in memory. A block is a signed
@@ -18,6 +21,9 @@ import org.lattice.protocol.Segment;
 public final class Histories {
   private static final int RECENT_BLOCKS = 16;
   private static final int RECENT_BYTES = 4 << 20;
+
+  /** A typist's base is a keystroke or two behind the head, whenever its book was written. */
+  private static final int EARLIER_HASHES = 4;
 
   private final Store store;
   private final Signers signers;
@@ -61,7 +67,7 @@ public final class Histories {
     if (version == 0) {
       return Conversation.firstHash(book.id());
     }
-    ByteString known = version < book.storedVersion() ? hashes.find(book.id(), version) : null;
+    ByteString known = version < book.storedVersion() ? storedHash(book, version) : null;
     return known != null ? known : after(book, version).hashAt(version);
   }
 
@@ -85,6 +91,9 @@ public final class Histories {
 
   /** Moves the tail into blocks. */
   void flush(Book book, Store.Batch batch) {
+    if (!book.tail.isEmpty()) {
+      book.earlierHashes = book.document == null ? ByteString.EMPTY : earlierHashes(book);
+    }
     for (int next = 0; next < book.tail.size(); ) {
       List<Segment> parts = group(book.tail, next);
       next += parts.size();
@@ -117,9 +126,29 @@ public final class Histories {
     kept.forEach(segment -> put(segment, batch));
     book.version = version;
     book.hash = straddling.hashAt(version);
+    book.earlierHashes = ByteString.EMPTY;
     recent.clear();
     hashes.clear();
     served.clear();
+  }
+
+  private @Nullable ByteString storedHash(Book book, long version) {
+    long offset = (book.storedVersion() - 1 - version) * Hashes.BYTES;
+    return offset < book.earlierHashes.size()
+        ? book.earlierHashes.substring((int) offset, (int) offset + Hashes.BYTES)
+        : hashes.find(book.id(), version);
+  }
+
+  /** Those that take no decoding: they stand before lone entries. */
+  private static ByteString earlierHashes(Book book) {
+    ByteBuffer found = ByteBuffer.allocate(EARLIER_HASHES * Hashes.BYTES);
+    for (Segment segment : book.tail.reversed()) {
+      if (segment.size() > 1 || !found.hasRemaining()) {
+        break;
+      }
+      segment.outline().afterHash().copyTo(found);
+    }
+    return ByteString.copyFrom(found.flip());
   }
 
   private static void put(Segment block, Store.Batch batch) {

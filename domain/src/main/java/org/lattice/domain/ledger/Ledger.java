@@ -50,6 +50,9 @@ public final class Ledger {
 
   /** Hears of a log entry's effects once all of them have happened. */
   public interface Listener {
+    /** The exception: this comes before any effect. */
+    default void applying(Round round) {}
+
     default void appended(Book book, Segment segment) {}
 
     /** A logged segment did not continue the history, and was dropped. */
@@ -99,6 +102,7 @@ public final class Ledger {
   public void apply(long index, byte[] entry) {
     Round round = Stored.parse(Round.parser(), entry);
     Stored.checkFormat(round.getFormat());
+    listeners.forEach(listener -> listener.applying(round));
     Map<String, Application> applications = new LinkedHashMap<>();
     for (Command command : round.getCommandsList()) {
       if (command.hasRows()) {

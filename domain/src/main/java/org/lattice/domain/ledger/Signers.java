@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.lattice.trust.MerkleTree;
 import org.lattice.trust.OwnKey;
 import org.lattice.trust.Signer;
 import org.lattice.trust.UntrustedException;
+import org.lattice.trust.Verifier;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /** The signer info that stored history names. It is kept forever, so history outlives its keys. */
@@ -24,13 +26,15 @@ public final class Signers {
 
   private final Store store;
   private final Keyring keyring;
-  private final Map<ByteString, Signer> known = new LruMap<>(MOST_IN_MEMORY);
+  private final Map<ByteString, Signer> known =
+      Collections.synchronizedMap(new LruMap<>(MOST_IN_MEMORY));
+  final Verifier verifier = new Verifier();
   private final Signatures signatures;
 
   public Signers(Store store, Keyring keyring) {
     this.store = store;
     this.keyring = keyring;
-    this.signatures = new Signatures(this::find);
+    this.signatures = new Signatures(this::find, verifier);
   }
 
   public Signatures signatures() {
@@ -39,7 +43,12 @@ public final class Signers {
 
   /** Those that this node has used lately. */
   public Collection<Signer> inMemory() {
-    return known.values();
+    return List.copyOf(known.values());
+  }
+
+  /** Knows only the signers in memory. What it has verified, {@link #signatures} need not. */
+  Signatures signaturesForAnyThread() {
+    return new Signatures(known::get, verifier);
   }
 
   public @Nullable Signer find(ByteString id) {

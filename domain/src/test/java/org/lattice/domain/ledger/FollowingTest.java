@@ -1,0 +1,122 @@
+package org.lattice.domain.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lattice.domain.Settings;
+import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.schedule.Scope;
+import org.lattice.platform.simulated.MemoryStore;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.testing.ScriptedHistory;
+import org.lattice.trust.testing.TestFederation;
+
+/** The work that a node saves itself while it shows a followed conversation. */
+class FollowingTest {
+  private static final String ID = "b.test/talk";
+  private static final String AUTHOR = "bob@b.test";
+
+  private final TestFederation trust = new TestFederation(1);
+  private final Scope loop = new Scope(new Scheduler(1).newProcess("node"));
+  private final MemoryStore store = MemoryStore.opened();
+  private final ScriptedHistory history =
+      new ScriptedHistory(ID, trust::keyring, loop::wallMillis)
+          .create(AUTHOR, "hi", List.of("ann@a.test"));
+  private final Ledger ledger =
+      new Ledger(
+          Settings.of("a.test", 0, List.of("ws://node0")),
+          loop,
+          (_, _, _) -> {},
+          store,
+          trust.keyring("a.test"),
+          _ -> {});
+  private final Book book = ledger.library().get(ID);
+  private final List<Runnable> spareCore = new ArrayList<>();
+
+  @BeforeEach
+  void open() {
+    ledger.signers().keep(trust.keyring("b.test").own());
+    ledger.listen(new Lookahead(ledger, spareCore::add));
+    book.pin();
+  }
+
+  @Test
+  void theLoopDoesNotRepeatTheSpareCoresChecks() throws Exception {
+    log(type(3));
+    spareCore.forEach(Runnable::run);
+    long checks = ledger.signers().verifier.signatureChecks();
+
+    show();
+
+    assertThat(checks).isPositive();
+    assertThat(ledger.signers().verifier.signatureChecks()).isEqualTo(checks);
+    assertThat(ledger.documents().of(book).version()).isEqualTo(4);
+  }
+
+  @Test
+  void aForgeryFailsOnTheLoopAfterTheSpareCoreHasSeenIt() {
+    Segment genuine = type(0).getFirst();
+    var wrongLeaf = ByteString.copyFrom(new byte[32]);
+    log(List.of(genuine.signed(trust.keyring("b.test").sign(List.of(wrongLeaf)).getFirst())));
+    spareCore.forEach(Runnable::run);
+
+    assertThat(spareCore).isNotEmpty();
+    assertThatThrownBy(this::show).isInstanceOf(Documents.FailedCheck.class);
+  }
+
+  @Test
+  void historyThatNobodyWatchesIsLeftAlone() {
+    book.unpin();
+    log(type(3));
+    assertThat(spareCore).isEmpty();
+  }
+
+  @Test
+  void theLastHashesOfAWrittenBookNeedNoRead() throws Exception {
+    List<Segment> keys = type(9);
+    log(keys);
+    show();
+    ledger.library().flushOldest();
+    store.close();
+
+    for (Segment key : keys.subList(5, 10)) {
+      assertThat(ledger.histories().hashAt(book, key.end())).isEqualTo(key.endHash());
+    }
+  }
+
+  @Test
+  void aCutForgetsThoseHashes() throws Exception {
+    List<Segment> keys = type(9);
+    log(keys);
+    show();
+    ledger.library().flushOldest();
+    ledger.library().cut(book, 7);
+
+    assertThat(ledger.histories().hashAt(book, 6)).isEqualTo(keys.get(5).endHash());
+  }
+
+  private List<Segment> type(int keys) {
+    for (int i = 0; i < keys; i++) {
+      history.type(AUTHOR, "x");
+    }
+    return history.segmentsAfter(book.version(), 1);
+  }
+
+  private void log(List<Segment> segments) {
+    Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
+    segments.forEach(segment -> round.addCommands(Appends.command(book, segment, false)));
+    ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
+  }
+
+  private void show() throws Documents.FailedCheck {
+    while (ledger.documents().advance(book)) {
+      // Checks it all, as a reader would.
+    }
+  }
+}
