@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's connection to its domain's shard. It dials by itself, and drops frames while it has no
- * connection. Its methods are called on the loop.
+ * connection. Its methods but {@link #problem} are called on the loop.
  */
 public final class RelayClient implements RelayPort {
   private static final Logger log = LoggerFactory.getLogger(RelayClient.class);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.plan.Naming;
@@ -25,7 +26,7 @@ public final class Filling {
   /** The audit knows creators and fillers by negative numbers. */
   private int lastViewer;
 
-  private int sessions;
+  private final AtomicInteger sessions = new AtomicInteger();
 
   Filling(Stage stage, List<Lane> lanes) {
     this.stage = stage;
@@ -68,18 +69,24 @@ public final class Filling {
     var left = new AtomicLong(steps);
     for (int host : byHost.keySet()) {
       Queue<Chore.Order> queue = new ConcurrentLinkedQueue<>(byHost.get(host));
-      for (int i = Math.min(AT_ONCE, byHost.get(host).size()); i > 0; i--) {
-        Lane lane = lanes.get(sessions % lanes.size());
-        String name = "filler/" + Naming.domain(host) + "/" + sessions++;
-        lane.loop.execute(
-            () -> {
-              var session = new Session(lane, host, 0, name);
-              session.client().connect();
-              takeNext(new Chore.Desk(lane, session, left), queue);
-            });
-      }
+      openDesks(host, AT_ONCE, queue, left);
     }
     Waiting.untilNone(what, left::get, stage.troubles());
+  }
+
+  /** One after another: thousands of handshakes at once would outlast the clients' patience. */
+  private void openDesks(int host, int desks, Queue<Chore.Order> queue, AtomicLong left) {
+    if (desks == 0 || queue.isEmpty()) {
+      return;
+    }
+    int number = sessions.getAndIncrement();
+    Lane lane = lanes.get(number % lanes.size());
+    lane.loop.execute(
+        () -> {
+          var session = new Session(lane, host, 0, "filler/" + Naming.domain(host) + "/" + number);
+          session.connect(() -> openDesks(host, desks - 1, queue, left));
+          takeNext(new Chore.Desk(lane, session, left), queue);
+        });
   }
 
   private static void takeNext(Chore.Desk desk, Queue<Chore.Order> queue) {

@@ -39,6 +39,8 @@ final class Session implements ClientListener {
   private final @Nullable ClientRecorder recorder;
   private final Map<String, Tap> taps = new HashMap<>(2);
 
+  private Runnable whenConnected = () -> {};
+
   /** {@code name} is what the recording calls it. */
   Session(Lane lane, int domain, int account, String name) {
     this.lane = lane;
@@ -57,6 +59,12 @@ final class Session implements ClientListener {
 
   Client client() {
     return client;
+  }
+
+  /** Runs {@code then} once a node has first welcomed it. */
+  void connect(Runnable then) {
+    whenConnected = then;
+    client.connect();
   }
 
   /** {@code viewer} is the audit's number for whoever opens it. */
@@ -99,6 +107,9 @@ final class Session implements ClientListener {
 
   @Override
   public void connected(URI node) {
+    Runnable first = whenConnected;
+    whenConnected = () -> {};
+    first.run();
     if (recorder != null) {
       recorder.connected(node.toString());
     }
