@@ -44,7 +44,12 @@ final class BenchTest {
 
   @Test
   void killingAHostsLeaderLosesNothing() throws IOException {
-    bench(Scenarios.FOLDER.resolve("own/smoke-leader-killed.json"), "--report", file("report"));
+    bench(
+        Scenarios.FOLDER.resolve("own/smoke-leader-killed.json"),
+        "--report",
+        file("report"),
+        // The other runs have one core a node. With four, a node uses more threads.
+        "--node-jvm=-XX:ActiveProcessorCount=4");
 
     assertThat(out.toString()).containsPattern("\np99_ms=[0-9.]+ actions_per_cpu_s=[0-9.]+\n$");
     JsonNode report = report();
