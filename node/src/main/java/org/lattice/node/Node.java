@@ -1,5 +1,6 @@
 package org.lattice.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -41,6 +42,10 @@ final class Node {
   private static final int LOG_CHANNEL = 0;
   private static final int DOMAIN_CHANNEL = 1;
   private static final long HANDOVER_NANOS = SECONDS.toNanos(3);
+  private static final long START_WATCH_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A node that takes longer may need its operator, whose calls must not wait behind a crowd. */
+  private static final long LONGEST_START_NANOS = SECONDS.toNanos(20);
 
   /**
    * With fewer, more threads would only compete with the collector, the compiler and the kernel.
@@ -148,11 +153,20 @@ final class Node {
     }
 
     loop.execute(domain::start);
+    loop.execute(() -> watchStart(server, loop.nanos()));
     server.listen(config.listening().clients(), keys.clients());
     siblings.start();
     keys.followChanges();
     LOG.info(
         "Node {} of {} is listening at {}", config.index(), config.domain(), config.self().url());
+  }
+
+  private void watchStart(HttpServer server, long sinceNanos) {
+    boolean starting = !log.status().serving() && loop.nanos() - sinceNanos < LONGEST_START_NANOS;
+    server.setStarting(starting);
+    if (starting) {
+      loop.schedule(START_WATCH_NANOS, () -> watchStart(server, sinceNanos));
+    }
   }
 
   /** Hands over the leadership first, so that the domain does not have to miss it and elect. */

@@ -1,5 +1,6 @@
 package org.lattice.node.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
@@ -7,6 +8,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does the key exchange and signature of each TLS handshake away from the loop, in order of
@@ -19,6 +23,8 @@ final class Handshakes implements Executor {
   /** node.options gives it a third of a core on which the loop is never idle. */
   private static final int PRIORITY = 2;
 
+  private static final long SLOW_GAP_NANOS = MILLISECONDS.toNanos(40);
+
   private final Channel listener;
   private final Executor worker;
   private int waiting;
@@ -28,11 +34,18 @@ final class Handshakes implements Executor {
     this.worker = worker;
   }
 
-  /** One thread, which ends when it is idle and so needs no closing. */
+  /** One thread, which ends when it is idle and so needs no closing. It pauses while slow. */
   @SuppressWarnings("ThreadPriorityCheck") // It only divides a full core.
-  static Executor newWorker() {
+  static Executor newWorker(BooleanSupplier slow) {
     var threads = Thread.ofPlatform().name("handshakes").daemon().priority(PRIORITY).factory();
-    return new ThreadPoolExecutor(0, 1, 60, SECONDS, new LinkedBlockingQueue<>(), threads);
+    return new ThreadPoolExecutor(0, 1, 60, SECONDS, new LinkedBlockingQueue<>(), threads) {
+      @Override
+      protected void afterExecute(Runnable handshake, @Nullable Throwable failure) {
+        if (slow.getAsBoolean()) {
+          LockSupport.parkNanos(SLOW_GAP_NANOS);
+        }
+      }
+    };
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class HttpServer {
   private final NettyLoop loop;
   private final Router router;
   private final Traffic traffic = new Traffic();
+  private volatile boolean starting;
 
   public HttpServer(NettyLoop loop, Router router) {
     this.loop = loop;
@@ -40,6 +41,14 @@ public final class HttpServer {
 
   public Traffic traffic() {
     return traffic;
+  }
+
+  /**
+   * A node that is starting takes few TLS connections. It would only turn their clients away, with
+   * the time that it needs for its log. In the kernel's queue they cost nothing, and are at hand.
+   */
+  public void setStarting(boolean now) {
+    starting = now;
   }
 
   /**
@@ -74,7 +83,8 @@ public final class HttpServer {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (handshakes == null) {
-                      handshakes = new Handshakes(channel.parent(), Handshakes.newWorker());
+                      handshakes =
+                          new Handshakes(channel.parent(), Handshakes.newWorker(() -> starting));
                     }
                     accept(channel, tls, handshakes);
                   }

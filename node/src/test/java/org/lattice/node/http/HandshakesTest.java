@@ -7,6 +7,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +40,16 @@ class HandshakesTest {
     assertThat(done).isEmpty();
     finish(3);
     assertThat(done).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void itsThreadAsksAfterEachHandshakeWhetherToSlowDown() throws InterruptedException {
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    Executor thread = Handshakes.newWorker(() -> events.add("asked"));
+    thread.execute(() -> events.add("first"));
+    thread.execute(() -> events.add("second"));
+    assertThat(List.of(events.take(), events.take(), events.take(), events.take()))
+        .containsExactly("first", "asked", "second", "asked");
   }
 
   private void arrive(int clients) {
