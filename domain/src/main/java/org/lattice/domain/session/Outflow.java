@@ -4,109 +4,125 @@ import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 
 /**
- * Decides when clients' sockets are written. A write costs the same whatever it carries, so many
- * writes are followed by a rest, in which the next ones gather more.
+ * Decides when clients' sockets are written. A write costs the same whatever it carries, so this is
+ * the one queue in which waiting saves work. Sessions therefore stand in line, and only a few are
+ * written in each turn of the loop: on a full node the log keeps its pace, and the line grows.
  *
- * <p>Writing to a whole crowd at once would hold up the log and every other conversation. Its
- * members are written a few at a time, in turn, and each gets all that has gathered by then.
+ * <p>The viewers of a crowded conversation have a line of their own, so that they delay nobody
+ * else.
  */
 final class Outflow {
   /** A conversation with more viewers than this on one node has a crowd. */
   static final int CROWD = 128;
 
+  private static final int WRITES_PER_TURN = 48;
+
+  /** A line that has been served rests in proportion, so that the next writes carry more each. */
   private static final long REST_PER_WRITE_NANOS = 60 * MICRO;
+
   private static final long LONGEST_REST_NANOS = 25 * MILLI;
-  private static final int CROWD_WRITES_PER_TURN = 48;
 
-  /** About twice what a write takes, so that the largest crowd gets half of the thread. */
-  private static final long LEAST_REST_PER_WRITE_NANOS = 25 * MICRO;
+  /** Past this share of the thread, writes slow down. The collector needs some of the core too. */
+  private static final double FULL_SHARE = 0.7;
 
-  /** Which write a session is waiting for. */
-  enum Due {
-    NONE,
-    IN_TURN,
-    SOON
-  }
+  /** The pace of a crowd, and the unit in which a full node slows down. About twice a write. */
+  private static final long PACED_WRITE_NANOS = 25 * MICRO;
+
+  /** However full the node, a line moves up once in this time. */
+  private static final long LONGEST_WAIT_NANOS = 200 * MILLI;
 
   private final Loop loop;
   private final Heartbeats heartbeats;
-  private final Alarm turn;
-  private final ArrayDeque<Session> crowd = new ArrayDeque<>();
-  private List<Session> soon = new ArrayList<>();
-  private long restUntilNanos;
-
-  /** The longest that the crowd's line has been since it was last empty. */
-  private int crowdSize;
+  private final Load load;
+  private final Line ordinary;
+  private final Line crowd;
 
   Outflow(Loop loop, Heartbeats heartbeats) {
     this.loop = loop;
     this.heartbeats = heartbeats;
-    this.turn = new Alarm(loop, this::writeToCrowd);
-    this.restUntilNanos = loop.nanos();
+    this.load = new Load(loop);
+    this.ordinary = new Line(0);
+    this.crowd = new Line(PACED_WRITE_NANOS);
   }
 
   void writeSoon(Session session) {
-    if (session.due == Due.SOON) {
-      return;
+    if (session.line != ordinary) {
+      ordinary.add(session);
     }
-    session.due = Due.SOON;
-    if (soon.isEmpty()) {
-      long rest = restUntilNanos - loop.nanos();
-      if (rest > MILLI / 2) {
-        loop.schedule(rest, this::writeAll);
-      } else {
-        loop.execute(this::writeAll);
-      }
-    }
-    soon.add(session);
   }
 
-  void writeInTurn(Session session) {
-    if (session.due == Due.NONE) {
-      session.due = Due.IN_TURN;
+  void writeWithCrowd(Session session) {
+    if (session.line == null) {
       crowd.add(session);
-      if (crowdSize == 0) {
-        turn.after(0);
+    }
+  }
+
+  /** Sessions with something to be written, in the order that they got it. */
+  final class Line {
+    private final long leastNanosPerWrite;
+    private final ArrayDeque<Session> sessions = new ArrayDeque<>();
+    private final Alarm turn = new Alarm(loop, this::write);
+
+    /** How many are left of those that were waiting when this pass began. */
+    private int leftInPass;
+
+    private long restUntilNanos = loop.nanos();
+    private boolean running;
+
+    private Line(long leastNanosPerWrite) {
+      this.leastNanosPerWrite = leastNanosPerWrite;
+    }
+
+    private void add(Session session) {
+      session.line = this;
+      sessions.add(session);
+      if (!running) {
+        running = true;
+        long rest = restUntilNanos - loop.nanos();
+        if (rest > MILLI / 2) {
+          turn.after(rest);
+        } else {
+          loop.execute(this::write);
+        }
       }
-      crowdSize = Math.max(crowdSize, crowd.size());
     }
-  }
 
-  private void writeAll() {
-    List<Session> due = soon;
-    soon = new ArrayList<>();
-    long now = loop.nanos();
-    due.forEach(session -> write(session, now));
-    restUntilNanos = now + Math.min(LONGEST_REST_NANOS, due.size() * REST_PER_WRITE_NANOS);
-  }
-
-  private void writeToCrowd() {
-    if (crowd.isEmpty()) {
-      crowdSize = 0;
-      return;
-    }
-    long now = loop.nanos();
-    int writes = 0;
-    while (writes < CROWD_WRITES_PER_TURN && !crowd.isEmpty()) {
-      Session session = crowd.remove();
-      // Otherwise something more pressing has taken its messages along.
-      if (session.due == Due.IN_TURN) {
-        write(session, now);
-        writes++;
+    private void write() {
+      long now = loop.nanos();
+      if (leftInPass == 0) {
+        leftInPass = sessions.size();
+        restUntilNanos = now + Math.min(LONGEST_REST_NANOS, leftInPass * REST_PER_WRITE_NANOS);
+      }
+      int writes = Math.min(leftInPass, WRITES_PER_TURN);
+      long pause = writes * nanosPerWrite();
+      leftInPass -= writes;
+      for (int i = 0; i < writes; i++) {
+        Session session = sessions.remove();
+        // Otherwise the other line has taken it over.
+        if (session.line == this) {
+          session.line = null;
+          heartbeats.write(session, now);
+        }
+      }
+      running = !sessions.isEmpty();
+      if (leftInPass == 0) {
+        pause = Math.max(pause, restUntilNanos - now);
+        restUntilNanos = now + pause;
+      }
+      if (running) {
+        turn.after(Math.max(MICRO, pause));
       }
     }
-    long rest = LONGEST_REST_NANOS / crowdSize;
-    turn.after(writes * Math.clamp(rest, LEAST_REST_PER_WRITE_NANOS, REST_PER_WRITE_NANOS));
-  }
 
-  private void write(Session session, long now) {
-    session.due = Due.NONE;
-    heartbeats.write(session, now);
+    private long nanosPerWrite() {
+      double share = load.share();
+      long slowed = (long) (PACED_WRITE_NANOS * Math.max(0, share - FULL_SHARE) / (1.01 - share));
+      return Math.max(leastNanosPerWrite, Math.min(slowed, LONGEST_WAIT_NANOS / sessions.size()));
+    }
   }
 }

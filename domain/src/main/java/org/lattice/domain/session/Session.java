@@ -47,7 +47,9 @@ final class Session implements Connection, Inboxes.Watcher {
   Heartbeats.@Nullable Pulse pulse;
 
   long beatDueNanos;
-  Outflow.Due due = Outflow.Due.NONE;
+
+  /** Where it waits to be written. */
+  Outflow.@Nullable Line line;
 
   /** When it connected, or was last asked to move. */
   long disturbedNanos;
@@ -137,7 +139,7 @@ final class Session implements Connection, Inboxes.Watcher {
     if (viewers <= Outflow.CROWD) {
       send(encoded);
     } else if (!closed) {
-      sessions.outflow().writeInTurn(this);
+      sessions.outflow().writeWithCrowd(this);
       unsent = unsent.concat(encoded);
     }
   }
