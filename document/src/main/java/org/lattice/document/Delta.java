@@ -134,6 +134,13 @@ public final class Delta {
     return number;
   }
 
+  /** Whether its writer means it to be a conversation's first. */
+  public boolean creates() {
+    return number == 1
+        && baseVersion == 0
+        && ops.getFirst().equals(new Op.SetParticipant(writer.author(), Role.OWNER));
+  }
+
   public long baseVersion() {
     return baseVersion;
   }

@@ -5,6 +5,9 @@ public final class Refusal extends Exception {
   /** The author is not a participant, or the conversation does not exist. */
   public static final String NOT_PARTICIPANT = "not_participant";
 
+  /** The delta would create a conversation that another writer has created. */
+  public static final String EXISTS = "exists";
+
   /** The author's role does not allow an operation. */
   public static final String FORBIDDEN = "forbidden";
 

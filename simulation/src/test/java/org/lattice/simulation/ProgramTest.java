@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Attributes;
 import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.document.Span;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Change;
@@ -166,6 +167,42 @@ class ProgramTest {
       }
     }
     federation.runFor(ofSeconds(8));
+  }
+
+  @Test
+  void ofRacingCreationsOfOneNameOnlyOneIsSaved() {
+    String rivalToken = federation.account("rival@b.test").token();
+    List<CompletableFuture<Outcome>> tries = new ArrayList<>();
+    for (String account : List.of(BOT, BOT, "rival@b.test")) {
+      String own = account.equals(BOT) ? token : rivalToken;
+      for (SimulatedNode node : federation.domain("b.test").nodes()) {
+        tries.add(create(node, new Write.Caller(account, own, "key" + tries.size(), 60_000)));
+      }
+    }
+    federation.await("all are answered", () -> tries.stream().allMatch(Future::isDone));
+
+    assertThat(tries)
+        .filteredOn(one -> one.state() == Future.State.SUCCESS)
+        .singleElement()
+        .matches(one -> one.join() instanceof Outcome.Saved saved && saved.version() == 1);
+    assertThat(tries)
+        .filteredOn(one -> one.state() == Future.State.FAILED)
+        .allSatisfy(one -> assertThat(one.exceptionNow()).hasMessageContaining("exists already"));
+  }
+
+  @Test
+  void aCreationThatIsRefusedLeavesTheNameToItsRival() {
+    SimulatedNode node = federation.domain("b.test").leader();
+    var bad = create(node, new Write.Caller(BOT, token, "bad", 60_000), new Op.DeleteMessage(7));
+    var good = create(node, new Write.Caller(BOT, token, "good", 60_000));
+
+    assertThat(await(bad)).isInstanceOf(Outcome.Refused.class);
+    assertThat(await(good)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private static CompletableFuture<Outcome> create(
+      SimulatedNode node, Write.Caller caller, Op... ops) {
+    return new Write(node.domain(), node.process(), caller).create("b.test/name", List.of(ops));
   }
 
   private CompletableFuture<Outcome> post(SimulatedNode node, String key) {

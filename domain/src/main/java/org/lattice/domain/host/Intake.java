@@ -116,9 +116,14 @@ final class Intake implements Rounds.Source {
     office.rounds().register(this);
   }
 
+  /** It is not while a restored host recovers its history. */
+  boolean isOpen() {
+    return takesEdits.getAsBoolean();
+  }
+
   /** Returns the writer's lane, or null if the delta must wait for now. */
   @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof, boolean bulk) {
-    Lane lane = takesEdits.getAsBoolean() ? lane(new Key(book.id(), delta.writer())) : null;
+    Lane lane = isOpen() ? lane(new Key(book.id(), delta.writer())) : null;
     if (lane == null) {
       return null;
     }

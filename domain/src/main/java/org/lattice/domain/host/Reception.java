@@ -20,6 +20,7 @@ import org.lattice.domain.link.Links;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.protocol.Leaves;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Receipt;
 import org.lattice.protocol.proto.FederationProto.Refusal;
@@ -42,6 +43,7 @@ public final class Reception implements Ledger.Listener {
   private final Office office;
   private final Links links;
   private final Intake intake;
+  private final Creations creations;
   private final Map<String, Allowance> allowances = new HashMap<>();
   private final Set<Refusal> unsent = new LinkedHashSet<>();
   private final Batcher refusalSender;
@@ -50,6 +52,7 @@ public final class Reception implements Ledger.Listener {
     this.office = office;
     this.links = links;
     this.intake = new Intake(office, links.bulk(), takesEdits);
+    this.creations = new Creations(office, intake);
     this.refusalSender = new Batcher(office.loop(), 0, this::sendRefusals);
   }
 
@@ -57,6 +60,8 @@ public final class Reception implements Ledger.Listener {
   public void submit(Book book, Delta delta) {
     if (office.ledger().refusals().covering(book, delta) != null) {
       intake.keep(book, delta);
+    } else if (delta.creates()) {
+      creations.submit(book, delta);
     } else {
       intake.offer(book, delta, null, false);
     }
@@ -123,9 +128,17 @@ public final class Reception implements Ledger.Listener {
   }
 
   @Override
+  public void appended(Book book, Segment segment) {
+    if (segment.after() == 0) {
+      creations.created(book);
+    }
+  }
+
+  @Override
   public void refused(Book book, Refusal refusal) {
     if (book.hosted()) {
       intake.refused(book, Refusals.writer(refusal));
+      creations.refused(book, Refusals.writer(refusal));
       send(refusal);
     }
   }

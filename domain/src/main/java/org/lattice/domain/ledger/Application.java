@@ -146,17 +146,8 @@ final class Application {
   }
 
   private void refuse(Delta delta, Refusal cause, long timeMillis) {
-    FederationProto.Refusal refusal =
-        FederationProto.Refusal.newBuilder()
-            .setConversation(book.id())
-            .setAuthor(delta.writer().author())
-            .setWriter(delta.writer().id())
-            .setNumber(delta.number())
-            .setCode(cause.code())
-            .setReason(cause.getMessage())
-            .build();
     touch();
-    ledger.refusals().record(book, refusal);
+    ledger.refusals().record(book, Refusals.refusal(book, delta, cause.code(), cause.getMessage()));
     alreadyRefused(delta, timeMillis);
   }
 
@@ -310,6 +301,9 @@ final class Application {
 
   private void refusedByHost(FederationProto.Refusal refusal) {
     WriterId writer = Refusals.writer(refusal);
+    if (book.hosted() && ledger.documents().of(book).lastNumber(writer) >= refusal.getNumber()) {
+      return; // The leader decided on it while another delta of that number was on its way.
+    }
     List<Delta> refused = book.outbox.refused(writer, refusal.getNumber());
     touch();
     ledger.refusals().record(book, refusal);

@@ -33,6 +33,18 @@ public final class Refusals {
     return refusal != null && delta.number() >= refusal.getNumber() ? refusal : null;
   }
 
+  /** Unsigned. */
+  public static Refusal refusal(Book book, Delta delta, String code, String reason) {
+    return Refusal.newBuilder()
+        .setConversation(book.id())
+        .setAuthor(delta.writer().author())
+        .setWriter(delta.writer().id())
+        .setNumber(delta.number())
+        .setCode(code)
+        .setReason(reason)
+        .build();
+  }
+
   public static WriterId writer(Refusal refusal) {
     return new WriterId(refusal.getAuthor(), refusal.getWriter());
   }

@@ -5,7 +5,6 @@ public final class DeniedException extends RuntimeException {
   /** The conversation is not here, or not the caller's to read. The two look alike. */
   public static final String NOT_FOUND = "not_found";
 
-  public static final String EXISTS = "exists";
   public static final String KEY_REUSED = "key_reused";
 
   private final String code;

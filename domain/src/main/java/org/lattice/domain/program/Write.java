@@ -68,9 +68,16 @@ public final class Write {
         conversation,
         (live, document) -> {
           if (document.version() > 0 && !isSaved(document)) {
-            throw new DeniedException(DeniedException.EXISTS, conversation + " exists already.");
+            throw exists(conversation);
           }
-          return submit(live, document, new Change.Plain(all));
+          return submit(live, document, new Change.Plain(all))
+              .thenApply(
+                  outcome -> {
+                    if (outcome instanceof Outcome.Refused refused && lostRace(refused)) {
+                      throw exists(conversation);
+                    }
+                    return outcome;
+                  });
         });
   }
 
@@ -118,6 +125,15 @@ public final class Write {
     Delta delta = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
     return new Submission(loop, caller.waitMillis())
         .submit(domain, caller.token(), document.id(), delta);
+  }
+
+  private static boolean lostRace(Outcome.Refused creation) {
+    return creation.code().equals(Refusal.EXISTS)
+        || creation.code().equals(Refusal.NOT_PARTICIPANT);
+  }
+
+  private static DeniedException exists(String conversation) {
+    return new DeniedException(Refusal.EXISTS, conversation + " exists already.");
   }
 
   private boolean isSaved(Conversation document) {

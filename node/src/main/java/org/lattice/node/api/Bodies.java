@@ -87,7 +87,7 @@ final class Bodies {
     return switch (code) {
       case Refusal.FORBIDDEN, Refusal.NOT_PARTICIPANT -> 403;
       case DeniedException.NOT_FOUND, Refusal.NO_MESSAGE -> 404;
-      case DeniedException.EXISTS, Refusal.LAST_OWNER, Refusal.DUPLICATE_MESSAGE -> 409;
+      case Refusal.EXISTS, Refusal.LAST_OWNER, Refusal.DUPLICATE_MESSAGE -> 409;
       case Refusal.TOO_LARGE -> 413;
       default -> 422;
     };

@@ -241,6 +241,9 @@ public final class History {
   }
 
   private boolean deserves(Delta delta, String code) {
+    if (code.equals(Refusal.EXISTS)) {
+      return delta.creates() && document.version() > 0;
+    }
     try {
       var _ = Conversation.load(document.save()).order(delta, document.timeMillis());
     } catch (Refusal refusal) {
@@ -252,6 +255,11 @@ public final class History {
   }
 
   private void replay(Conversation target, Version version) {
+    require(
+        version.number() == 1 || !version.entry().delta().creates(),
+        "%s: version %d creates it again",
+        id,
+        version.number());
     try {
       target.replay(version.entry());
     } catch (Refusal refusal) {
