@@ -39,7 +39,5 @@ Seconds from the key to the next frame, one run each, on four shared cores at a 
 ## Left as it is
 
 - A write over 256 KiB answers 400 and not 413. Programs may rely on that, so the docs now say it.
-- Of twelve creations of one name at once, by one account with different keys, eight were saved, in one conversation. A host cannot
-  tell a creation from another delta on version 0. A new rule there would change how old logs apply, and a message id taken from
-  the name would make a repeat across the upgrade a different delta. The docs now say it.
+- Of twelve creations of one name at once, by one account with different keys, eight were saved, in one conversation. That was [fixed later](two-creations-of-one-name.md).
 - A position of 1.9 is read as 1. Refusing fractions would also refuse `3.0`.
