@@ -157,6 +157,7 @@ final class Node {
     server.listen(config.listening().clients(), keys.clients());
     siblings.start();
     keys.followChanges();
+    Headroom.keep(loop);
     LOG.info(
         "Node {} of {} is listening at {}", config.index(), config.domain(), config.self().url());
   }
