@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
+import org.lattice.platform.local.DataFolder;
 import org.lattice.simulation.FailoverDrill;
 
 /** The node process. */
@@ -27,6 +28,7 @@ public final class NodeMain {
     // A thread that has died has left its work undone, and the siblings can do without this node.
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> NettyLoop.halt(cause));
     Compilers.lowerOptimising();
+    DataFolder.loadLibrary();
     startInGaps("rehearsal", () -> new Rehearsal().run());
     Node node = new Node(config);
     node.start();

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
+import org.rocksdb.RocksDB;
 
 /** A node's data: {@code log/}, {@code store/} and a lock that keeps other processes out. */
 public final class DataFolder implements AutoCloseable {
@@ -32,6 +33,15 @@ public final class DataFolder implements AutoCloseable {
             new RocksStore(folder.resolve("store")),
             urgent,
             background);
+  }
+
+  /**
+   * Must be called before another thread first compresses anything. zstd-jni looks up each of its
+   * functions in every loaded library, and RocksDB's has them too, built differently. Loaded in the
+   * middle of that, it leaves a mixture that corrupts native memory.
+   */
+  public static void loadLibrary() {
+    RocksDB.loadLibrary();
   }
 
   /**
