@@ -83,7 +83,7 @@ the accept queue was full of abandoned connections, and closed those without a h
 | Without | 14,000; 27 s | 10,700; 14 s |
 | With | 12,400; 21 s | 9,500; 14 s |
 
-That is no gain for each client, and the test did not bring the storm back, so the change was not kept. The storm remains unexplained.
+That is no gain for each client, and the test did not bring the storm back, so the change was not kept. [A later trace](crowds-restarts-and-headroom.md) explained the storm, and tried the soft limit.
 
 ## Measuring
 
