@@ -72,6 +72,34 @@ of about 290,000 in each run) needed that domain, and had been sent in the phase
 This rule was written after those failures, and the same recordings were then checked again. It counts until the fault was
 *noted*, which is up to 0.4 s after the phase began, so it errs against the servers.
 
+## Checking fb6959d
+
+Since the last check, nodes had gained threads, a line for writes, a refill of lost pushes and the `exists` refusal. Each run was made once.
+
+| Run | Result |
+|---|---|
+| `faults.json`, seed 701, with the documented limits | Passed. The longest wait under a fault of one node was 1.8 s, with the leader paused. |
+| `smoke-long.json --seed 711 --typists 6 --rate 2`: 413 actions/s on nine machines, with TLS | Passed, with 63,820 deltas. |
+| Churn, seed 702, with 24 kills and pauses | Passed, with 18,169 deltas. |
+| 104,000 seeds of the simulation, from 5,000,000 | **Three failed.** |
+
+In `smoke-long`, the busiest conversation's host had four cores a node, and so the new threads. A second domain had one core a node.
+
+| Fault | Longest wait, s |
+|---|---|
+| A follower loses power | 0.8, 0.9, 1.2 |
+| A leader loses power | 1.4 and 1.9 on one core, 1.9 on four |
+| One node of each domain is not heard, for 5 s | 2.6, 3.3, 3.7 |
+| One node of each does not hear its siblings, for 5 s | 2.0, 2.0, 1.8 |
+| A whole domain loses power for 5 s | 16 on four cores, 23 on one |
+
+The waits for one node are about twice those of 152215d. That run had a tenth of the load and hit one domain, so the two do not compare.
+
+**The three seeds** have one cause. The leader reads the author's role when a creation is submitted, and the log may change
+it before the command is applied. In 5086973 a stranger was made an owner meanwhile, so her creation was merged. Reading the
+change had shown that race. In 5016408 and 5073911 a participant was removed meanwhile, and still got `exists`. Those two fail only
+because we had just asked for the simulation's checker to accept `exists` for participants alone, and had missed this mirror image.
+
 ## Where the docs left us to guess
 
 The first five and the removal entry are now in the docs.
