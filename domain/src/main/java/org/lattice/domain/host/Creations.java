@@ -4,7 +4,6 @@ import static org.lattice.document.Refusal.EXISTS;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Book;
@@ -40,10 +39,9 @@ final class Creations {
       }
       return;
     }
-    Conversation document = office.ledger().documents().of(book);
-    // A repeat gets its first answer, and the document turns away a stranger.
-    if (document.lastNumber(writer) > 0 || document.role(writer.author()) == null) {
-      intake.offer(book, delta, null, false);
+    // A stranger is refused here too: the log could make them a participant on the way.
+    if (office.ledger().documents().of(book).lastNumber(writer) > 0) {
+      intake.offer(book, delta, null, false); // A repeat gets its first answer.
     } else if (intake.isOpen()) {
       var refusal = Refusals.refusal(book, delta, EXISTS, book.id() + " exists already.");
       office

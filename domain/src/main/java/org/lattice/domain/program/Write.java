@@ -73,7 +73,8 @@ public final class Write {
           return submit(live, document, new Change.Plain(all))
               .thenApply(
                   outcome -> {
-                    if (outcome instanceof Outcome.Refused refused && lostRace(refused)) {
+                    if (outcome instanceof Outcome.Refused refused
+                        && refused.code().equals(Refusal.EXISTS)) {
                       throw exists(conversation);
                     }
                     return outcome;
@@ -125,11 +126,6 @@ public final class Write {
     Delta delta = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
     return new Submission(loop, caller.waitMillis())
         .submit(domain, caller.token(), document.id(), delta);
-  }
-
-  private static boolean lostRace(Outcome.Refused creation) {
-    return creation.code().equals(Refusal.EXISTS)
-        || creation.code().equals(Refusal.NOT_PARTICIPANT);
   }
 
   private static DeniedException exists(String conversation) {

@@ -242,7 +242,7 @@ public final class History {
 
   private boolean deserves(Delta delta, String code) {
     if (code.equals(Refusal.EXISTS)) {
-      return delta.creates() && takesPart(delta.writer().author());
+      return delta.creates() && document.version() > 0;
     }
     try {
       var _ = Conversation.load(document.save()).order(delta, document.timeMillis());
