@@ -24,3 +24,8 @@ ahead of their book, so a restarted node would then skip a delta that its siblin
 that its own document already holds.
 
 The simulation's checker failed 23 of 86 seeds, because it knew no reason for the new refusal. It now accepts that one reason, and fails a history that is created twice.
+
+## The first fix had a race
+
+It left a stranger's creation to the document, so as to answer `not_participant` as before. In one seed of 104,000 she was made an owner while it was on its way, and
+it merged. The leader now refuses every second creation, whoever sends it. That tells a stranger only what any attempt at a name must.
