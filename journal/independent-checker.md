@@ -115,3 +115,5 @@ The first five and the removal entry are now in the docs.
 | Does `Refused`, for a later delta, name that delta or the first refused? | The first refused. |
 | Is a reader sent the entry that removes them? | Yes, and then `Closed`. |
 | Which process is the `node` URL of a recording's `connected`? | Not said, so answers from a cut node cannot be singled out. |
+
+713547e refuses every second creation, and puts the simulation's rule back as it was in 6ca62a1. The same 104,000 seeds then passed. The other three runs were not repeated.
