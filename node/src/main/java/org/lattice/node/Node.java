@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Settings;
@@ -27,6 +28,8 @@ import org.lattice.node.http.StaticFiles;
 import org.lattice.node.session.ClientSocket;
 import org.lattice.node.session.PasswordHasher;
 import org.lattice.node.session.SignIn;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Storage;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.relay.CrossThreadPort;
 import org.lattice.relay.RelayClient;
@@ -37,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Puts a {@link Domain} on real sockets and a real disk, all served by one event loop. */
-final class Node {
+public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int LOG_CHANNEL = 0;
   private static final int DOMAIN_CHANNEL = 1;
@@ -69,11 +72,23 @@ final class Node {
 
   private record Health(String state) {}
 
+  /**
+   * What a node gets of its machine.
+   *
+   * @param storage given the data folder's storage and the node's loop, returns the one to use
+   */
+  public record Hardware(int cores, BiFunction<Storage, Loop, Storage> storage) {}
+
   Node(NodeConfig config) throws IOException {
+    this(config, new Hardware(Runtime.getRuntime().availableProcessors(), (storage, _) -> storage));
+  }
+
+  /** For a process that runs several nodes. */
+  public Node(NodeConfig config, Hardware hardware) throws IOException {
     this.config = config;
     keys = new NodeKeys(config);
     loop = new NettyLoop("loop", NettyLoop::halt);
-    boolean helped = Runtime.getRuntime().availableProcessors() >= CORES_FOR_HELPERS;
+    boolean helped = hardware.cores() >= CORES_FOR_HELPERS;
     relayLoop = helped ? new NettyLoop("relay", NettyLoop::halt) : loop;
     data = NodeData.open(config, loop::execute);
     var addresses = config.nodes().stream().map(NodeConfig.Member::address).toList();
@@ -91,7 +106,7 @@ final class Node {
             ReplicaSettings.of(config.index(), config.nodes().size()),
             loop,
             siblings.channel(LOG_CHANNEL),
-            data.storage());
+            hardware.storage().apply(data.storage(), loop));
     var urls = config.urls().stream().map(URI::toString).toList();
     domain =
         new Domain(
@@ -119,7 +134,7 @@ final class Node {
         new ThreadPoolExecutor.DiscardOldestPolicy());
   }
 
-  void start() throws IOException {
+  public void start() throws IOException {
     Router router = new Router();
     HttpServer server = new HttpServer(loop, router);
     PasswordHasher passwords = new PasswordHasher(loop);

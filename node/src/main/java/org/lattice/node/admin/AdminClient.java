@@ -89,6 +89,13 @@ public final class AdminClient {
     return read(request("/admin/status").timeout(QUICK), NodeStatus.class);
   }
 
+  /** The node's figures, in Prometheus's text format. */
+  public String metrics() throws IOException {
+    try (InputStream page = send(request("/metrics").timeout(QUICK))) {
+      return new String(page.readAllBytes(), UTF_8);
+    }
+  }
+
   /** Replacing or removing an account's password ends its sign-ins and tokens. */
   public void putAccounts(List<NewAccount> accounts) throws IOException {
     putAccounts(accounts, false);

@@ -16,14 +16,17 @@ import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
 import org.lattice.node.http.Traffic;
 import org.lattice.node.http.Worker;
+import org.lattice.platform.Loop;
 
 /** A node's figures in Prometheus's text format. They cost nothing until they are asked for. */
 final class Metrics implements Router.Handler {
   private final Machinery node;
   private final Worker worker;
+  private final long startNanos;
 
   Metrics(Machinery node) {
     this.node = node;
+    this.startNanos = node.loop().nanos();
     this.worker = new Worker(node.loop(), "metrics", 10);
   }
 
@@ -32,6 +35,7 @@ final class Metrics implements Router.Handler {
     Page page = new Page();
     NodeStatus status = NodeStatus.of(node);
     addDomain(page, status);
+    addLoop(page, node.loop());
     addPeers(page, status.peers());
     addTraffic(page, node.traffic());
     return worker.run(
@@ -57,6 +61,15 @@ final class Metrics implements Router.Handler {
     page.add("lattice_stopped_conversations", "Failed a check.", status.stopped().size());
     page.add(
         "lattice_recovery_peers", "Yet to report after a restore.", status.unreported().size());
+  }
+
+  private void addLoop(Page page, Loop loop) {
+    page.add(
+        "lattice_uptime_seconds_total",
+        "Since the node started.",
+        (loop.nanos() - startNanos) / 1e9);
+    page.add(
+        "lattice_loop_busy_seconds_total", "How long the loop had work.", loop.busyNanos() / 1e9);
   }
 
   private static void addPeers(Page page, List<PeerStatus> peers) {

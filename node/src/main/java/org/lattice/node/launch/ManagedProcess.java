@@ -1,6 +1,7 @@
 package org.lattice.node.launch;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ public final class ManagedProcess implements AutoCloseable {
   private final List<String> jvmOptions;
 
   private @Nullable Process process;
+  private List<Integer> cores = List.of();
   private boolean paused;
   private long earlierCpuNanos;
   private long cpuNanos;
@@ -46,6 +48,11 @@ public final class ManagedProcess implements AutoCloseable {
   /** Not a server, so it gets the given JVM options and no others. */
   public static ManagedProcess tool(Class<?> main, Path config, List<String> jvmOptions) {
     return new ManagedProcess(main.getName(), config, jvmOptions);
+  }
+
+  /** Keeps its later lives on these cores. Empty means any. */
+  public synchronized void pinTo(List<Integer> allowed) {
+    cores = List.copyOf(allowed);
   }
 
   public Path config() {
@@ -148,6 +155,9 @@ public final class ManagedProcess implements AutoCloseable {
 
   private List<String> command() {
     List<String> command = new ArrayList<>();
+    if (!cores.isEmpty()) {
+      command.addAll(List.of("taskset", "--cpu-list", Joiner.on(',').join(cores)));
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.addAll(
