@@ -102,11 +102,16 @@ final class UpCommand implements Callable<Integer> {
 
   private void serve(LocalFederation federation) throws IOException, InterruptedException {
     String password = Secrets.readOrCreate(dir.resolve("demo.password"), 12);
+    boolean resumed = false;
     List<User> users = USERS.stream().map(name -> new User(name, password)).toList();
-    var accounts = USERS.stream().map(name -> new NewAccount(name, password, null)).toList();
     for (LocalDomain domain : federation.domains()) {
-      // Browsers stay signed in from one run to the next.
-      domain.admin().putAccounts(accounts, /* keepTokens= */ true);
+      for (String name : USERS) {
+        if (domain.admin().account(name).isEmpty()) {
+          domain.admin().putAccounts(List.of(new NewAccount(name, password, null)));
+        } else {
+          resumed = true;
+        }
+      }
     }
     describe(federation, users);
 
@@ -134,6 +139,9 @@ final class UpCommand implements Callable<Integer> {
       for (User user : users) {
         out().printf("  %-20s password %s%n", user.name() + "@" + domain.name(), user.password());
       }
+    }
+    if (resumed) {
+      out().printf("%nThose are the first passwords. One that was changed since stays changed.%n");
     }
     out().printf("%nReady. Open two of these addresses and sign in. Ctrl-C stops everything.%n");
     stopping.await();

@@ -151,6 +151,49 @@ class OperationsTest {
   }
 
   @Test
+  void postingAListAgainEnablesNobodyAndRemovesNoPassword() throws Exception {
+    String roster =
+        "[{'name':'gone','password':'the first one','token':'gone%s'},{'name':'stays'}]"
+            .formatted(SECRET);
+    postAccounts("[{'name':'stays','password':'kept password'}]");
+    assertThat(postAccounts(roster).statusCode()).isEqualTo(204);
+    String token = tokenFrom(signIn("stays", "kept password"));
+    on(0, "accounts", "disable", "gone").succeeds();
+
+    assertThat(postAccounts(roster).body()).isEqualTo("{\"still_disabled\":[\"gone\"]}");
+    assertThat(on(0, "accounts", "password", "gone").fails()).contains("is disabled");
+    assertThat(on(0, "accounts", "list").succeeds()).contains("gone@alpha.test\tdisabled\n");
+    assertThat(http("GET", "/v1/tokens", token, "").statusCode()).isEqualTo(200);
+
+    on(0, "accounts", "enable", "gone").succeeds();
+    assertThat(signIn("gone", "the first one").statusCode()).isEqualTo(401);
+    assertThat(signOut("gone" + SECRET)).isEqualTo(401);
+    tokenFrom(signIn("gone", passwordIn(on(0, "accounts", "password", "gone"))));
+
+    http("DELETE", "/admin/accounts/stays/password", adminSecret(), "");
+    assertThat(signIn("stays", "kept password").statusCode()).isEqualTo(401);
+    assertThat(signOut(token)).isEqualTo(401);
+  }
+
+  @Test
+  void aFaultyListOfAccountsIsRefusedWithItsCause() throws Exception {
+    assertThat(postAccounts("[{'name':'twin'},{'name':'only'},{'name':'twin'}]").body())
+        .contains("twin is in the list twice");
+    assertThat(postAccounts("[{'name':'only'},\n{'name':'twin'}\n{'name':'x'}]").body())
+        .contains("line 3", "comma");
+    assertThat(postAccounts("[{'name':'only'},\n{'name':'twin','name':'x'}]").body())
+        .contains("line 2", "Duplicate");
+    assertThat(postAccounts("[{'name':'only'},\n{'nmae':'twin'}]").body())
+        .contains("item 2", "no field nmae");
+    assertThat(alpha.admin().account("only")).isEmpty();
+    assertThat(postAccounts("\uFEFF[{'name':'marked'}]").statusCode()).isEqualTo(204);
+  }
+
+  private static HttpResponse<String> postAccounts(String list) throws Exception {
+    return http("POST", "/admin/accounts", adminSecret(), list.replace('\'', '"'));
+  }
+
+  @Test
   void guessingIsCutShort() throws Exception {
     for (int i = 0; i < 10; i++) {
       assertThat(signIn("nobody", PRIVATE + i).statusCode()).isEqualTo(401);

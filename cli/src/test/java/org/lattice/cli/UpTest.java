@@ -1,6 +1,7 @@
 package org.lattice.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -18,6 +19,8 @@ import org.lattice.client.Credentials;
 import org.lattice.client.net.SignIn;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.admin.AdminClient;
 import org.lattice.node.http.Json;
 import tools.jackson.databind.JsonNode;
 
@@ -55,6 +58,29 @@ class UpTest {
   }
 
   @Test
+  void startingAgainKeepsChangedPasswordsAndDisabledAccounts() throws Exception {
+    Process up = up();
+    String first = domain().get("users").get(0).get("password").asString();
+    AdminClient admin = AdminClient.of(config(), 0);
+    admin.putAccounts(List.of(new Admin.NewAccount("alice", "her own password", null)));
+    admin.disable("bob");
+    up.destroy();
+    assertThat(up.waitFor()).isZero();
+
+    up();
+
+    URI url = config().self().url();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      SignIn.withPassword(http, url, "alice", "her own password");
+      SignIn.withPassword(http, url, "carol", first);
+      for (String name : List.of("alice", "bob")) {
+        assertThatThrownBy(() -> SignIn.withPassword(http, url, name, first))
+            .isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  @Test
   void saysWhenItsFolderIsAFile() throws Exception {
     Path file = Files.createFile(dir.resolve("file"));
     assertThat(Run.lattice("up", "--dir", file).fails()).contains("a file is in the way");
@@ -88,8 +114,12 @@ class UpTest {
     return Json.MAPPER.readTree(dir.resolve("federation.json")).get("domains").get(0);
   }
 
+  private NodeConfig config() throws Exception {
+    return NodeConfig.read(Path.of(domain().get("configs").get(0).asString()));
+  }
+
   private User alice() throws Exception {
-    NodeConfig config = NodeConfig.read(Path.of(domain().get("configs").get(0).asString()));
+    NodeConfig config = config();
     URI url = config.self().url();
     String password = domain().get("users").get(0).get("password").asString();
     try (HttpClient http = HttpClient.newHttpClient()) {

@@ -13,7 +13,6 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Attributes;
@@ -112,7 +111,7 @@ class ProgramTest {
     String late = home.call(domain -> domain.accounts().issueToken(checked, "late"));
 
     assertThat(owner(late)).isEmpty();
-    setPassword(null);
+    home.call(domain -> domain.accounts().enable("bot"));
     assertThat(owner(late)).as("once the account is enabled again").isEmpty();
     assertThat(owner(token)).isEmpty();
   }
@@ -154,7 +153,7 @@ class ProgramTest {
     return federation.domain("b.test").call(domain -> domain.accounts().authenticate(token));
   }
 
-  private void setPassword(@Nullable String hash) {
+  private void setPassword(String hash) {
     var account = new Accounts.NewAccount("bot", hash, null);
     federation.domain("b.test").call(domain -> domain.accounts().put(List.of(account)));
   }

@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       AccountsCommand.Add.class,
       AccountsCommand.Password.class,
       AccountsCommand.Disable.class,
+      AccountsCommand.Enable.class,
       AccountsCommand.ListAll.class,
       AccountsCommand.IssueToken.class,
       AccountsCommand.ListTokens.class,
@@ -92,7 +93,7 @@ public final class AccountsCommand {
 
   @Command(
       name = "password",
-      description = "Give an account a new password, end its sign-ins and tokens, and enable it.")
+      description = "Give an account a new password, and end its sign-ins and tokens.")
   static final class Password extends AboutOne {
     @Option(names = "--password-stdin", description = "Read the password from standard input.")
     private boolean fromInput;
@@ -104,8 +105,10 @@ public final class AccountsCommand {
 
     @Override
     void run(AdminClient node, String name, String address) throws IOException {
-      if (node.account(name).isEmpty()) {
-        throw new IOException("there is no account " + address);
+      Admin.Account account =
+          node.account(name).orElseThrow(() -> new IOException("there is no account " + address));
+      if (account.disabled()) {
+        throw new IOException(address + " is disabled; lattice accounts enable lets it back in");
       }
       setPassword(node, name, fromInput, keepTokens);
       out()
@@ -121,6 +124,15 @@ public final class AccountsCommand {
     void run(AdminClient node, String name, String address) throws IOException {
       node.disable(name);
       out().println("Disabled " + address);
+    }
+  }
+
+  @Command(name = "enable", description = "Let a disabled account back in.")
+  static final class Enable extends AboutOne {
+    @Override
+    void run(AdminClient node, String name, String address) throws IOException {
+      node.enable(name);
+      out().println("Enabled " + address + ". Give it a password or a token, if it has none.");
     }
   }
 

@@ -8,12 +8,15 @@ import com.google.common.collect.Iterators;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
@@ -56,30 +59,48 @@ public final class Accounts {
     this.domain = domain;
   }
 
-  /** Creates or replaces accounts. Replacing or removing a password ends the account's tokens. */
-  public CompletableFuture<Void> put(List<NewAccount> accounts) {
+  /**
+   * Creates accounts, or gives them the passwords and tokens that are named. A new password ends
+   * the account's tokens. Returns the names that were left alone because they are disabled.
+   */
+  public CompletableFuture<List<String>> put(List<NewAccount> accounts) {
     return put(accounts, false);
   }
 
-  public CompletableFuture<Void> put(List<NewAccount> accounts, boolean keepTokens) {
-    checkArgument(
-        accounts.size() <= MOST_PER_CALL, "at most %s accounts in one call", MOST_PER_CALL);
-    accounts.forEach(this::check);
+  public CompletableFuture<List<String>> put(List<NewAccount> accounts, boolean keepTokens) {
+    check(accounts);
     Iterator<NewAccount> left = accounts.iterator();
     AccountChange change = new AccountChange();
+    List<String> disabled = new ArrayList<>();
     return domain
         .call(
             live ->
                 live.<AccountChange>readInSteps(
                         result -> {
                           Iterators.limit(left, ACCOUNTS_PER_STEP)
-                              .forEachRemaining(account -> put(live, account, keepTokens, change));
+                              .forEachRemaining(
+                                  account -> {
+                                    if (!put(live, account, keepTokens, change)) {
+                                      disabled.add(account.name());
+                                    }
+                                  });
                           if (!left.hasNext()) {
                             result.complete(change);
                           }
                         })
                     .thenCompose(_ -> change.commit(live)))
-        .thenCompose(done -> done ? completedFuture(null) : put(accounts, keepTokens));
+        .thenCompose(done -> done ? completedFuture(disabled) : put(accounts, keepTokens));
+  }
+
+  /** Throws as {@link #put} would, so that a caller need not hash passwords in vain. */
+  public void check(List<NewAccount> accounts) {
+    checkArgument(
+        accounts.size() <= MOST_PER_CALL, "at most %s accounts in one call", MOST_PER_CALL);
+    Set<String> names = new HashSet<>();
+    for (NewAccount account : accounts) {
+      check(account);
+      checkArgument(names.add(account.name()), "%s is in the list twice", account.name());
+    }
   }
 
   /**
@@ -213,6 +234,21 @@ public final class Accounts {
 
   /** Takes away the password and every token. */
   public CompletableFuture<Void> disable(String name) {
+    return update(name, row -> endTokens(row).clearPasswordHash().setDisabled(true));
+  }
+
+  /** The account then needs a new password or token: the old ones stay ended. */
+  public CompletableFuture<Void> enable(String name) {
+    return update(name, AccountRow.Builder::clearDisabled);
+  }
+
+  /** If there was a password, this ends every token, since any of them may have come from it. */
+  public CompletableFuture<Void> removePassword(String name) {
+    return update(
+        name, row -> row.getPasswordHash().isEmpty() ? row : endTokens(row).clearPasswordHash());
+  }
+
+  private CompletableFuture<Void> update(String name, UnaryOperator<AccountRow.Builder> edit) {
     return domain
         .call(
             live ->
@@ -220,12 +256,14 @@ public final class Accounts {
                     .thenCompose(
                         change -> {
                           AccountRow old = change.readAccount(live, name);
-                          AccountRow.Builder row = AccountRow.newBuilder().setDisabled(true);
-                          change.write(
-                              name, old, row.setGeneration(old.getGeneration() + 1).build());
+                          change.write(name, old, edit.apply(old.toBuilder()).build());
                           return change.commit(live);
                         }))
-        .thenCompose(done -> done ? completedFuture(null) : disable(name));
+        .thenCompose(done -> done ? completedFuture(null) : update(name, edit));
+  }
+
+  private static AccountRow.Builder endTokens(AccountRow.Builder row) {
+    return row.setGeneration(row.getGeneration() + 1);
   }
 
   private void check(NewAccount account) {
@@ -245,19 +283,25 @@ public final class Accounts {
         LEAST_SECRET_LENGTH);
   }
 
-  private static void put(Live live, NewAccount account, boolean keepTokens, AccountChange change) {
+  /** Returns false, and writes nothing, for a disabled account. */
+  private static boolean put(
+      Live live, NewAccount account, boolean keepTokens, AccountChange change) {
     AccountRow old = change.readAccount(live, account.name());
-    boolean endsTokens =
-        !keepTokens && (account.passwordHash() != null || !old.getPasswordHash().isEmpty());
-    AccountRow row =
-        AccountRow.newBuilder()
-            .setPasswordHash(Strings.nullToEmpty(account.passwordHash()))
-            .setGeneration(old.getGeneration() + (endsTokens ? 1 : 0))
-            .build();
-    change.write(account.name(), old, row);
+    if (old.getDisabled()) {
+      return false;
+    }
+    AccountRow.Builder row = old.toBuilder();
+    if (account.passwordHash() != null) {
+      row.setPasswordHash(account.passwordHash());
+      if (!keepTokens) {
+        endTokens(row);
+      }
+    }
+    change.write(account.name(), old, row.build());
     if (account.token() != null) {
       change.write(tokenRow(live, account.token(), "", row.getGeneration()));
     }
+    return true;
   }
 
   /** Rows that delete the tokens of earlier generations, which are invalid already. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.lattice.document.Names;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.node.http.HttpException;
@@ -40,6 +41,8 @@ final class AccountCalls {
         PasswordHasher.checkLength(account.password(), "The password of " + account.name());
       }
     }
+    accounts.check(
+        given.stream().map(a -> new Accounts.NewAccount(a.name(), null, a.token())).toList());
     // One after another, so that users' sign-ins get their turns in between.
     CompletableFuture<?> done = completedFuture(true);
     for (Admin.NewAccount account : given) {
@@ -51,7 +54,11 @@ final class AccountCalls {
                       hashed.add(new Accounts.NewAccount(account.name(), hash, account.token())));
     }
     return done.thenCompose(_ -> accounts.put(hashed, keepTokens))
-        .thenApply(_ -> Response.empty(204));
+        .thenApply(
+            disabled ->
+                disabled.isEmpty()
+                    ? Response.empty(204)
+                    : Response.json(new Admin.LeftAlone(disabled)));
   }
 
   CompletableFuture<Response> list(Request request) {
@@ -66,8 +73,21 @@ final class AccountCalls {
   }
 
   CompletableFuture<Response> disable(Request request) {
+    return change(request, accounts::disable);
+  }
+
+  CompletableFuture<Response> enable(Request request) {
+    return change(request, accounts::enable);
+  }
+
+  CompletableFuture<Response> removePassword(Request request) {
+    return change(request, accounts::removePassword);
+  }
+
+  private CompletableFuture<Response> change(
+      Request request, Function<String, CompletableFuture<Void>> change) {
     return existing(request)
-        .thenCompose(account -> accounts.disable(account.name()))
+        .thenCompose(account -> change.apply(account.name()))
         .thenApply(_ -> Response.empty(204));
   }
 

@@ -14,6 +14,9 @@ public final class Admin {
   /** An account to create or change. A token has the form {@code name.secret}. */
   public record NewAccount(String name, @Nullable String password, @Nullable String token) {}
 
+  /** The accounts of a posted list that got nothing from it. */
+  public record LeftAlone(List<String> stillDisabled) {}
+
   /** An account without its secrets. */
   public record Account(String name, boolean hasPassword, boolean disabled) {}
 

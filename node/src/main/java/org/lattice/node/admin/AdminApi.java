@@ -41,6 +41,8 @@ public final class AdminApi {
         .add("POST", "/admin/accounts", accounts::put, "keep_tokens")
         .add("GET", "/admin/accounts/{name}", accounts::get)
         .add("POST", "/admin/accounts/{name}/disable", accounts::disable)
+        .add("POST", "/admin/accounts/{name}/enable", accounts::enable)
+        .add("DELETE", "/admin/accounts/{name}/password", accounts::removePassword)
         .add("GET", "/admin/accounts/{name}/tokens", accounts::tokens)
         .add("POST", "/admin/accounts/{name}/tokens", accounts::issueToken, "label")
         .add("DELETE", "/admin/accounts/{name}/tokens/{id}", accounts::revokeToken)

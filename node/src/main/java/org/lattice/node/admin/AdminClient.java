@@ -96,7 +96,7 @@ public final class AdminClient {
     }
   }
 
-  /** Replacing or removing an account's password ends its sign-ins and tokens. */
+  /** A new password ends an account's sign-ins and tokens. Disabled accounts are left alone. */
   public void putAccounts(List<NewAccount> accounts) throws IOException {
     putAccounts(accounts, false);
   }
@@ -125,6 +125,10 @@ public final class AdminClient {
 
   public void disable(String name) throws IOException {
     command(accountPath(name) + "/disable");
+  }
+
+  public void enable(String name) throws IOException {
+    command(accountPath(name) + "/enable");
   }
 
   public List<Accounts.Token> tokens(String name) throws IOException {

@@ -13,6 +13,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.core.exc.InputCoercionException;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
@@ -63,6 +68,11 @@ public final class Request {
 
   public @Nullable String header(CharSequence name) {
     return head.headers().get(name);
+  }
+
+  /** One value for each line with that name. */
+  public List<String> headers(CharSequence name) {
+    return head.headers().getAll(name);
   }
 
   /** The path segment that matched {@code {name}} in the route. */
@@ -122,18 +132,37 @@ public final class Request {
           Json.MAPPER
               .readerFor(type)
               .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
               .readValue(body);
       requirePresent(value, "The body");
       return value;
-    } catch (UnrecognizedPropertyException e) {
-      throw HttpException.badRequest("There is no field " + e.getPropertyName() + ".");
     } catch (JacksonException e) {
-      String field = e.getPath().isEmpty() ? null : e.getPath().getLast().getPropertyName();
-      throw HttpException.badRequest(
-          field == null
-              ? "The body is not JSON of the expected shape."
-              : "The field " + field + " is malformed.");
+      throw HttpException.badRequest(faultIn(e) + placeOf(e) + ".");
     }
+  }
+
+  private static String placeOf(JacksonException failure) {
+    TokenStreamLocation at = failure.getLocation();
+    if (at != null && at.getColumnNr() > 0) {
+      return " (line %d, column %d)".formatted(at.getLineNr(), at.getColumnNr());
+    }
+    int index = failure.getPath().isEmpty() ? -1 : failure.getPath().getFirst().getIndex();
+    return index < 0 ? "" : " (item " + (index + 1) + " of the list)";
+  }
+
+  private static String faultIn(JacksonException failure) {
+    var path = failure.getPath();
+    String field = path.isEmpty() ? null : path.getLast().getPropertyName();
+    return switch (failure) {
+      case UnrecognizedPropertyException e -> "There is no field " + e.getPropertyName();
+      case InputCoercionException _ when field != null -> "The field " + field + " is malformed";
+      case UnexpectedEndOfInputException _ -> "The body is not JSON: it ends too early";
+      case StreamReadException e -> "The body is not JSON: " + e.getOriginalMessage();
+      default ->
+          field == null
+              ? "The body is not JSON of the expected shape"
+              : "The field " + field + " is malformed";
+    };
   }
 
   void bind(Map<String, String> matched) {
