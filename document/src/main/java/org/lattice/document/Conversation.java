@@ -18,6 +18,7 @@ public final class Conversation extends Document {
   private static final int EMPTY_BYTES = 900;
   private static final int PARTICIPANT_BYTES = 160;
   private static final int MESSAGE_BYTES = 400;
+  private static final int EDITOR_BYTES = 80;
   private static final int PACKED_ITEM_BYTES = 3;
   private static final int STAMPED_ITEM_BYTES = 14;
   private static final int ITEMS_STAMPED_PER_VERSION = 32;
@@ -28,11 +29,15 @@ public final class Conversation extends Document {
   private final String id;
   private Head head;
   private @Nullable ByteString content;
+  private @Nullable ByteString authorships;
 
   final Participants participants = new Participants();
   final Writers writers = new Writers();
   Attributes attributes = Attributes.NONE;
   Totals totals = Totals.ZERO;
+
+  /** Summed over the messages. */
+  long editors;
 
   Conversation(String id, Head head) {
     this.id = id;
@@ -53,10 +58,15 @@ public final class Conversation extends Document {
   /**
    * Reads what {@link #save} wrote.
    *
-   * @throws IllegalArgumentException if it is damaged or in an unknown format
+   * @throws IllegalArgumentException if it is damaged, outdated or in an unknown format
    */
   public static Conversation load(ByteString saved) {
     return SavedForm.read(saved);
+  }
+
+  /** Whether an earlier release saved it. It then lacks facts that only the history has. */
+  public static boolean isOutdated(ByteString saved) {
+    return SavedForm.isOutdated(saved);
   }
 
   /** Everything, stamps included. Unlike {@link #content}, it may differ between servers. */
@@ -101,6 +111,7 @@ public final class Conversation extends Document {
         + attributes.weight()
         + (long) PARTICIPANT_BYTES * participants.count()
         + (long) MESSAGE_BYTES * totals.messages()
+        + EDITOR_BYTES * editors
         + PACKED_ITEM_BYTES * totals.items()
         + STAMPED_ITEM_BYTES * stampedItems
         + totals.attributeWeight()
@@ -135,6 +146,11 @@ public final class Conversation extends Document {
     draft.commit();
     head = new Head(head.version + 1, entry.hashAfter(head.hash), entry.timeMillis());
     content = null;
+    authorships = null;
+  }
+
+  void changed(long message, String address, long timeMillis) {
+    editors += get(message).changedBy(address, timeMillis) ? 1 : 0;
   }
 
   /** The number of the writer's last applied delta, or 0. */
@@ -174,6 +190,14 @@ public final class Conversation extends Document {
       content = super.content();
     }
     return content;
+  }
+
+  /** The {@code Authorships} that go with {@link #content}. Kept until the next change. */
+  public ByteString authorships() {
+    if (authorships == null) {
+      authorships = Authorship.encode(inOrder());
+    }
+    return authorships;
   }
 
   /**

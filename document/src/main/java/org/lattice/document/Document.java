@@ -55,6 +55,10 @@ public abstract sealed class Document
     return message == null ? null : message.info;
   }
 
+  public final Authorship authorship(long message) {
+    return get(message).authorship();
+  }
+
   public final int length(long message) {
     return get(message).items.live();
   }

@@ -175,6 +175,9 @@ final class Draft {
         conversation.place(conversation.messageCount(), requireNonNull(find(add.id())));
       } else if (op instanceof Op.DeleteMessage delete) {
         conversation.get(delete.id()).markDeleted();
+        conversation.changed(delete.id(), delta.writer().author(), timeMillis);
+      } else if (op instanceof Op.Edit edit && Authorship.counts(edit)) {
+        conversation.changed(edit.message(), delta.writer().author(), timeMillis);
       }
     }
     if (forks != null) {

@@ -1,5 +1,6 @@
 package org.lattice.document;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 
 /** A message in a {@link Document}. */
@@ -11,12 +12,24 @@ final class Message {
   /** 1 at the top level. Only servers keep it. */
   int depth;
 
+  // The parts of its Authorship, kept apart so that a keystroke allocates nothing for them.
+  ImmutableSet<String> editors = ImmutableSet.of();
+  long changedMillis;
+
   /** A message as it stood. Immutable. */
-  record Frozen(MessageInfo info, int depth, Extent root, long attributeWeight, ByteString runs) {
+  record Frozen(
+      MessageInfo info,
+      Authorship authorship,
+      int depth,
+      Extent root,
+      long attributeWeight,
+      ByteString runs) {
     /** A copy for one thread to read or pack. */
     Message thaw() {
       Message message = new Message(info, new ItemTree(root, attributeWeight, runs));
       message.depth = depth;
+      message.editors = authorship.editors();
+      message.changedMillis = authorship.changedMillis();
       return message;
     }
   }
@@ -29,10 +42,26 @@ final class Message {
     this.id = info.id();
     this.info = info;
     this.items = items;
+    this.changedMillis = info.timeMillis();
   }
 
   Frozen freeze() {
-    return new Frozen(info, depth, items.freeze(), items.attributeWeight(), items.savedRuns());
+    return new Frozen(
+        info, authorship(), depth, items.freeze(), items.attributeWeight(), items.savedRuns());
+  }
+
+  Authorship authorship() {
+    return new Authorship(editors, changedMillis);
+  }
+
+  /** Returns whether that makes one more editor. */
+  boolean changedBy(String address, long timeMillis) {
+    changedMillis = timeMillis;
+    if (address.equals(info.author()) || editors.contains(address)) {
+      return false;
+    }
+    editors = ImmutableSet.<String>builder().addAll(editors).add(address).build();
+    return true;
   }
 
   void markDeleted() {

@@ -50,7 +50,7 @@ final class PackedItems extends Extent {
     }
   }
 
-  static Node readLeaves(CodedInputStream in, AttributeTable table) throws IOException {
+  private static Node readLeaves(CodedInputStream in, AttributeTable table) throws IOException {
     List<Leaf> leaves = new ArrayList<>();
     for (int left = in.readUInt32(); left > 0; left--) {
       leaves.add(LeafForm.read(in, table));

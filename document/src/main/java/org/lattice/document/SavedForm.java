@@ -2,6 +2,7 @@ package org.lattice.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -16,7 +17,7 @@ import java.util.zip.CRC32C;
  * and messages as untagged protobuf values, then a CRC-32C of all that.
  */
 final class SavedForm {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   private SavedForm() {}
 
@@ -68,16 +69,16 @@ final class SavedForm {
     return bytes.toByteString();
   }
 
+  static boolean isOutdated(ByteString saved) {
+    return !saved.isEmpty() && saved.byteAt(0) >= 1 && saved.byteAt(0) < FORMAT;
+  }
+
   static Conversation read(ByteString saved) {
     CodedInputStream in = saved.newCodedInput();
     in.enableAliasing(true);
-    AttributeTable table = new AttributeTable();
     try {
       int format = in.readUInt32();
-      checkArgument(
-          format >= 1 && format <= FORMAT,
-          "a saved conversation has the unknown format %s",
-          format);
+      checkArgument(format == FORMAT, "a saved conversation has the unknown format %s", format);
       int end = Math.max(saved.size() - Integer.BYTES, 0);
       checkArgument(
           checksum(saved.substring(0, end)) == saved.substring(end).newCodedInput().readFixed32(),
@@ -87,12 +88,13 @@ final class SavedForm {
               in.readString(),
               new Conversation.Head(
                   in.readUInt32(), ByteString.copyFrom(in.readByteArray()), in.readUInt64()));
-      conversation.attributes = table.read(in);
+      conversation.attributes = new AttributeTable().read(in);
       readParticipants(in, conversation.participants);
-      readWriters(in, conversation.writers, format);
+      readWriters(in, conversation.writers);
       for (int i = 0, count = in.readUInt32(); i < count; i++) {
-        Message message = readMessage(in, table, format);
+        Message message = readMessage(in);
         conversation.place(i, message);
+        conversation.editors += message.editors.size();
         conversation.totals = conversation.totals.plusMessage().plus(message.items);
       }
       return conversation;
@@ -136,15 +138,14 @@ final class SavedForm {
     }
   }
 
-  private static void readWriters(CodedInputStream in, Writers writers, int format)
-      throws IOException {
+  private static void readWriters(CodedInputStream in, Writers writers) throws IOException {
     for (int left = in.readUInt32(); left > 0; left--) {
       WriterId id = new WriterId(in.readString(), in.readUInt64());
       Writers.Writer writer = writers.get(id);
       writer.number = in.readUInt64();
       writer.base = in.readUInt32();
       in.readBytes().copyTo(writer.link, 0);
-      writer.version = format == 1 ? 0 : in.readUInt32();
+      writer.version = in.readUInt32();
       writers.add(id, writer);
     }
   }
@@ -159,17 +160,27 @@ final class SavedForm {
     out.writeUInt32NoTag(message.depth);
     items.writeTo(out);
     out.writeUInt64NoTag(message.items.attributeWeight());
+    out.writeUInt64NoTag(message.changedMillis);
+    out.writeUInt32NoTag(message.editors.size());
+    for (String editor : message.editors) {
+      out.writeStringNoTag(editor);
+    }
   }
 
-  private static Message readMessage(CodedInputStream in, AttributeTable table, int format)
-      throws IOException {
+  private static Message readMessage(CodedInputStream in) throws IOException {
     MessageInfo info =
         new MessageInfo(
             in.readUInt64(), in.readUInt64(), in.readString(), in.readUInt64(), in.readBool());
     int depth = in.readUInt32();
-    Extent items = format < 3 ? PackedItems.readLeaves(in, table) : PackedItems.readFrom(in);
+    Extent items = PackedItems.readFrom(in);
     Message message = new Message(info, new ItemTree(items, in.readUInt64()));
     message.depth = depth;
+    message.changedMillis = in.readUInt64();
+    ImmutableSet.Builder<String> editors = ImmutableSet.builder();
+    for (int left = in.readUInt32(); left > 0; left--) {
+      editors.add(in.readString());
+    }
+    message.editors = editors.build();
     return message;
   }
 }

@@ -207,28 +207,9 @@ final class EncodingTest {
         .returns(original.timeMillis(), Conversation::timeMillis)
         .returns(original.domains(), Conversation::domains)
         .returns(original.content(), Conversation::content)
+        .returns(original.authorships(), Conversation::authorships)
+        .returns(original.editors, conversation -> conversation.editors)
         .returns(original.totals, conversation -> conversation.totals);
-  }
-
-  @Test
-  void aConversationSavedInFormatTwoStillLoads() {
-    Conversation loaded =
-        Conversation.load(
-            ByteString.fromHex(
-                "020b612e6578616d706c652f630220f76b051742af555ecb672c2ca2a7c3e46eb8796ff7147d343f"
-                    + "8ea935b5421aa10600010f616c69636540612e6578616d706c6503020f616c69636540612e657861"
-                    + "6d706c6501010010383e794d39d857bf86b53a113842127b010f616c69636540612e6578616d706c"
-                    + "6502010110875b9f3e4ab8fc3171313ded8b66c3ad020201000f616c69636540612e6578616d706c"
-                    + "6505000101060005d0010e00069b01000200000000020000000000020100010104626f6c64013101"
-                    + "0101003402010f616c69636540612e6578616d706c6505000201020168690101000101011a6c2aac"
-                    + "97"));
-    for (Conversation copy : List.of(loaded, Conversation.load(loaded.save()))) {
-      Attributes bold = Attributes.of("bold", "1");
-      assertThat(copy.spans(1))
-          .containsExactly(new Span("ello", bold), new Span("!", Attributes.NONE));
-      assertThat(copy.spans(2)).containsExactly(new Span("hi", bold));
-      assertThat(copy.lengthAt(1, 1)).isEqualTo("hello".length());
-    }
   }
 
   /** The host is saved and loaded again and again. Its follower and the editors never are. */
@@ -323,7 +304,7 @@ final class EncodingTest {
       damaged[i] ^= 4;
       assertThatIllegalArgumentException()
           .isThrownBy(() -> Conversation.load(ByteString.copyFrom(damaged)))
-          .withMessageContaining(i == 0 ? "unknown format 7" : "damaged");
+          .withMessageContaining(i == 0 ? "unknown format 0" : "damaged");
       ByteString cut = saved.substring(0, i);
       assertThatIllegalArgumentException().isThrownBy(() -> Conversation.load(cut));
     }

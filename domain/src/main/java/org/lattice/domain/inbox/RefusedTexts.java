@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.document.TypedText;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Live;
 import org.lattice.domain.ledger.Keys;
@@ -68,7 +69,8 @@ public final class RefusedTexts {
   private final class Gathering {
     private final Store store;
     private final List<Text> texts = new ArrayList<>();
-    private final StringBuilder text = new StringBuilder();
+    private final StringBuilder storedAsText = new StringBuilder();
+    private TypedText typed = new TypedText();
     private byte[] nextKey = Keys.KEPT.of(address);
     private @Nullable KeptRow first;
     private long characters;
@@ -98,24 +100,25 @@ public final class RefusedTexts {
         }
         first = row;
       }
-      text.append(row.getText());
+      storedAsText.append(row.getText());
+      if (!row.getDelta().isEmpty()) {
+        typed.add(Stored.delta(row.getDelta()));
+      }
       nextKey = Keys.next(key);
       return ++rows < ROWS_PER_STEP;
     }
 
     private void endText() {
-      if (first != null) {
+      String text = storedAsText + typed.text();
+      if (first != null && !text.isEmpty()) {
         texts.add(
             new Text(
-                id(first),
-                first.getConversation(),
-                first.getReason(),
-                text.toString(),
-                first.getTimeMs()));
+                id(first), first.getConversation(), first.getReason(), text, first.getTimeMs()));
         characters += text.length();
-        text.setLength(0);
-        first = null;
       }
+      storedAsText.setLength(0);
+      typed = new TypedText();
+      first = null;
     }
 
     private static String id(KeptRow row) {

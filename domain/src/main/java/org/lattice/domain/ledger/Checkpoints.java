@@ -42,7 +42,8 @@ public final class Checkpoints {
             (key, saved) -> {
               ByteString hash = ByteString.copyFrom(key, key.length - HASH_BYTES, HASH_BYTES);
               long at = countDown(Keys.number(key, prefix.length));
-              if (ledger.histories().hashAt(book, at).equals(hash)) {
+              if (ledger.histories().hashAt(book, at).equals(hash)
+                  && !Conversation.isOutdated(Stored.wrap(saved))) {
                 found.add(Stored.wrap(saved));
               }
               return found.isEmpty();

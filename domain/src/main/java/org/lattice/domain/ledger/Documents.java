@@ -107,6 +107,10 @@ public final class Documents {
 
   private Conversation load(Book book) {
     byte[] saved = book.storedDocumentVersion == 0 ? null : store.get(Keys.DOCUMENT.of(book.id()));
+    if (saved != null && Conversation.isOutdated(Stored.wrap(saved))) {
+      saved = null;
+      book.storedDocumentVersion = 0;
+    }
     try {
       Conversation document =
           saved == null ? Conversation.empty(book.id()) : Conversation.load(Stored.wrap(saved));

@@ -2,8 +2,7 @@ package org.lattice.domain.ledger;
 
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
-import org.lattice.document.Op;
-import org.lattice.document.Step;
+import org.lattice.document.TypedText;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.KeptRow;
 import org.lattice.platform.Store;
@@ -56,17 +55,7 @@ public final class Refusals {
   }
 
   void keepText(Book book, Delta delta, String reason, long timeMillis) {
-    StringBuilder text = new StringBuilder();
-    for (Op op : delta.ops()) {
-      if (op instanceof Op.Edit edit) {
-        for (Step step : edit.steps()) {
-          if (step instanceof Step.Insert insert) {
-            text.append(insert.text());
-          }
-        }
-      }
-    }
-    if (text.isEmpty()) {
+    if (!TypedText.isChangedBy(delta)) {
       return;
     }
     KeptRow row =
@@ -74,7 +63,7 @@ public final class Refusals {
             .setConversation(book.id())
             .setWriter(delta.writer().id())
             .setReason(reason)
-            .setText(text.toString())
+            .setDelta(delta.bytes())
             .setTimeMs(timeMillis)
             .build();
     byte[] key =

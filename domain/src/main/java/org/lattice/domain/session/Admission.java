@@ -150,7 +150,8 @@ final class Admission {
               .setConversation(book.id())
               .setVersion(document.version())
               .setHash(document.hash())
-              .setContent(document.content());
+              .setContent(document.content())
+              .setAuthorships(document.authorships());
       viewer.session.sendSnapshot(
           Messages.encode(ServerMessage.newBuilder().setSnapshot(snapshot)));
       viewer.state = State.LIVE;
@@ -184,6 +185,7 @@ final class Admission {
             .setVersion(document.version())
             .setHash(document.hash())
             .setContent(document.content())
+            .setAuthorships(document.authorships())
             .setNumber(document.lastNumber(writer))
             .addAllUnseen(Leap.unseen(document, writer, viewer.open.getVersion()));
     viewer.session.sendSnapshot(Messages.encode(ServerMessage.newBuilder().setLeap(leap)));

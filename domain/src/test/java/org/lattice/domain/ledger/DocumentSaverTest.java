@@ -10,6 +10,7 @@ import org.lattice.document.Conversation;
 import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.Scope;
+import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.testing.ScriptedHistory;
@@ -43,6 +44,20 @@ class DocumentSaverTest {
     assertThat(loaded.version()).isEqualTo(101);
     assertThat(loaded.content()).isEqualTo(content);
     assertThat(book().version()).isEqualTo(201);
+  }
+
+  @Test
+  void aDocumentThatAnEarlierReleaseSavedGivesWayToTheHistory() throws Exception {
+    type(100);
+    ledger.library().keepDocument(book());
+    aside.remove().run();
+    byte[] formatThree = {3};
+    store.write(new Store.Batch().put(Keys.DOCUMENT.of(ID), formatThree));
+
+    ledger = ledger();
+    assertThat(ledger.documents().of(book()).version()).isZero();
+    assertThat(book().storedDocumentVersion).isZero();
+    assertThat(book().unchecked()).isEqualTo(101);
   }
 
   @Test

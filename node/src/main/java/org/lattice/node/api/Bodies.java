@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Authorship;
+import org.lattice.document.Document;
 import org.lattice.document.MessageInfo;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
@@ -37,6 +39,8 @@ final class Bodies {
       @Nullable Long parent,
       String author,
       long timeMs,
+      List<String> editors,
+      long changedMs,
       boolean deleted,
       String text,
       @Nullable List<Text> spans) {}
@@ -66,13 +70,17 @@ final class Bodies {
     throw HttpException.badRequest("A role is owner, editor or reader.");
   }
 
-  static Message message(MessageInfo info, List<Span> spans) {
+  static Message message(Document document, MessageInfo info) {
+    List<Span> spans = document.spans(info.id());
+    Authorship authorship = document.authorship(info.id());
     boolean plain = spans.stream().allMatch(span -> span.attributes().isEmpty());
     return new Message(
         info.id(),
         info.parent() == 0 ? null : info.parent(),
         info.author(),
         info.timeMillis(),
+        authorship.editors().asList(),
+        authorship.changedMillis(),
         info.deleted(),
         spans.stream().map(Span::text).collect(joining()),
         plain ? null : spans.stream().map(Bodies::text).toList());

@@ -68,7 +68,7 @@ final class ReadCalls {
                     document.attributes(),
                     Bodies.participants(document.participants()),
                     document.messages().stream()
-                        .map(info -> Bodies.message(info, document.spans(info.id())))
+                        .map(info -> Bodies.message(document, info))
                         .toList())));
   }
 
@@ -153,7 +153,7 @@ final class ReadCalls {
     if (info == null) {
       throw new DeniedException(Refusal.NO_MESSAGE, "There is no message " + id + ".");
     }
-    return new Single(version, Bodies.message(info, document.spans(id)));
+    return new Single(version, Bodies.message(document, info));
   }
 
   private static CompletableFuture<FrozenConversation> snapshot(Call call) {

@@ -614,12 +614,17 @@ components:
     Message:
       type: object
       description: Has `spans` only if some of its text has attributes.
-      required: [id, author, timeMs, deleted, text]
+      required: [id, author, timeMs, editors, changedMs, deleted, text]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         parent: { $ref: "#/components/schemas/MessageId" }
         author: { $ref: "#/components/schemas/Address" }
         timeMs: { $ref: "#/components/schemas/Time" }
+        editors:
+          type: array
+          description: Everyone but the author who has changed it, in the order of their first changes.
+          items: { $ref: "#/components/schemas/Address" }
+        changedMs: { $ref: "#/components/schemas/Time" }
         deleted: { type: boolean }
         text: { type: string }
         spans: { $ref: "#/components/schemas/Spans" }
