@@ -7,24 +7,36 @@ import org.jspecify.annotations.Nullable;
  * other code only has to abandon its task.
  */
 public final class StorageException extends RuntimeException {
-  private final boolean damaged;
+  /** What the failure says of the stored data. */
+  public enum Kind {
+    DAMAGED,
+    UNREADABLE,
+    UNAVAILABLE
+  }
 
-  private StorageException(String message, @Nullable Throwable cause, boolean damaged) {
+  private final Kind kind;
+
+  private StorageException(String message, @Nullable Throwable cause, Kind kind) {
     super(message, cause);
-    this.damaged = damaged;
+    this.kind = kind;
   }
 
   /** What is stored is not what was written. */
   public static StorageException damaged(String what, @Nullable Throwable cause) {
-    return new StorageException(what, cause, true);
+    return new StorageException(what, cause, Kind.DAMAGED);
+  }
+
+  /** A read failed. A bad sector does so for good, and a loose cable only for a while. */
+  public static StorageException unreadable(String what, @Nullable Throwable cause) {
+    return new StorageException(what, cause, Kind.UNREADABLE);
   }
 
   /** A failure that may pass, such as a full disk. */
   public static StorageException unavailable(String why, @Nullable Throwable cause) {
-    return new StorageException(why, cause, false);
+    return new StorageException(why, cause, Kind.UNAVAILABLE);
   }
 
-  public boolean isDamage() {
-    return damaged;
+  public Kind kind() {
+    return kind;
   }
 }

@@ -30,14 +30,19 @@ import org.slf4j.LoggerFactory;
  *   <li><b>Opening</b> reads the disk, and leads to running.
  *   <li><b>Running</b> leads to rebuilding if the leader's log is out of reach.
  *   <li><b>Rebuilding</b> copies a sibling's store, and leads to opening.
- *   <li>From any of them, damage leads to rebuilding, or stops a node that has no siblings. Any
- *       other storage failure leads to opening, a second later.
+ *   <li>From any of them, damage leads to rebuilding, or stops a node that has no siblings. A
+ *       failed read leads to rebuilding too, but back to opening if no sibling offers a store,
+ *       since theirs may have failed for the same passing cause. Any other storage failure leads to
+ *       opening, a second later.
  * </ul>
  */
 public final class Replica implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final String FAILED = "storage failed: ";
   private static final long REOPEN_NANOS = SECONDS.toNanos(1);
+
+  /** Long enough to have asked both siblings twice. */
+  private static final long REREAD_NANOS = SECONDS.toNanos(10);
 
   /**
    * For operators. All are zero while the store is closed.
@@ -203,7 +208,9 @@ public final class Replica implements ReplicatedLog {
 
   private void recover(StorageException cause) {
     String reason = String.valueOf(cause.getMessage());
-    if (!cause.isDamage()) {
+    boolean unreadable = cause.kind() == StorageException.Kind.UNREADABLE;
+    if (cause.kind() == StorageException.Kind.UNAVAILABLE
+        || (unreadable && scope.peers().isEmpty())) {
       leave();
       if (!state.startsWith(FAILED)) {
         LOG.error("Storage failed; trying again every second: {}", reason);
@@ -217,7 +224,17 @@ public final class Replica implements ReplicatedLog {
     } else {
       int leader = running != null ? running.member().leader() : NO_LEADER;
       int donor = scope.peers().contains(leader) ? scope.third(leader) : scope.peers().getFirst();
-      rebuild(new Rebuild.Need(reason, donor, 0, opening.state().era()));
+      rebuild(new Rebuild.Need(reason, donor, 0, opening.era()));
+      if (unreadable) {
+        scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
+      }
+    }
+  }
+
+  private void reopenWithoutDonor() {
+    if (rebuild == null || !rebuild.hasDonor()) {
+      state = "opening";
+      scope.end(this::open);
     }
   }
 

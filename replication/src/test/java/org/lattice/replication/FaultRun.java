@@ -38,7 +38,9 @@ final class FaultRun {
     OLD_DISK,
     EMPTY_DISK,
     DAMAGED_LOG,
-    DAMAGED_STORE
+    DAMAGED_STORE,
+    UNREADABLE_LOG,
+    UNREADABLE_STORE
   }
 
   record Outcome(long entries, long barriers, long badDisks, long events) {
@@ -83,7 +85,7 @@ final class FaultRun {
     work();
     for (int i = 0; i < FAULTS; i++) {
       awaitMoment();
-      if (bad != NOBODY && domain.node(bad).machine().isServing()) {
+      if (bad != NOBODY && isRepaired(bad)) {
         bad = NOBODY;
       }
       inject(faults.get(random.nextInt(faults.size())), pickNode());
@@ -100,6 +102,13 @@ final class FaultRun {
     }
     domain.nodes.forEach(node -> barriers += node.machine().barriersRun);
     return new Outcome(domain.history.size(), barriers, badDisks, domain.scheduler.eventsRun());
+  }
+
+  private boolean isRepaired(int node) {
+    SimulatedStorage disk = domain.disks.get(node);
+    return domain.node(node).log().status().serving()
+        && !disk.disk().hasLostSector()
+        && !disk.store().isDamaged();
   }
 
   /** Most bugs need a fault just after a commit or a vote, which random times seldom hit. */
@@ -216,6 +225,28 @@ final class FaultRun {
       case STEP_DOWN -> domain.node(node).process().execute(domain.node(node).log()::stepDown);
       case COPY_DISK -> copies.set(node, disk.copy());
       case OLD_DISK, EMPTY_DISK, DAMAGED_LOG, DAMAGED_STORE -> spoil(fault, node);
+      case UNREADABLE_LOG, UNREADABLE_STORE -> loseSector(fault, node);
+    }
+  }
+
+  /** The node runs on until it meets the sector, which a restart makes it do at once. */
+  private void loseSector(Fault fault, int node) {
+    if (nodeCount == 1 || (bad != NOBODY && bad != node)) {
+      return;
+    }
+    bad = node;
+    badDisks++;
+    SimulatedStorage disk = domain.disks.get(node);
+    if (fault == Fault.UNREADABLE_LOG) {
+      disk.disk().loseSector(random);
+      if (disk.disk().hasLostSector("state")) {
+        domain.taps.get(node).loseTerm();
+      }
+    } else {
+      disk.store().loseSector(random);
+    }
+    if (random.nextBoolean()) {
+      restart(node, disk);
     }
   }
 

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.platform.Disk;
+import org.lattice.platform.simulated.MemoryDisk;
 import org.lattice.platform.simulated.SimulatedStorage;
 
 class StorageFaultTest {
@@ -129,6 +134,68 @@ class StorageFaultTest {
     domain.restart(1);
     domain.restart(2);
     domain.converge();
+  }
+
+  @Test
+  void anUnreadableSectorInAnyLogFileIsRepairedFromTheSiblings() {
+    for (String name : settledDomain().disks.get(1).disk().list()) {
+      for (boolean atEnd : List.of(false, true)) {
+        SimulatedDomain domain = settledDomain();
+        MemoryDisk disk = domain.disks.get(1).disk();
+        disk.loseSector(name, atEnd ? (int) disk.open(name).size() - 1 : 0);
+        if (name.equals("state")) {
+          domain.taps.get(1).loseTerm();
+        }
+
+        domain.restart(1);
+        domain.commit(100, 100);
+        domain.converge();
+
+        assertThat(disk.hasLostSector()).as(name).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aLeaderThatCannotReadItsStoreRebuilds() {
+    SimulatedDomain domain = settledDomain();
+    int leader = domain.awaitLeader();
+    var store = domain.disks.get(leader).store();
+
+    store.loseSector(domain.scheduler.random());
+    domain
+        .node(leader)
+        .process()
+        .execute(() -> store.scan(new byte[0], new byte[] {2}, (_, _) -> true));
+    domain.await("a rebuild", () -> domain.node(leader).machine().openings == 2);
+    domain.commit(1, 100);
+    domain.converge();
+
+    assertThat(store.isDamaged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readsThatFailOnEveryNodeForAWhileLoseNothing(int nodeCount) {
+    SimulatedDomain domain = new SimulatedDomain(1, nodeCount);
+    domain.commit(100, 100);
+
+    domain.disks.forEach(disk -> disk.disk().setReadsFail(true));
+    IntStream.range(0, nodeCount).forEach(domain::restart);
+    domain.runFor(25_000);
+    assertThat(domain.node(0).log().status().state()).contains("Input/output error");
+    domain.disks.forEach(disk -> disk.disk().setReadsFail(false));
+    domain.commit(1, 100);
+    domain.converge();
+
+    assertThat(domain.history.size()).isEqualTo(101);
+  }
+
+  private static SimulatedDomain settledDomain() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commit(200, 100);
+    domain.converge();
+    return domain;
   }
 
   /** The first start wrote the log's base to one file. Later records follow a header in another. */

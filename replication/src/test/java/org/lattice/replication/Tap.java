@@ -11,6 +11,7 @@ import org.lattice.replication.proto.ReplicationProto.Envelope;
 /** Watches what the processes on one disk send: a restart must never take their term back. */
 final class Tap {
   private int highestTerm;
+  private boolean termLost;
   private IntConsumer disconnect = _ -> {};
 
   private Runnable repeat = () -> {};
@@ -47,6 +48,11 @@ final class Tap {
     disconnect.accept(node);
   }
 
+  /** The file that holds the term is lost, so the term may go back once. */
+  void loseTerm() {
+    termLost = true;
+  }
+
   /** Delivers the last message again. */
   void repeatLastMessage() {
     repeat.run();
@@ -56,8 +62,10 @@ final class Tap {
     try {
       Envelope message = Envelope.parseFrom(bytes);
       if (!message.hasSlice() && !message.hasSliceRequest()) {
-        verify(
-            message.getTerm() >= highestTerm, "term %s after %s", message.getTerm(), highestTerm);
+        if (message.getTerm() < highestTerm) {
+          verify(termLost, "term %s after %s", message.getTerm(), highestTerm);
+          termLost = false;
+        }
         highestTerm = message.getTerm();
       }
     } catch (InvalidProtocolBufferException e) {

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,8 +79,10 @@ final class FileDisk implements Disk {
           count = channel.read(bytes, position + bytes.position());
         }
         return bytes.flip();
-      } catch (IOException e) {
+      } catch (ClosedChannelException e) {
         throw failure("read", path, e);
+      } catch (IOException e) {
+        throw StorageException.unreadable("cannot read " + path + ": " + e.getMessage(), e);
       }
     }
 

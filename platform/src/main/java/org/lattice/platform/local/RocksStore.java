@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.DurableStore;
 import org.lattice.platform.StorageException;
@@ -25,6 +26,9 @@ import org.rocksdb.WriteBatch;
 
 /** A store in RocksDB, which checksums every block. */
 final class RocksStore implements DurableStore {
+  /** RocksDB has one code for all I/O errors. Only its words tell a read from a write. */
+  private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading) ");
+
   private final Path folder;
 
   /** Closing frees native memory, so it waits for every call in progress. */
@@ -185,6 +189,9 @@ final class RocksStore implements DurableStore {
 
   private StorageException translate(RocksDBException e) {
     String message = "the store in " + folder + ": " + e.getMessage();
+    if (FAILED_READ.matcher(message).find()) {
+      return StorageException.unreadable(message, e);
+    }
     Status status = e.getStatus();
     // RocksDB reports a missing file as a plain I/O error.
     boolean damaged =

@@ -1,5 +1,7 @@
 package org.lattice.platform.simulated;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,6 +16,7 @@ import org.lattice.platform.StorageException;
 public final class MemoryDisk implements Disk {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   private boolean full;
+  private boolean readsFail;
   private boolean failsNextSync;
 
   @Override
@@ -72,6 +75,32 @@ public final class MemoryDisk implements Disk {
     }
   }
 
+  /** Makes one sector, if there is any, fail every read and write until its file lets go of it. */
+  public void loseSector(RandomGenerator random) {
+    List<MemoryFile> all = files.values().stream().filter(file -> file.size() > 0).toList();
+    if (!all.isEmpty()) {
+      MemoryFile file = all.get(random.nextInt(all.size()));
+      loseSector(file.name, random.nextInt(file.written.length));
+    }
+  }
+
+  public void loseSector(String name, int position) {
+    requireNonNull(files.get(name)).lost.set(position / SECTOR_BYTES);
+  }
+
+  public boolean hasLostSector(String name) {
+    return files.containsKey(name) && !files.get(name).lost.isEmpty();
+  }
+
+  public boolean hasLostSector() {
+    return files.keySet().stream().anyMatch(this::hasLostSector);
+  }
+
+  /** While set, every read fails, and nothing is lost. */
+  public void setReadsFail(boolean readsFail) {
+    this.readsFail = readsFail;
+  }
+
   /** What a program would get by copying the files now. */
   public MemoryDisk copy() {
     MemoryDisk copy = new MemoryDisk();
@@ -91,6 +120,7 @@ public final class MemoryDisk implements Disk {
   private final class MemoryFile implements File {
     final String name;
     final BitSet unsynced = new BitSet();
+    final BitSet lost = new BitSet();
     byte[] written = new byte[0];
     byte[] durable = new byte[0];
 
@@ -107,13 +137,24 @@ public final class MemoryDisk implements Disk {
     public ByteBuffer read(long position, int length) {
       int from = (int) Math.min(position, written.length);
       int to = (int) Math.min(position + length, written.length);
+      if (to > from && (readsFail || meetsLostSector(from, to))) {
+        throw StorageException.unreadable("cannot read " + name + ": Input/output error", null);
+      }
       return ByteBuffer.wrap(Arrays.copyOfRange(written, from, to));
+    }
+
+    private boolean meetsLostSector(int from, int to) {
+      int sector = lost.nextSetBit(from / SECTOR_BYTES);
+      return sector >= 0 && sector * SECTOR_BYTES < to;
     }
 
     @Override
     public void write(long position, ByteBuffer bytes) {
       int from = Math.toIntExact(position);
       int to = from + bytes.remaining();
+      if (meetsLostSector(from, to)) {
+        throw StorageException.unavailable("cannot write " + name + ": Input/output error", null);
+      }
       if (full) {
         to = (from + to) / 2 / SECTOR_BYTES * SECTOR_BYTES;
       }
@@ -133,6 +174,7 @@ public final class MemoryDisk implements Disk {
     public void truncate(long size) {
       written = Arrays.copyOf(written, (int) Math.min(size, written.length));
       unsynced.clear(Math.ceilDiv(written.length, SECTOR_BYTES), Integer.MAX_VALUE);
+      lost.clear(Math.ceilDiv(written.length, SECTOR_BYTES), Integer.MAX_VALUE);
     }
 
     @Override

@@ -16,6 +16,9 @@ public final class MemoryStore implements DurableStore {
   /** Stands for a value whose checksum fails. */
   private static final byte[] DAMAGED = new byte[0];
 
+  /** Stands for a value in a sector that cannot be read. */
+  private static final byte[] UNREADABLE = new byte[0];
+
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   /** For each batch since the last flush, the values that it replaced. */
@@ -149,14 +152,23 @@ public final class MemoryStore implements DurableStore {
 
   /** Makes one row, if there is any, fail when it is next read. */
   public void damage(RandomGenerator random) {
+    spoil(random, DAMAGED);
+  }
+
+  /** The same, with an error from the disk instead of a wrong checksum. */
+  public void loseSector(RandomGenerator random) {
+    spoil(random, UNREADABLE);
+  }
+
+  private void spoil(RandomGenerator random, byte[] mark) {
     if (!rows.isEmpty()) {
-      rows.put(List.copyOf(rows.keySet()).get(random.nextInt(rows.size())), DAMAGED);
+      rows.put(List.copyOf(rows.keySet()).get(random.nextInt(rows.size())), mark);
     }
   }
 
-  /** Whether a damaged row is still there, found or not. */
+  /** Whether a damaged or unreadable row is still there, found or not. */
   public boolean isDamaged() {
-    return rows.containsValue(DAMAGED);
+    return rows.containsValue(DAMAGED) || rows.containsValue(UNREADABLE);
   }
 
   /** What a program would get by copying the files now: a closed store, as if it had crashed. */
@@ -182,10 +194,13 @@ public final class MemoryStore implements DurableStore {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // DAMAGED differs from an empty value by identity alone.
+  @SuppressWarnings("ReferenceEquality") // The marks differ from an empty value by identity alone.
   private byte[] intact(byte[] value) {
     if (value == DAMAGED) {
       throw fail(StorageException.damaged("the store: block checksum mismatch", null));
+    }
+    if (value == UNREADABLE) {
+      throw fail(StorageException.unreadable("the store: Input/output error", null));
     }
     return value.clone();
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.DurableStore;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
@@ -44,8 +45,8 @@ public final class Rebuild {
   private final Runnable finished;
   private final Alarm retry;
 
-  /** Read here because the worker changes the state at the end. */
-  private final Envelope report;
+  /** Read here because the worker changes the state at the end. Null if the term is unknown. */
+  private final @Nullable Envelope report;
 
   private Transfer transfer;
 
@@ -57,7 +58,12 @@ public final class Rebuild {
     store = scope.storage().store();
     retry = new Alarm(scope, this::timeOut);
     report =
-        Envelope.newBuilder().setTerm(state.term()).setReport(Report.getDefaultInstance()).build();
+        state.isKnown()
+            ? Envelope.newBuilder()
+                .setTerm(state.term())
+                .setReport(Report.getDefaultInstance())
+                .build()
+            : null;
     transfer = new Transfer(need.firstDonor);
   }
 
@@ -65,8 +71,13 @@ public final class Rebuild {
     transfer.request();
   }
 
+  /** Whether a donor is sending. */
+  public boolean hasDonor() {
+    return transfer.receivedBytes > 0;
+  }
+
   public String describe() {
-    if (transfer.receivedBytes == 0) {
+    if (!hasDonor()) {
       return "waiting for a sibling's store, because " + need.reason;
     }
     return String.format(
@@ -78,11 +89,11 @@ public final class Rebuild {
   }
 
   public void receive(int peer, Envelope message) {
-    if (message.hasProbe()) {
+    if (report != null && message.hasProbe()) {
       Envelope.Builder answer = report.toBuilder();
       answer.getReportBuilder().setNonce(message.getProbe().getNonce());
       scope.send(peer, answer);
-    } else if (message.getAppend().getHeartbeat()) {
+    } else if (report != null && message.getAppend().getHeartbeat()) {
       scope.send(peer, report.toBuilder().setRebuilding(Rebuilding.getDefaultInstance()));
     } else if (message.hasSliceRequest()) {
       Donor.decline(scope, peer, message.getSliceRequest());
@@ -178,6 +189,7 @@ public final class Rebuild {
   }
 
   private void install(DumpBlock.Head head) {
+    LogFiles.emptyUnreadable(scope.storage().disk());
     try (LogFiles files = new LogFiles(scope.storage().disk())) {
       files.scan();
       // A log that can continue the new store may hold entries that this node acknowledged.

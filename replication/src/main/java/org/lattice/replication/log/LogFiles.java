@@ -47,6 +47,10 @@ public final class LogFiles implements AutoCloseable {
   private final List<SegmentFile> opened = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
   private final List<SegmentFile> headless = new ArrayList<>();
+
+  /** Never used again: a write to one may be why the last life ended. */
+  private final List<SegmentFile> blank = new ArrayList<>();
+
   private final List<SegmentFile> spares = new ArrayList<>();
   private int nextNumber;
 
@@ -54,25 +58,58 @@ public final class LogFiles implements AutoCloseable {
     this.disk = disk;
   }
 
+  /** Empties each segment that cannot be read, which gives up its entries and its bad sector. */
+  public static void emptyUnreadable(Disk disk) {
+    for (String name : segmentNames(disk)) {
+      Disk.File file = disk.open(name);
+      try {
+        if (!isReadable(file)) {
+          LOG.warn("Giving up log file {}, which cannot be read", name);
+          file.truncate(0);
+          file.sync();
+        }
+      } finally {
+        file.close();
+      }
+    }
+  }
+
+  private static boolean isReadable(Disk.File file) {
+    try {
+      file.read(0, Math.toIntExact(file.size()));
+      return true;
+    } catch (StorageException e) {
+      if (e.kind() != StorageException.Kind.UNREADABLE) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static List<String> segmentNames(Disk disk) {
+    return disk.list().stream()
+        .filter(name -> name.matches(SegmentFile.PREFIX + "[0-9]{1,9}"))
+        .toList();
+  }
+
   /** Reads and checks every segment. */
   public void scan() {
     record Found(SegmentFile source, Header header) {}
     List<Found> found = new ArrayList<>();
-    for (String name : disk.list()) {
-      if (name.matches(SegmentFile.PREFIX + "[0-9]{1,9}")) {
-        int number = Integer.parseInt(name.substring(SegmentFile.PREFIX.length()));
-        nextNumber = Math.max(nextNumber, number + 1);
-        SegmentFile source = SegmentFile.open(disk, number);
-        opened.add(source);
-        ByteBuffer start = source.file().read(0, SegmentFormat.HEADER_BYTES);
-        Header header = SegmentFormat.header(name, start);
-        if (header != null) {
-          found.add(new Found(source, header));
-        } else if (start.equals(ByteBuffer.allocate(start.remaining()))) {
-          spares.add(source);
-        } else {
-          headless.add(source);
-        }
+    for (String name : segmentNames(disk)) {
+      int number = Integer.parseInt(name.substring(SegmentFile.PREFIX.length()));
+      nextNumber = Math.max(nextNumber, number + 1);
+      SegmentFile source = SegmentFile.open(disk, number);
+      opened.add(source);
+      ByteBuffer start =
+          source.file().read(0, (int) Math.min(source.file().size(), SegmentFormat.HEADER_BYTES));
+      Header header = SegmentFormat.header(name, start);
+      if (header != null) {
+        found.add(new Found(source, header));
+      } else if (start.equals(ByteBuffer.allocate(start.remaining()))) {
+        blank.add(source);
+      } else {
+        headless.add(source);
       }
     }
     found.sort(Comparator.comparingLong(segment -> segment.header.sequence()));
@@ -171,7 +208,9 @@ public final class LogFiles implements AutoCloseable {
       }
     }
     headless.forEach(this::delete);
+    blank.forEach(this::delete);
     runs.clear();
+    blank.clear();
     headless.clear();
   }
 

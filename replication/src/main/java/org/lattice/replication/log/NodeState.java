@@ -1,7 +1,9 @@
 package org.lattice.replication.log;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
+import org.lattice.platform.StorageException;
 
 /**
  * A node's term, vote and era. They are saved to two sectors in turn, so a torn write leaves the
@@ -26,10 +28,36 @@ public final class NodeState implements AutoCloseable {
   private int era;
   private long origin;
   private boolean dirty;
+  private @Nullable StorageException unreadable;
 
-  /** Reads the state, or starts a new one. */
+  /** Reads the state, or starts a new one. An unreadable file stays as it is until a save. */
   public NodeState(Disk disk) {
     file = disk.open(FILE);
+    try {
+      read();
+    } catch (StorageException e) {
+      if (e.kind() != StorageException.Kind.UNREADABLE) {
+        file.close();
+        throw e;
+      }
+      unreadable = e;
+      dirty = true;
+    }
+  }
+
+  /** False while the term is unknown, because the file could not be read. */
+  public boolean isKnown() {
+    return unreadable == null;
+  }
+
+  /** Throws what kept the file from being read, if anything did. */
+  public void checkReadable() {
+    if (unreadable != null) {
+      throw unreadable;
+    }
+  }
+
+  private void read() {
     for (int slot = 0; slot < 2; slot++) {
       ByteBuffer bytes = file.read((long) slot * Disk.SECTOR_BYTES, SLOT_BYTES);
       if (Checksums.holds(bytes, 0, SLOT_BYTES)) {
@@ -87,6 +115,10 @@ public final class NodeState implements AutoCloseable {
   /** Blocks until any change is on disk. */
   public void save() {
     if (dirty) {
+      if (unreadable != null) {
+        file.truncate(0);
+        unreadable = null;
+      }
       saves++;
       ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES).putInt(FORMAT).putLong(saves);
       slot.putInt(term).putInt(vote).putInt(era).putLong(origin);

@@ -42,11 +42,15 @@ final class Disks {
 
   /** Returns false if another node's disk is still bad. */
   boolean spoil(SimulatedNode node, Fault fault) {
-    spoiled.removeIf(other -> other.isServing() && !other.storage().store().isDamaged());
+    spoiled.removeIf(Disks::isRepaired);
     if (!Set.of(node).containsAll(spoiled)) {
       return false;
     }
     spoiled.add(node);
+    if (fault == Fault.UNREADABLE_LOG || fault == Fault.UNREADABLE_STORE) {
+      loseSector(node, fault);
+      return true;
+    }
     node.losePower();
     SimulatedStorage disk =
         switch (fault) {
@@ -61,6 +65,25 @@ final class Disks {
     }
     node.restart(disk);
     return true;
+  }
+
+  private static boolean isRepaired(SimulatedNode node) {
+    return node.isServing()
+        && !node.storage().store().isDamaged()
+        && !node.storage().disk().hasLostSector();
+  }
+
+  /** The node runs on until it meets the sector, which a restart hastens. */
+  private void loseSector(SimulatedNode node, Fault fault) {
+    if (fault == Fault.UNREADABLE_LOG) {
+      node.storage().disk().loseSector(world.dice().random());
+    } else {
+      node.storage().store().loseSector(world.dice().random());
+    }
+    if (world.dice().oneIn(2)) {
+      node.kill();
+      node.restart();
+    }
   }
 
   void backUp(SimulatedNode node) {

@@ -113,7 +113,7 @@ final class Nemesis {
               fault,
               () -> storage.setLatency(dice.millis(5, 400)),
               () -> storage.setLatency(Duration.ofMillis(1)));
-      case EMPTY_DISK, OLD_DISK, DAMAGED_LOG, DAMAGED_STORE -> {
+      case EMPTY_DISK, OLD_DISK, DAMAGED_LOG, DAMAGED_STORE, UNREADABLE_LOG, UNREADABLE_STORE -> {
         if (fault == Fault.OLD_DISK && dice.oneIn(3)) {
           domain.nodes().forEach(ofDomain::copy);
           return false;
