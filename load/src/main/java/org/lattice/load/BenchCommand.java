@@ -38,6 +38,12 @@ public final class BenchCommand implements Callable<Integer> {
   private static final String LOOPBACK = "127.0.0.1";
   private static final int DOMAINS_PER_SHARD = 16;
 
+  /** Stand-ins send only what the real domains see, which few shards can carry. */
+  private static final int MOST_FOCUSED_SHARDS = 2;
+
+  /** A stand-in's own files, and its fillers' and the workers' connections. */
+  private static final int FILES_PER_STAND_IN = Filling.AT_ONCE + 64;
+
   /** What a worker keeps open besides its clients' sockets. */
   private static final int SPARE_FILES = 800;
 
@@ -61,7 +67,12 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--relay-shards",
       paramLabel = "N",
-      description = "Default: one for every " + DOMAINS_PER_SHARD + " domains.")
+      description =
+          "Default: one for every "
+              + DOMAINS_PER_SHARD
+              + " domains, and at most "
+              + MOST_FOCUSED_SHARDS
+              + " with --focus.")
   int shards;
 
   @Override
@@ -70,22 +81,23 @@ public final class BenchCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "Name a scenario file");
     }
     String text = Files.readString(scenarioFile);
-    Inventory inventory =
-        inventoryFor(new Plan(ScenarioReader.read(text, scenarioOptions.overrides())));
+    Scenario scenario = ScenarioReader.read(text, scenarioOptions.overrides());
+    Inventory inventory = inventoryFor(new Plan(scenario));
     reportOptions.check();
     try (var _ = new StopOnSignal()) {
-      return play(text, inventory);
+      return play(text, inventory, Ports.freeRange(inventory.portCount(scenario.domains())));
     }
   }
 
-  private int play(String scenario, Inventory inventory) throws IOException, InterruptedException {
+  private int play(String scenario, Inventory inventory, int basePort)
+      throws IOException, InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
     Path scratch = Files.createTempDirectory("lattice-bench-");
     Path logs = logsDir != null ? logsDir.toAbsolutePath() : Path.of(scratch + "-logs");
     boolean keepLogs = true;
     Report report;
     try {
-      int basePort = Ports.freeRange(inventory.portCount());
+
       RunFolder run =
           RunFolder.prepare(
               scratch.resolve("run"), scenario, scenarioOptions.overrides(), inventory, basePort);
@@ -103,17 +115,26 @@ public final class BenchCommand implements Callable<Integer> {
     return reportOptions.publish(report, spec.commandLine().getOut());
   }
 
-  /** As few workers as the limit on a process's open files allows. */
+  /** As few processes as the limit on a process's open files allows. */
   private Inventory inventoryFor(Plan plan) {
     Scenario.Domains domains = plan.scenario().domains();
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     long room = Math.max(100, system.getMaxFileDescriptorCount() - SPARE_FILES);
     long sockets =
-        plan.clients().size() + (long) domains.count() * (Filling.AT_ONCE + 8 * domains.nodes());
+        plan.clients().size()
+            + (long) domains.count() * Filling.AT_ONCE
+            + 8L * (domains.real().size() * domains.nodes() + domains.standIns().size());
+    long standInFiles =
+        plan.clients().stream().filter(client -> !plan.isMeasured(client)).count()
+            + (long) domains.standIns().size() * FILES_PER_STAND_IN;
+    int mostShards = domains.standIns().isEmpty() ? Integer.MAX_VALUE : MOST_FOCUSED_SHARDS;
     return Inventory.onOneMachine(
         LOOPBACK,
-        domains.count() * domains.nodes(),
-        shards > 0 ? shards : Math.ceilDiv(domains.count(), DOMAINS_PER_SHARD),
+        domains.real().size() * domains.nodes(),
+        (int) Math.min(domains.standIns().size(), Math.ceilDiv(standInFiles, room)),
+        shards > 0
+            ? shards
+            : Math.min(mostShards, Math.ceilDiv(domains.count(), DOMAINS_PER_SHARD)),
         (int) Math.ceilDiv(sockets, room));
   }
 }

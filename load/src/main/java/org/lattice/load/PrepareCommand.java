@@ -28,7 +28,7 @@ final class PrepareCommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "INVENTORY",
-      description = "Lines of: node|relay|load HOST [COUNT].")
+      description = "Lines of: node|stand-ins|relay|load HOST [COUNT].")
   Path inventoryFile;
 
   @Parameters(index = "2", paramLabel = "RUN", description = "A new folder, for every machine.")
@@ -49,7 +49,7 @@ final class PrepareCommand implements Callable<Integer> {
             "Prepared %d machines, on ports %d to %d. A worker will hold %d clients.%n",
             inventory.machines().size(),
             basePort,
-            basePort + inventory.portCount() - 1,
+            basePort + inventory.portCount(plan.scenario().domains()) - 1,
             Math.ceilDiv(plan.clients().size(), inventory.workers().size()));
     return 0;
   }

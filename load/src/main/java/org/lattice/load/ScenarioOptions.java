@@ -1,6 +1,10 @@
 package org.lattice.load;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lattice.load.scenario.Cuts;
+import org.lattice.load.scenario.Focus;
 import org.lattice.load.scenario.Overrides;
 import picocli.CommandLine.Option;
 
@@ -26,13 +30,56 @@ final class ScenarioOptions {
               + " compare only history hashes for the rest. Default: 1.")
   double copiesRead = 1;
 
+  @Option(
+      names = "--focus",
+      split = ",",
+      paramLabel = "D",
+      description = "Run only these domains as real servers, and the others as stand-ins.")
+  List<Integer> focus = new ArrayList<>();
+
+  @Option(
+      names = "--stand-in-commit-ms",
+      paramLabel = "MS",
+      description = "How long a stand-in's commit takes. Default: ${DEFAULT-VALUE}.")
+  double commitMs = 2;
+
+  @Option(
+      names = "--phases",
+      paramLabel = "N",
+      description = "Rehearse: play only the first N phases.")
+  @Nullable Integer phases;
+
+  @Option(
+      names = "--max-seconds",
+      paramLabel = "S",
+      description = "Rehearse: shorten the warm-up and each phase to this. Deadlines stay.")
+  @Nullable Double seconds;
+
+  @Option(
+      names = "--max-history",
+      paramLabel = "N",
+      description = "Rehearse: fill at most N deltas into a conversation beforehand.")
+  @Nullable Integer history;
+
   Overrides overrides() {
+    if ((phases != null && phases < 1) || (seconds != null && !(seconds > 0))) {
+      throw new BenchException("--phases and --max-seconds must be above 0");
+    }
+    if (!(commitMs >= 0) || (history != null && history < 0)) {
+      throw new BenchException("--stand-in-commit-ms and --max-history must be 0 or more");
+    }
     if (!(typists > 0 && rate > 0)) {
       throw new BenchException("--typists and --rate must be above 0");
     }
     if (!(copiesRead >= 0 && copiesRead <= 1)) {
       throw new BenchException("--read-copies must be from 0 to 1");
     }
-    return new Overrides(seed, typists, rate, copiesRead);
+    return new Overrides(
+        seed,
+        typists,
+        rate,
+        copiesRead,
+        focus.isEmpty() ? Focus.NONE : new Focus(List.copyOf(focus), commitMs),
+        new Cuts(phases, seconds, history));
   }
 }

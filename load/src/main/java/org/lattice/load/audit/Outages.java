@@ -42,6 +42,9 @@ final class Outages {
       return; // A domain of one node is none the worse for it.
     }
     for (int domain : ConversationPlan.domainsOf(scenario, fault.target()).stream().toArray()) {
+      if (!linkOnly && !scenario.domains().focus().isReal(domain)) {
+        continue; // Faults of nodes pass stand-ins by.
+      }
       Predicate<Fault> ends =
           other ->
               cure.isInstance(other)

@@ -25,6 +25,7 @@ final class Sampler {
 
   private record Typist(ClientPlan client, LongArrayFIFOQueue schedule, long stopMicros) {}
 
+  private final Plan plan;
   private final Deliveries deliveries;
 
   /** For each version, how many typists' actions the history holds up to it. */
@@ -36,6 +37,7 @@ final class Sampler {
   private final IntArrayList domains = new IntArrayList();
 
   Sampler(Plan plan, Timeline timeline, History history, Deliveries deliveries) {
+    this.plan = plan;
     this.deliveries = deliveries;
     Map<String, Typist> typists = new HashMap<>();
     for (ClientPlan client : plan.clientsOf(history.plan())) {
@@ -108,7 +110,8 @@ final class Sampler {
   }
 
   private boolean counts(int action, Viewer viewer) {
-    return domains.getInt(action) != viewer.client().domain()
+    return plan.isMeasured(viewer.client())
+        && domains.getInt(action) != viewer.client().domain()
         && scheduledMicros.getLong(action) >= viewer.sinceMicros();
   }
 }

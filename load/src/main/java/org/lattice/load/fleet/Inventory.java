@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.lattice.load.BenchException;
@@ -21,20 +22,33 @@ import org.lattice.node.launch.Layout;
  * The machine of each node, relay shard and worker, in order. Ports count up from a base and differ
  * across the whole run, so a rehearsal can put every machine on one.
  *
+ * @param nodes those of the real domains
+ * @param standIns the processes that share the other domains among them
  * @param unsupervised machines whose nodes someone else starts, so that the run outlives them
  */
 public record Inventory(
-    List<String> nodes, List<String> shards, List<String> workers, List<String> unsupervised) {
+    List<String> nodes,
+    List<String> standIns,
+    List<String> shards,
+    List<String> workers,
+    List<String> unsupervised) {
   private static final Splitter WORDS = Splitter.on(Pattern.compile("\\s+")).omitEmptyStrings();
 
   /** Reads lines of {@code ROLE HOST [COUNT]}. */
   public static Inventory parse(List<String> lines, Scenario.Domains domains) {
     var inventory =
-        new Inventory(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        new Inventory(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     Map<String, List<String>> roles =
         Map.of(
             "node",
             inventory.nodes,
+            "stand-ins",
+            inventory.standIns,
             "relay",
             inventory.shards,
             "load",
@@ -50,11 +64,13 @@ public record Inventory(
       Integer count = Ints.tryParse(words.size() == 3 ? words.get(2) : "1");
       if (hosts == null || words.size() < 2 || words.size() > 3 || count == null || count < 1) {
         throw new BenchException(
-            "inventory line " + (i + 1) + " must be: node|relay|load|unsupervised HOST [COUNT]");
+            "inventory line "
+                + (i + 1)
+                + " must be: node|stand-ins|relay|load|unsupervised HOST [COUNT]");
       }
       hosts.addAll(Collections.nCopies(count, words.get(1)));
     }
-    int needed = domains.count() * domains.nodes();
+    int needed = domains.real().size() * domains.nodes();
     if (inventory.nodes.size() != needed) {
       throw new BenchException(
           "the scenario has " + needed + " nodes, but the inventory " + inventory.nodes.size());
@@ -62,12 +78,18 @@ public record Inventory(
     if (inventory.shards.isEmpty() || inventory.workers.isEmpty()) {
       throw new BenchException("the inventory needs a relay line and a load line");
     }
+    if (inventory.standIns.isEmpty() != domains.standIns().isEmpty()) {
+      throw new BenchException(
+          "the inventory needs a stand-ins line if, and only if, --focus leaves out a domain");
+    }
     return inventory;
   }
 
-  public static Inventory onOneMachine(String host, int nodes, int shards, int workers) {
+  public static Inventory onOneMachine(
+      String host, int nodes, int standIns, int shards, int workers) {
     return new Inventory(
         Collections.nCopies(nodes, host),
+        Collections.nCopies(standIns, host),
         Collections.nCopies(shards, host),
         Collections.nCopies(workers, host),
         List.of());
@@ -77,13 +99,23 @@ public record Inventory(
   public Set<String> machines() {
     var machines = new LinkedHashSet<>(nodes);
     machines.removeAll(unsupervised);
+    machines.addAll(standIns);
     machines.addAll(shards);
     machines.addAll(workers);
     return machines;
   }
 
-  public int portCount() {
-    return 1 + 2 * nodes.size() + shards.size();
+  public int portCount(Scenario.Domains domains) {
+    return 1 + 2 * (nodes.size() + domains.standIns().size()) + shards.size();
+  }
+
+  /** The domains that one of the stand-ins' processes runs. */
+  public List<Integer> standInsOf(int process, Scenario.Domains domains) {
+    List<Integer> all = domains.standIns();
+    return IntStream.range(0, all.size())
+        .filter(i -> i % standIns.size() == process)
+        .mapToObj(all::get)
+        .toList();
   }
 
   /** The board is on the first worker's machine. */
@@ -91,22 +123,31 @@ public record Inventory(
     return InetSocketAddress.createUnresolved(workers.getFirst(), basePort);
   }
 
-  Layout layout(int nodesPerDomain, int basePort) {
-    int firstShardPort = basePort + 1 + 2 * nodes.size();
-    List<List<Layout.Node>> domains =
-        Lists.partition(
-            IntStream.range(0, nodes.size())
-                .mapToObj(
-                    i -> new Layout.Node(nodes.get(i), basePort + 1 + 2 * i, basePort + 2 + 2 * i))
-                .toList(),
-            nodesPerDomain);
-    return new Layout(
-        IntStream.range(0, domains.size())
-            .mapToObj(d -> new Layout.Domain(Naming.domain(d), domains.get(d)))
-            .toList(),
-        IntStream.range(0, shards.size())
-            .mapToObj(i -> new Layout.Shard(shards.get(i), firstShardPort + i))
-            .toList(),
-        true);
+  Layout layout(Scenario.Domains domains, int basePort) {
+    var hosts = new TreeMap<Integer, List<String>>();
+    List<List<String>> real = Lists.partition(nodes, domains.nodes());
+    for (int i = 0; i < real.size(); i++) {
+      hosts.put(domains.real().get(i), real.get(i));
+    }
+    for (int process = 0; process < standIns.size(); process++) {
+      for (int domain : standInsOf(process, domains)) {
+        hosts.put(domain, List.of(standIns.get(process)));
+      }
+    }
+    int port = basePort + 1;
+    var placed = new ArrayList<Layout.Domain>();
+    for (var domain : hosts.entrySet()) {
+      var members = new ArrayList<Layout.Node>();
+      for (String host : domain.getValue()) {
+        members.add(new Layout.Node(host, port, port + 1));
+        port += 2;
+      }
+      placed.add(new Layout.Domain(Naming.domain(domain.getKey()), members));
+    }
+    var relay = new ArrayList<Layout.Shard>();
+    for (String host : shards) {
+      relay.add(new Layout.Shard(host, port++));
+    }
+    return new Layout(placed, relay, true);
   }
 }

@@ -12,6 +12,7 @@ final class Child {
   private final String name;
   private final ManagedProcess process;
   private boolean meantToRun;
+  private int lives;
 
   Child(String name, ManagedProcess process) {
     this.name = name;
@@ -32,7 +33,13 @@ final class Child {
 
   synchronized void start() throws IOException {
     process.start();
+    lives++;
     meantToRun = true;
+  }
+
+  /** How often it has been started. */
+  synchronized int lives() {
+    return lives;
   }
 
   synchronized void kill() {

@@ -20,7 +20,8 @@ public final class MachineOptions {
       paramLabel = "REGEX",
       description =
           "Make flight recordings, from warm-up to the last phase, of the processes whose names"
-              + " (d0-node1, shard-0, worker-0) hold a match. They are kept with the logs.")
+              + " (d0-node1, stand-ins-0, shard-0, worker-0) hold a match."
+              + " They are kept with the logs.")
   @Nullable Pattern profile;
 
   @Option(
@@ -31,6 +32,12 @@ public final class MachineOptions {
 
   @Option(names = "--worker-jvm", paramLabel = "FLAG", description = "The same for load workers.")
   List<String> workerFlags = new ArrayList<>();
+
+  @Option(
+      names = "--node-cores",
+      paramLabel = "N",
+      description = "Pin each real node to N cores of its own, and all else to the rest.")
+  int nodeCores;
 
   public boolean profiles() {
     return profile != null;

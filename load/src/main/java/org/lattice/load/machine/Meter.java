@@ -11,20 +11,24 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.lattice.load.measure.MachineResult.PhaseUse;
 import org.lattice.load.measure.MachineResult.ProcessUse;
 import org.lattice.load.measure.MachineResult.Role;
+import org.lattice.load.measure.NodeMetrics;
+import org.lattice.load.measure.RelayUse;
 
 /** What a machine's processes use in each phase. */
 final class Meter {
-  private static final long ROLE_PATIENCE_MILLIS = 100;
+  private static final long ANSWER_PATIENCE_MILLIS = 100;
 
-  private record Reading(long cpuNanos, CompletableFuture<Role> role) {}
+  private record Answer(Role role, Optional<NodeMetrics> metrics) {}
 
-  private record Mark(long wallMillis, long relayBytes, Map<Child, Reading> readings) {}
+  private record Reading(long cpuNanos, int life, CompletableFuture<Answer> answer) {}
+
+  private record Mark(long wallMillis, RelayUse relay, Map<Child, Reading> readings) {}
 
   private final Processes processes;
   private final List<Mark> marks = new ArrayList<>();
@@ -36,42 +40,54 @@ final class Meter {
   /** Called at each boundary between phases. */
   void mark() throws IOException {
     long wallMillis = System.currentTimeMillis();
-    List<CompletableFuture<Role>> roles =
-        processes.nodes.stream()
-            .map(
-                node ->
-                    CompletableFuture.supplyAsync(() -> roleOf(node), Thread::startVirtualThread))
-            .toList();
     var readings = new HashMap<Child, Reading>();
-    for (int i = 0; i < roles.size(); i++) {
-      read(processes.nodes.get(i).child(), roles.get(i), readings);
+    for (Node node : processes.nodes) {
+      readings.put(
+          node.child(),
+          read(
+              node.child(),
+              CompletableFuture.supplyAsync(() -> ask(node), Thread::startVirtualThread)));
     }
-    long relayBytes = 0;
+    processes.standIns.forEach(
+        each -> readings.put(each.child(), read(each.child(), Role.STAND_INS)));
+    processes.workers.forEach(worker -> readings.put(worker, read(worker, Role.LOAD)));
+    RelayUse relay = RelayUse.NONE;
     for (Shard shard : processes.shards) {
-      read(shard.child(), completedFuture(Role.RELAY), readings);
-      relayBytes += shard.acceptedBytes();
+      readings.put(shard.child(), read(shard.child(), Role.RELAY));
+      relay = relay.plus(shard.use());
     }
-    processes.workers.forEach(worker -> read(worker, completedFuture(Role.LOAD), readings));
     // The phase's faults wait for this, so slow answers are collected later.
-    CompletableFuture.allOf(roles.toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, ROLE_PATIENCE_MILLIS, MILLISECONDS)
+    CompletableFuture.allOf(
+            readings.values().stream().map(Reading::answer).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, ANSWER_PATIENCE_MILLIS, MILLISECONDS)
         .join();
-    marks.add(new Mark(wallMillis, relayBytes, readings));
+    marks.add(new Mark(wallMillis, relay, readings));
   }
 
-  private static void read(
-      Child child, CompletableFuture<Role> role, Map<Child, Reading> readings) {
-    readings.put(child, new Reading(child.process().cpuNanos(), role));
+  private static Reading read(Child child, Role role) {
+    return read(child, completedFuture(new Answer(role, Optional.empty())));
   }
 
-  private static Role roleOf(Node node) {
-    OptionalLong term = node.leadingTerm();
-    return term.isEmpty() ? Role.UNKNOWN : term.getAsLong() > 0 ? Role.LEADER : Role.FOLLOWER;
+  private static Reading read(Child child, CompletableFuture<Answer> answer) {
+    return new Reading(child.process().cpuNanos(), child.lives(), answer);
   }
 
-  List<Long> relayBytes() {
+  private static Answer ask(Node node) {
+    Optional<NodeMetrics> metrics = node.metrics();
+    return new Answer(
+        metrics
+            .map(
+                m ->
+                    m.gauges().getOrDefault("lattice_leading", 0.0) > 0
+                        ? Role.LEADER
+                        : Role.FOLLOWER)
+            .orElse(Role.UNKNOWN),
+        metrics);
+  }
+
+  List<RelayUse> relayUse() {
     return IntStream.range(1, marks.size())
-        .mapToObj(i -> marks.get(i).relayBytes() - marks.get(i - 1).relayBytes())
+        .mapToObj(i -> marks.get(i).relay().minus(marks.get(i - 1).relay()))
         .toList();
   }
 
@@ -93,9 +109,18 @@ final class Meter {
     Reading last = requireNonNull(to.readings().get(child));
     DoubleSummaryStatistics paused = pauses.between(from.wallMillis(), to.wallMillis());
     return new PhaseUse(
-        last.role().join(),
+        last.answer().join().role(),
         (last.cpuNanos() - first.cpuNanos()) / 1e9,
         paused.getSum(),
-        Math.max(0, paused.getMax()));
+        Math.max(0, paused.getMax()),
+        metrics(first, last).orElse(null));
+  }
+
+  /** Of a node that was restarted meanwhile, those of its last life. */
+  private static Optional<NodeMetrics> metrics(Reading first, Reading last) {
+    Optional<NodeMetrics> end = last.answer().join().metrics();
+    return first.life() != last.life()
+        ? end
+        : first.answer().join().metrics().flatMap(start -> end.map(m -> m.since(start)));
   }
 }

@@ -2,8 +2,10 @@ package org.lattice.load.machine;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.lattice.load.Folders;
+import org.lattice.load.measure.NodeMetrics;
 import org.lattice.load.scenario.Fault;
 import org.lattice.node.admin.NodeStatus;
 import org.lattice.node.launch.LocalNode;
@@ -49,6 +51,17 @@ final class Node {
       return OptionalLong.of(status.leading() ? status.term() : 0);
     } catch (IOException stillStarting) {
       return OptionalLong.of(0);
+    }
+  }
+
+  /** Empty if it is not running, or does not answer. */
+  Optional<NodeMetrics> metrics() {
+    try {
+      return child.isAwake()
+          ? Optional.of(NodeMetrics.parse(local.admin().metrics()))
+          : Optional.empty();
+    } catch (IOException stillStarting) {
+      return Optional.empty();
     }
   }
 

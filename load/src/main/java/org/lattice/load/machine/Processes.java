@@ -11,8 +11,12 @@ import org.lattice.load.Folders;
 import org.lattice.load.fleet.Inventory;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.plan.Naming;
+import org.lattice.load.scenario.Scenario;
+import org.lattice.load.standin.StandInMain;
 import org.lattice.load.worker.WorkerMain;
 import org.lattice.network.config.ConfigException;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.AdminClient;
 import org.lattice.node.launch.Deployment;
 import org.lattice.node.launch.JvmOptions;
 import org.lattice.node.launch.LocalNode;
@@ -23,6 +27,7 @@ import org.lattice.relay.RelayControl;
 /** What the inventory puts on one machine, set up in its work folder but not yet started. */
 final class Processes {
   final List<Node> nodes = new ArrayList<>();
+  final List<StandIns> standIns = new ArrayList<>();
   final List<Shard> shards = new ArrayList<>();
   final List<Child> workers = new ArrayList<>();
 
@@ -38,7 +43,10 @@ final class Processes {
     Inventory inventory = run.inventory();
     for (int place : placesIn(inventory.nodes())) {
       int perDomain = run.scenario().domains().nodes();
-      addNode(place / perDomain, place % perDomain);
+      addNode(run.scenario().domains().real().get(place / perDomain), place % perDomain);
+    }
+    for (int process : placesIn(inventory.standIns())) {
+      addStandIns(process);
     }
     for (int shard : placesIn(inventory.shards())) {
       addShard(shard);
@@ -46,22 +54,66 @@ final class Processes {
     for (int worker : placesIn(inventory.workers())) {
       addWorker(worker, Collections.frequency(inventory.workers(), machine.host()));
     }
+    if (machine.options().nodeCores > 0) {
+      List<Child> pinned = nodes.stream().map(Node::child).toList();
+      Cores.pin(
+          pinned,
+          machine.options().nodeCores,
+          all().stream().filter(child -> !pinned.contains(child)).toList());
+    }
   }
 
   List<Child> all() {
     return Stream.of(
-            nodes.stream().map(Node::child), shards.stream().map(Shard::child), workers.stream())
+            nodes.stream().map(Node::child),
+            standIns.stream().map(StandIns::child),
+            shards.stream().map(Shard::child),
+            workers.stream())
         .flatMap(children -> children)
         .toList();
   }
 
   private void addNode(int domain, int index) throws IOException {
     Path config = copied(deployment.nodeConfig(Naming.domain(domain), index));
+    boolean pinned = machine.options().nodeCores > 0;
     var flags =
         new ArrayList<>(
-            JvmOptions.sharing(Collections.frequency(run.inventory().nodes(), machine.host())));
+            JvmOptions.sharing(
+                pinned ? 1 : Collections.frequency(run.inventory().nodes(), machine.host())));
     flags.addAll(flags(Node.name(domain, index), machine.options().nodeFlags));
     nodes.add(new Node(domain, LocalNode.of(config, flags)));
+  }
+
+  private void addStandIns(int index) throws IOException, ConfigException {
+    String name = "stand-ins-" + index;
+    Scenario.Domains domains = run.scenario().domains();
+    var configs = new ArrayList<Path>();
+    var admins = new ArrayList<AdminClient>();
+    for (int domain : run.inventory().standInsOf(index, domains)) {
+      configs.add(copied(deployment.nodeConfig(Naming.domain(domain), 0)));
+      admins.add(AdminClient.of(NodeConfig.read(configs.getLast()), 0));
+    }
+    Path file =
+        new StandInMain.Job(configs, domains.focus().commitMs())
+            .write(Files.createDirectory(machine.work().resolve(name)));
+    var flags =
+        new ArrayList<>(
+            ToolJvm.forStandIns(configs.size(), memoryShare(run.inventory().standIns())));
+    flags.addAll(flags(name, List.of()));
+    standIns.add(
+        new StandIns(new Child(name, ManagedProcess.tool(StandInMain.class, file, flags)), admins));
+  }
+
+  /** The share of memory for one of a kind of process. Beside nodes, each kind gets a quarter. */
+  private double memoryShare(List<String> hosts) {
+    return (isShared() ? 0.25 : 0.75) / Collections.frequency(hosts, machine.host());
+  }
+
+  private boolean isShared() {
+    Inventory inventory = run.inventory();
+    return !nodes.isEmpty()
+        || (inventory.standIns().contains(machine.host())
+            && inventory.workers().contains(machine.host()));
   }
 
   private void addShard(int index) throws IOException, ConfigException {
@@ -75,9 +127,9 @@ final class Processes {
             () -> new RelayControl(relay.shards().addresses().get(index), relay.security())));
   }
 
-  /** Workers that share their machine with nodes leave them half of its cores and memory. */
+  /** Workers that share their machine with nodes leave them half of its cores. */
   private void addWorker(int index, int workersHere) throws IOException {
-    int divisor = workersHere * (nodes.isEmpty() ? 1 : 2);
+    int divisor = workersHere * (isShared() ? 2 : 1);
     String name = RunFolder.workerPart(index);
     Path file =
         new WorkerMain.Job(
@@ -87,8 +139,8 @@ final class Processes {
                 machine.out(),
                 machine.options().recordDir)
             .write(Files.createDirectory(machine.work().resolve(name)));
-    double memoryShare = (nodes.isEmpty() ? 0.75 : 0.5) / divisor;
-    var flags = new ArrayList<>(WorkerJvm.flags(run, memoryShare));
+
+    var flags = new ArrayList<>(ToolJvm.forWorker(run, memoryShare(run.inventory().workers())));
     flags.addAll(flags(name, machine.options().workerFlags));
     workers.add(new Child(name, ManagedProcess.tool(WorkerMain.class, file, flags)));
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.load.measure.RelayUse;
 import org.lattice.load.plan.Naming;
 import org.lattice.load.plan.Plan;
 import org.lattice.load.scenario.Scenario;
@@ -17,7 +18,7 @@ final class Shard {
   private final Child child;
   private final Supplier<RelayControl> dial;
   private @Nullable RelayControl control;
-  private long bytesOfEarlierLives;
+  private RelayUse earlierLives = RelayUse.NONE;
 
   Shard(Child child, Supplier<RelayControl> dial) {
     this.child = child;
@@ -57,12 +58,14 @@ final class Shard {
                 relay.mbitPerSecond()));
   }
 
-  long acceptedBytes() throws IOException {
-    return bytesOfEarlierLives + control().stats().getAcceptedBytes();
+  RelayUse use() throws IOException {
+    var stats = control().stats();
+    return earlierLives.plus(
+        new RelayUse(stats.getAcceptedBytes(), stats.getAcceptedFrames(), stats.getDroppedMap()));
   }
 
   void kill() throws IOException {
-    bytesOfEarlierLives = acceptedBytes();
+    earlierLives = use();
     child.kill();
   }
 }

@@ -92,6 +92,7 @@ final class Supervisor implements Part {
           node.child().crash().ifPresent(measuring ? this::carryOn : progress::fail);
         }
         processes.shards.forEach(shard -> shard.child().crash().ifPresent(progress::fail));
+        processes.standIns.forEach(each -> each.child().crash().ifPresent(progress::fail));
         processes.workers.forEach(worker -> worker.crash().ifPresent(progress::fail));
         Thread.sleep(WATCH_EVERY);
       }
@@ -112,8 +113,14 @@ final class Supervisor implements Part {
     for (Node node : processes.nodes) {
       node.child().start();
     }
+    for (StandIns standIns : processes.standIns) {
+      standIns.child().start();
+    }
     for (Node node : processes.nodes) {
       node.local().awaitReady();
+    }
+    for (StandIns standIns : processes.standIns) {
+      standIns.awaitReady();
     }
   }
 
@@ -131,8 +138,9 @@ final class Supervisor implements Part {
         part,
         new MachineResult(
             machine.run().id(),
+            machine.options().nodeCores,
             meter.uses(machine.work()),
-            meter.relayBytes(),
+            meter.relayUse(),
             faults.applied(),
             crashes));
     Path recordDir = machine.options().recordDir;

@@ -1,17 +1,20 @@
 package org.lattice.load.measure;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file that a machine's supervisor leaves.
  *
- * @param relayBytes for each phase, what the domains sent to this machine's relay shards
+ * @param nodeCores how many cores each node was pinned to; 0 if it was not
+ * @param relay for each phase, what this machine's relay shards carried
  * @param crashes the nodes that ended by themselves, with the ends of their logs
  */
 public record MachineResult(
     String run,
+    int nodeCores,
     List<ProcessUse> processes,
-    List<Long> relayBytes,
+    List<RelayUse> relay,
     List<AppliedFault> faults,
     List<String> crashes) {
 
@@ -20,11 +23,12 @@ public record MachineResult(
     FOLLOWER,
     /** A node that was dead, paused or slow to answer. */
     UNKNOWN,
+    STAND_INS,
     RELAY,
     LOAD;
 
     public boolean isNode() {
-      return this != RELAY && this != LOAD;
+      return this == LEADER || this == FOLLOWER || this == UNKNOWN;
     }
   }
 
@@ -35,8 +39,14 @@ public record MachineResult(
    *
    * @param role as the phase ended
    * @param pausedMs how long the JVM stopped its threads, mostly to collect garbage
+   * @param metrics null for other processes than nodes, and for a node that did not answer
    */
-  public record PhaseUse(Role role, double cpuSeconds, double pausedMs, double longestPauseMs) {}
+  public record PhaseUse(
+      Role role,
+      double cpuSeconds,
+      double pausedMs,
+      double longestPauseMs,
+      @Nullable NodeMetrics metrics) {}
 
   /** {@code target} is a process, or a domain for a fault of its link. */
   public record AppliedFault(long timeUs, String fault, String target) {}

@@ -26,23 +26,25 @@ import org.lattice.load.measure.MachineResult.AppliedFault;
 import org.lattice.load.measure.MachineResult.PhaseUse;
 import org.lattice.load.measure.MachineResult.ProcessUse;
 import org.lattice.load.measure.MachineResult.Role;
+import org.lattice.load.measure.RelayUse;
 import org.lattice.load.measure.ResultFile;
 import org.lattice.load.measure.Verdict;
 import org.lattice.load.measure.WorkerResult;
 import org.lattice.load.progress.Timeline;
+import org.lattice.load.scenario.Overrides;
 import org.lattice.load.scenario.Scenario;
 
 /** Adds up the results of all a run's parts, and decides whether it passed. */
 public final class Merge {
   private final Scenario scenario;
-  private final double copiesRead;
+  private final Overrides overrides;
   private final List<WorkerResult> workers;
   private final List<MachineResult> machines;
   private final Timeline timeline;
 
   private Merge(RunFolder run, List<WorkerResult> workers, List<MachineResult> machines) {
     scenario = run.scenario();
-    copiesRead = run.manifest().overrides().copiesRead();
+    overrides = run.manifest().overrides();
     this.workers = workers;
     this.machines = machines;
     timeline = new Timeline(scenario.phases().size());
@@ -102,9 +104,13 @@ public final class Merge {
         Report.FORMAT,
         problems.isEmpty(),
         problems,
+        Departures.of(
+            overrides,
+            scenario,
+            machines.stream().mapToInt(MachineResult::nodeCores).max().orElse(0)),
         scenario.seed(),
         promises,
-        copiesRead,
+        overrides.copiesRead(),
         converged,
         all.getFirst().processes().stream()
             .filter(process -> process.role().isNode())
@@ -197,6 +203,10 @@ public final class Merge {
             .max()
             .orElseThrow();
     boolean caughtUp = Double.isFinite(slowestCatchUp);
+    RelayUse relay =
+        machines.stream()
+            .map(machine -> machine.relay().get(index))
+            .reduce(RelayUse.NONE, RelayUse::plus);
     Scenario.Phase planned = scenario.phases().get(index);
     return new Report.Phase(
         planned.name(),
@@ -207,7 +217,10 @@ public final class Merge {
         activity.actions(),
         activity.deltas().get(),
         round(processes.stream().filter(p -> p.role().isNode()).mapToDouble(p -> p.cpuS()).sum()),
-        machines.stream().mapToLong(machine -> machine.relayBytes().get(index)).sum(),
+        relay.bytes(),
+        relay.frames(),
+        relay.dropped(),
+        leaderChanges(processes),
         Times.of(activity.scheduleLag()),
         Times.of(activity.saved()),
         Times.of(activity.open()),
@@ -232,7 +245,18 @@ public final class Merge {
         round(use.cpuSeconds()),
         round(use.pausedMs()),
         round(use.longestPauseMs()),
-        process.peakRssBytes() >> 20);
+        process.peakRssBytes() >> 20,
+        use.metrics() == null ? null : NodeFigures.of(use.metrics()));
+  }
+
+  /** A node that took the lead and died within the phase is not counted. */
+  private static long leaderChanges(List<Report.Use> processes) {
+    return Math.round(
+        processes.stream()
+            .map(Report.Use::node)
+            .filter(Objects::nonNull)
+            .mapToDouble(node -> node.counters().getOrDefault("lattice_leaderships_total", 0.0))
+            .sum());
   }
 
   private List<Report.Second> seconds() {

@@ -21,6 +21,7 @@ public record Report(
     int format,
     boolean passed,
     List<String> problems,
+    List<String> departures,
     long seed,
     Map<String, Verdict> promises,
     double copiesRead,
@@ -47,6 +48,9 @@ public record Report(
       long deltas,
       double serverCpuS,
       long relayBytes,
+      long relayFrames,
+      Map<String, Long> relayDropped,
+      long leaderChanges,
       Times scheduleLag,
       Times saved,
       Times open,
@@ -63,7 +67,8 @@ public record Report(
       double cpuS,
       double pausedMs,
       double longestPauseMs,
-      long peakRssMib) {}
+      long peakRssMib,
+      @Nullable NodeFigures node) {}
 
   /** The delivery samples scheduled in one second, counted from the warm-up's beginning. */
   public record Second(int second, String phase, Times delivered) {}

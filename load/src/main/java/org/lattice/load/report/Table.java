@@ -1,5 +1,6 @@
 package org.lattice.load.report;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -7,12 +8,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.measure.MachineResult.Role;
+import org.lattice.load.measure.NodeMetrics;
 
 /** A report as text for a terminal. */
 public final class Table {
   private static final String TIMES_ROW = "  %-42s %11s %8s %8s %8s %8s %8s";
+
+  private static final String STAGE_ROW = "  %-42s %11s %8s %8s %8s";
+  private static final int MOST_NODES = 6;
 
   private final StringBuilder text = new StringBuilder();
 
@@ -27,12 +33,14 @@ public final class Table {
 
   private void phase(Report.Phase phase) {
     line(
-        "%n%s: %.1f s, %,d actions in %,d deltas, %.1f MB through the relay%s",
+        "%n%s: %.1f s, %,d actions in %,d deltas, %.1f MB in %,d frames through the relay, %d leader changes%s",
         phase.name(),
         phase.seconds(),
         phase.actions(),
         phase.deltas(),
         phase.relayBytes() / 1e6,
+        phase.relayFrames(),
+        phase.leaderChanges(),
         catchUp(phase));
     line(TIMES_ROW, "", "samples", "missing", "p50 ms", "p99", "p99.9", "max");
     times("schedule lag", phase.scheduleLag());
@@ -44,8 +52,62 @@ public final class Table {
     }
     use("nodes", phase, Role::isNode);
     use("leaders", phase, Role.LEADER::equals);
+    use("stand-ins", phase, Role.STAND_INS::equals);
     use("relay", phase, Role.RELAY::equals);
     use("load tool", phase, Role.LOAD::equals);
+    if (!phase.relayDropped().isEmpty()) {
+      line("  the relay dropped %s", phase.relayDropped());
+    }
+    nodes(phase);
+  }
+
+  /** The nodes with the busiest loops, and all that the first of them counted. */
+  private void nodes(Report.Phase phase) {
+    record Node(Report.Use use, NodeFigures figures) {}
+    List<Node> nodes =
+        phase.processes().stream()
+            .flatMap(use -> Stream.ofNullable(use.node()).map(figures -> new Node(use, figures)))
+            .sorted(comparingDouble(node -> -node.figures().loopBusy()))
+            .limit(MOST_NODES)
+            .toList();
+    for (Node node : nodes) {
+      line(
+          "  %-11s %-8s loop %3.0f%% busy, %.2f cores",
+          node.use().name(),
+          node.use().role().name().toLowerCase(Locale.ROOT),
+          100 * node.figures().loopBusy(),
+          node.use().cpuS() / phase.seconds());
+    }
+    if (!nodes.isEmpty()) {
+      details(nodes.getFirst().use().name(), nodes.getFirst().figures());
+    }
+  }
+
+  private void details(String name, NodeFigures node) {
+    if (!node.stages().isEmpty()) {
+      line(STAGE_ROW, "stages of " + name, "samples", "mean ms", "p50", "p99");
+      node.stages()
+          .forEach(
+              (stage, times) ->
+                  line(
+                      STAGE_ROW,
+                      "  " + stage,
+                      times.samples(),
+                      ms(times.meanMs()),
+                      ms(times.p50Ms()),
+                      ms(times.p99Ms())));
+    }
+    double seconds = node.counters().getOrDefault(NodeMetrics.UPTIME, 1.0);
+    line("  counters of %s, a second", name);
+    node.counters()
+        .forEach(
+            (series, rise) -> {
+              if (!series.equals(NodeMetrics.UPTIME)) {
+                line(
+                    "    %-62s %12.2f",
+                    series.replaceAll("^lattice_|_total|\"", ""), rise / seconds);
+              }
+            });
   }
 
   private static String catchUp(Report.Phase phase) {
@@ -101,6 +163,7 @@ public final class Table {
           "copies were read in full for %.1f%% of conversations, by hash for the rest",
           100 * report.copiesRead());
     }
+    report.departures().forEach(departure -> line("NOTE: %s", departure));
     report.problems().forEach(problem -> line("PROBLEM: %s", problem));
     line("%s", report.passed() ? "PASSED" : "FAILED");
     double worstP99 =

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param rate multiplies every group's rate
  * @param copiesRead the share of conversations whose every copy the final check reads in full
  */
-public record Overrides(@Nullable Long seed, double typists, double rate, double copiesRead) {
-  public static final Overrides NONE = new Overrides(null, 1, 1, 1);
+public record Overrides(
+    @Nullable Long seed, double typists, double rate, double copiesRead, Focus focus, Cuts cuts) {
+  public static final Overrides NONE = new Overrides(null, 1, 1, 1, Focus.NONE, Cuts.NONE);
 }

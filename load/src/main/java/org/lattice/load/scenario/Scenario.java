@@ -1,6 +1,7 @@
 package org.lattice.load.scenario;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,15 @@ public record Scenario(
     List<Group> groups,
     List<Phase> phases) {
 
-  public record Domains(int count, int nodes, int accounts, double skew) {
+  public record Domains(int count, int nodes, int accounts, double skew, Focus focus) {
+    public List<Integer> real() {
+      return IntStream.range(0, count).filter(focus::isReal).boxed().toList();
+    }
+
+    public List<Integer> standIns() {
+      return IntStream.range(0, count).filter(domain -> !focus.isReal(domain)).boxed().toList();
+    }
+
     public double weight(int domain) {
       return StrictMath.pow(domain + 1, -skew);
     }

@@ -45,12 +45,16 @@ public final class ScenarioReader {
 
   public static Scenario read(String json, Overrides overrides) {
     try {
-      return Fields.read(
-          JSON.readTree(json),
-          "",
-          top ->
-              new ScenarioReader(overrides, top.object("domains", ScenarioReader::domains))
-                  .scenario(top));
+      Scenario whole =
+          Fields.read(
+              JSON.readTree(json),
+              "",
+              top ->
+                  new ScenarioReader(
+                          overrides,
+                          top.object("domains", fields -> domains(fields, overrides.focus())))
+                      .scenario(top));
+      return overrides.cuts().applyTo(whole);
     } catch (JacksonException e) {
       throw new BenchException("the scenario is not JSON: " + e.getMessage(), e);
     }
@@ -74,12 +78,17 @@ public final class ScenarioReader {
         List.copyOf(phases));
   }
 
-  private static Scenario.Domains domains(Fields fields) {
+  private static Scenario.Domains domains(Fields fields, Focus focus) {
+    int count = fields.integer("count", 1);
+    if (focus.domains().stream().anyMatch(domain -> domain < 0 || domain >= count)) {
+      throw new BenchException("--focus must name domains from 0 to " + (count - 1));
+    }
     return new Scenario.Domains(
-        fields.integer("count", 1),
+        count,
         fields.integer("nodes", 1),
         fields.integer("accounts", 1),
-        fields.number("skew"));
+        fields.number("skew"),
+        focus);
   }
 
   private static Scenario.Relay relay(Fields fields) {

@@ -79,7 +79,7 @@ final class Chore implements ConversationListener {
       long seed = plan.scenario().seed();
       String stream = fill.phase() + "/" + fill.conversation().stream() + "/" + fill.filler();
       Typing typing = Typing.filler(fill.filler() % 2 == 0);
-      var actions = new Actions(typing, Draws.of(seed, stream), 1);
+      var actions = new Actions(typing, Draws.of(seed, stream));
       var characters = new Characters(seed, stream, typing.alphabet());
       // The default mix has no guests.
       var hand =

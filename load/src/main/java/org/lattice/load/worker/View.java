@@ -87,7 +87,9 @@ final class View implements ConversationListener {
   public void loaded(OpenConversation loaded) {
     if (!opened) {
       opened = true;
-      opens().record(lane.micros() - sinceMicros);
+      if (lane.stage.plan().isMeasured(player.plan)) {
+        opens().record(lane.micros() - sinceMicros);
+      }
       player.opened();
     }
     pen = null;

@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.lattice.load.scenario.Focus;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.node.launch.Layout;
 
 final class InventoryTest {
+  private static final Scenario.Domains DOMAINS = new Scenario.Domains(2, 2, 10, 0, Focus.NONE);
+
   @Test
   void givesOutNodesInOrderAndNoPortTwice() {
     Inventory inventory = parse("# servers\nnode a\nnode b 3 # shared\n\nrelay c\nload d 2");
-    Layout layout = inventory.layout(2, 7000);
+    Layout layout = inventory.layout(DOMAINS, 7000);
 
     assertThat(inventory.machines()).containsExactlyInAnyOrder("a", "b", "c", "d");
     assertThat(layout.domains().getFirst().nodes())
         .containsExactly(new Layout.Node("a", 7001, 7002), new Layout.Node("b", 7003, 7004));
     assertThat(layout.relay()).containsExactly(new Layout.Shard("c", 7009));
-    assertThat(inventory.portCount()).isEqualTo(10);
+    assertThat(inventory.portCount(DOMAINS)).isEqualTo(10);
   }
 
   @Test
@@ -36,6 +39,6 @@ final class InventoryTest {
   }
 
   private static Inventory parse(String text) {
-    return Inventory.parse(text.lines().toList(), new Scenario.Domains(2, 2, 10, 0));
+    return Inventory.parse(text.lines().toList(), DOMAINS);
   }
 }

@@ -158,7 +158,7 @@ final class ApplyBenchmark {
     Runnable typist(int number) {
       Typing typing = Typing.filler(number % 2 == 0);
       String stream = "typist/" + number;
-      var actions = new Actions(typing, Draws.of(1, stream), 1);
+      var actions = new Actions(typing, Draws.of(1, stream));
       var characters = new Characters(1, stream, typing.alphabet());
       var hand = new Pen.Hand(typing.shared(), characters, client::newId, 0, _ -> "");
       Pen pen = new Pen(hand, conversation.document());

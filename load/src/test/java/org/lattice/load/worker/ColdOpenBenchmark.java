@@ -158,7 +158,7 @@ final class ColdOpenBenchmark {
     Filler(Client client, boolean shared, String stream) {
       this.client = client;
       Typing typing = Typing.filler(shared);
-      actions = new Actions(typing, Draws.of(1, stream), 1);
+      actions = new Actions(typing, Draws.of(1, stream));
       var characters = new Characters(1, stream, typing.alphabet());
       hand = new Pen.Hand(shared, characters, client::newId, 0, _ -> "");
       client.open(ID, this);

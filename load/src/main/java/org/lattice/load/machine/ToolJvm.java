@@ -2,16 +2,18 @@ package org.lattice.load.machine;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.scenario.Scenario.Group;
 import org.lattice.load.scenario.Typing;
 
 /**
- * A worker's JVM flags. Its stalls would count as the servers' latency, so it has the pauseless
- * collector and touches its heap before the run: a growing heap stalled it for seconds at a time.
+ * The JVM flags of workers and stand-ins. Their stalls would count as the servers' latency, so they
+ * have the pauseless collector and touch their heaps before the run: a growing heap stalled them
+ * for seconds at a time.
  */
-final class WorkerJvm {
+final class ToolJvm {
   private static final long LEAST_MIB = 256;
   private static final long MOST_TOUCHED_MIB = 16 << 10;
   private static final long MOST_MIB = 24 << 10;
@@ -20,20 +22,36 @@ final class WorkerJvm {
   /** Room for garbage, and for documents that every client in a hot conversation keeps. */
   private static final double MIB_PER_ACTION_A_SECOND = 4;
 
-  private WorkerJvm() {}
+  /** A focused run keeps few of the readers, and its typists have few viewers each. */
+  private static final double FOCUSED_SHARE = 0.06;
 
-  static List<String> flags(RunFolder run, double memoryShare) {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long maxMib = Math.min(MOST_MIB, (long) (memoryShare * (memory >> 20)));
+  private static final long MIB_PER_STAND_IN = 64;
+
+  private ToolJvm() {}
+
+  static List<String> forStandIns(int domains, double memoryShare) {
+    var flags = new ArrayList<>(flags(domains * MIB_PER_STAND_IN, memoryShare));
+    flags.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+    return flags;
+  }
+
+  static List<String> forWorker(RunFolder run, double memoryShare) {
     double wantedMib = 0;
     for (Group group : run.scenario().groups()) {
       Typing typing = group.typing();
       double rate = 1 / (1 / typing.rate() + typing.pauseSeconds() / typing.burst());
       wantedMib += group.count() * (MIB_PER_CLIENT + rate * MIB_PER_ACTION_A_SECOND);
     }
-    long shareMib = LEAST_MIB + (long) wantedMib / run.inventory().workers().size();
-    long touchedMib = Math.min(shareMib, Math.min(MOST_TOUCHED_MIB, maxMib));
+
+    double kept = run.scenario().domains().standIns().isEmpty() ? 1 : FOCUSED_SHARE;
+    return flags((long) (kept * wantedMib) / run.inventory().workers().size(), memoryShare);
+  }
+
+  private static List<String> flags(long wantedMib, double memoryShare) {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long maxMib = Math.min(MOST_MIB, (long) (memoryShare * (memory >> 20)));
+    long touchedMib = Math.min(LEAST_MIB + wantedMib, Math.min(MOST_TOUCHED_MIB, maxMib));
     return List.of(
         "-XX:+UseZGC",
         "-Xms" + touchedMib + "m",

@@ -1,0 +1,44 @@
+package org.lattice.load.standin;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.lattice.load.Parallel;
+import org.lattice.network.NettyLoop;
+import org.lattice.network.config.ConfigException;
+import org.lattice.node.Node;
+import org.lattice.node.NodeConfig;
+import org.lattice.platform.local.DataFolder;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs many one-node domains, each the production node on a loop of its own. */
+public final class StandInMain {
+  /** The nodes' configuration files, and how long each of their commits takes. */
+  public record Job(List<Path> configs, double commitMs) {
+    public Path write(Path folder) throws IOException {
+      return Files.write(folder.resolve("job"), JsonMapper.shared().writeValueAsBytes(this));
+    }
+  }
+
+  private StandInMain() {}
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> NettyLoop.halt(cause));
+    Job job = JsonMapper.shared().readValue(Files.readAllBytes(Path.of(args[0])), Job.class);
+    DataFolder.loadLibrary();
+    long commitNanos = Math.round(job.commitMs() * 1e6);
+    var hardware =
+        new Node.Hardware(1, (storage, loop) -> TimedCommits.of(storage, loop, commitNanos));
+    Parallel.forEach(job.configs(), config -> start(config, hardware));
+    Thread.currentThread().join();
+  }
+
+  private static void start(Path config, Node.Hardware hardware) throws IOException {
+    try {
+      new Node(NodeConfig.read(config), hardware).start();
+    } catch (ConfigException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}
