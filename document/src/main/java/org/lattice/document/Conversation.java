@@ -24,7 +24,7 @@ public final class Conversation extends Document {
   private static final int ITEMS_STAMPED_PER_VERSION = 32;
 
   /** Where a history ends. */
-  record Head(int version, ByteString hash, long timeMillis) {}
+  record Head(int version, ByteString hash, long keyTimeMillis) {}
 
   private final String id;
   private Head head;
@@ -99,9 +99,9 @@ public final class Conversation extends Document {
     return head.hash;
   }
 
-  /** The time of the last entry. */
-  public long timeMillis() {
-    return head.timeMillis;
+  /** The last entry's {@link Entry#keyTimeMillis}. */
+  public long keyTimeMillis() {
+    return head.keyTimeMillis;
   }
 
   /** About how many bytes of heap this takes. It does not walk the messages. */
@@ -123,9 +123,15 @@ public final class Conversation extends Document {
    * the base hash, which takes history. After a refusal nothing has changed.
    */
   public Entry order(Delta delta, long timeMillis) throws Refusal {
-    long entryMillis = Math.max(timeMillis, head.timeMillis);
-    Draft draft = new Draft(this, delta, entryMillis);
-    Entry entry = Entry.of(delta, draft.rebased(), entryMillis);
+    long entryMillis = Math.max(timeMillis, head.keyTimeMillis);
+    return order(delta, entryMillis, entryMillis);
+  }
+
+  /** As {@link #order(Delta, long)}, but only the key time is kept from going back. */
+  public Entry order(Delta delta, long timeMillis, long keyTimeMillis) throws Refusal {
+    Draft draft = new Draft(this, delta, timeMillis);
+    Entry entry =
+        Entry.of(delta, draft.rebased(), timeMillis, Math.max(keyTimeMillis, head.keyTimeMillis));
     commit(draft, entry);
     return entry;
   }
@@ -133,7 +139,7 @@ public final class Conversation extends Document {
   /** As a follower: repeats {@link #order}, and refuses an entry that differs from the result. */
   public void replay(Entry entry) throws Refusal {
     Draft draft = new Draft(this, entry.delta(), entry.timeMillis());
-    if (entry.timeMillis() < head.timeMillis) {
+    if (entry.keyTimeMillis() < head.keyTimeMillis) {
       throw new Refusal(Refusal.BAD_ENTRY, "The entry's time is before the previous entry's.");
     }
     if (!Ops.equal(draft.rebased(), entry.ops())) {
@@ -144,7 +150,7 @@ public final class Conversation extends Document {
 
   private void commit(Draft draft, Entry entry) {
     draft.commit();
-    head = new Head(head.version + 1, entry.hashAfter(head.hash), entry.timeMillis());
+    head = new Head(head.version + 1, entry.hashAfter(head.hash), entry.keyTimeMillis());
     content = null;
     authorships = null;
   }

@@ -17,6 +17,7 @@ public final class Entry {
   private final Delta delta;
   private final List<Op> ops;
   private final long timeMillis;
+  private final long keyTimeMillis;
   private final byte[] array;
   private final ByteString bytes;
 
@@ -25,11 +26,13 @@ public final class Entry {
 
   private record Chained(ByteString before, ByteString after) {}
 
-  private Entry(Delta delta, List<Op> ops, long timeMillis, byte[] array) {
+  private Entry(Delta delta, List<Op> ops, long timeMillis, long keyTimeMillis, byte[] array) {
     Valid.integer("a time", timeMillis, 0);
+    Valid.integer("a key time", keyTimeMillis, 0);
     this.delta = delta;
     this.ops = ops;
     this.timeMillis = timeMillis;
+    this.keyTimeMillis = keyTimeMillis == 0 ? timeMillis : keyTimeMillis;
     this.array = array;
     this.bytes = UnsafeByteOperations.unsafeWrap(array);
   }
@@ -45,11 +48,13 @@ public final class Entry {
       in.leave(end);
       List<Op> rebased = in.ops(DocumentProto.Entry.REBASED_FIELD_NUMBER);
       long timeMillis = in.integer(DocumentProto.Entry.TIME_MS_FIELD_NUMBER);
+      long keyTimeMillis = in.integer(DocumentProto.Entry.KEY_TIME_MS_FIELD_NUMBER);
       in.leave(end);
-      if (Ops.equal(rebased, delta.ops())) {
+      if (Ops.equal(rebased, delta.ops()) || (keyTimeMillis != 0 && keyTimeMillis == timeMillis)) {
         throw CanonicalReader.notCanonical();
       }
-      return new Entry(delta, rebased.isEmpty() ? delta.ops() : rebased, timeMillis, in.array());
+      return new Entry(
+          delta, rebased.isEmpty() ? delta.ops() : rebased, timeMillis, keyTimeMillis, in.array());
     } catch (IllegalArgumentException e) {
       throw new MalformedException("entry", e);
     }
@@ -57,8 +62,17 @@ public final class Entry {
 
   /** Encodes an entry without checking its rebase. Hosts call {@link Conversation#order}. */
   public static Entry of(Delta delta, List<Op> rebased, long timeMillis) throws Refusal {
+    return of(delta, rebased, timeMillis, timeMillis);
+  }
+
+  /** A key time of 0 stands for {@code timeMillis}. */
+  static Entry of(Delta delta, List<Op> rebased, long timeMillis, long keyTimeMillis)
+      throws Refusal {
     DocumentProto.Entry.Builder out =
         DocumentProto.Entry.newBuilder().setDelta(delta.bytes()).setTimeMs(timeMillis);
+    if (keyTimeMillis != timeMillis) {
+      out.setKeyTimeMs(keyTimeMillis);
+    }
     if (!Ops.equal(rebased, delta.ops())) {
       for (Op op : rebased) {
         out.addRebased(Ops.encode(op));
@@ -66,7 +80,7 @@ public final class Entry {
     }
     DocumentProto.Entry entry = out.build();
     checkSize(entry.getSerializedSize());
-    return new Entry(delta, List.copyOf(rebased), timeMillis, entry.toByteArray());
+    return new Entry(delta, List.copyOf(rebased), timeMillis, keyTimeMillis, entry.toByteArray());
   }
 
   /**
@@ -101,8 +115,14 @@ public final class Entry {
     return ops;
   }
 
+  /** The host's clock, as shown. It goes back when a wrong clock is corrected. */
   public long timeMillis() {
     return timeMillis;
+  }
+
+  /** The time at which the keys that signed it are judged. It never goes back. */
+  public long keyTimeMillis() {
+    return keyTimeMillis;
   }
 
   public ByteString bytes() {
@@ -146,7 +166,11 @@ public final class Entry {
   }
 
   private int opsEnd() {
-    return array.length - timeBytes();
+    int keyTimeBytes =
+        keyTimeMillis == timeMillis
+            ? 0
+            : 1 + CodedOutputStream.computeUInt64SizeNoTag(keyTimeMillis);
+    return array.length - timeBytes() - keyTimeBytes;
   }
 
   private int timeBytes() {

@@ -37,7 +37,7 @@ final class SavedForm {
           out.writeStringNoTag(conversation.id());
           out.writeUInt64NoTag(conversation.version());
           out.writeBytesNoTag(conversation.hash());
-          out.writeUInt64NoTag(conversation.timeMillis());
+          out.writeUInt64NoTag(conversation.keyTimeMillis());
           new AttributeTable().write(out, conversation.attributes);
           writeParticipants(out, conversation.participants());
           writeWriters(out, conversation.writers.all());

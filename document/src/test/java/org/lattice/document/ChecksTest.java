@@ -33,7 +33,7 @@ final class ChecksTest {
         .isThrownBy(() -> host.order(delta))
         .returns(code, Refusal::code);
     assertThat(host.conversation.save()).isEqualTo(before);
-    assertReplayRefused(code, Entry.of(delta, delta.ops(), host.follower.timeMillis()));
+    assertReplayRefused(code, Entry.of(delta, delta.ops(), host.follower.keyTimeMillis()));
   }
 
   private void assertReplayRefused(String code, Entry entry) {
@@ -201,7 +201,7 @@ final class ChecksTest {
   @Test
   void aFollowerRefusesAnEntryThatTheHostMovedOrBackdated() throws Exception {
     Delta delta = host.delta(BOB, edit(insert(0, "not ")), edit(insert(0, "do ")));
-    long now = host.conversation.timeMillis();
+    long now = host.conversation.keyTimeMillis();
     List<Op> moved = List.of(edit(insert(5, "not ")), edit(insert(0, "do ")));
     assertReplayRefused(Refusal.BAD_ENTRY, Entry.of(delta, moved, now));
     assertReplayRefused(Refusal.BAD_ENTRY, Entry.of(delta, delta.ops(), now - 1));
@@ -209,7 +209,7 @@ final class ChecksTest {
 
   @Test
   void entryTimesNeverGoBack() throws Exception {
-    long before = host.conversation.timeMillis();
+    long before = host.conversation.keyTimeMillis();
     Entry entry = host.conversation.order(host.delta(BOB, edit(insert(0, "x"))), before - 500);
     assertThat(entry.timeMillis()).isEqualTo(before);
   }

@@ -123,7 +123,7 @@ final class EncodingTest {
         try {
           Entry mutant = Entry.parse(bytes);
           assertThat(mutant.bytes()).isEqualTo(bytes);
-          follower.order(mutant.delta(), mutant.timeMillis());
+          follower.order(mutant.delta(), mutant.timeMillis(), mutant.keyTimeMillis());
           assertThat(LocalConversation.load(BOB, follower.content()).content())
               .isEqualTo(follower.content());
           follower = Conversation.load(before);
@@ -204,7 +204,7 @@ final class EncodingTest {
         .returns(original.id(), Conversation::id)
         .returns(original.version(), Conversation::version)
         .returns(original.hash(), Conversation::hash)
-        .returns(original.timeMillis(), Conversation::timeMillis)
+        .returns(original.keyTimeMillis(), Conversation::keyTimeMillis)
         .returns(original.domains(), Conversation::domains)
         .returns(original.content(), Conversation::content)
         .returns(original.authorships(), Conversation::authorships)

@@ -124,7 +124,7 @@ final class MergeTest {
 
     assertEveryoneSees("");
     assertThat(bob.local.message(20))
-        .isEqualTo(new MessageInfo(20, ROOT, BOB, host.conversation.timeMillis(), false));
+        .isEqualTo(new MessageInfo(20, ROOT, BOB, host.conversation.keyTimeMillis(), false));
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class Live {
             sessions,
             burden -> leadership.tellSiblings(Note.newBuilder().setBurden(burden)));
     rewinds = new Rewinds(this, scope);
+    scope.execute(ledger.keyClock()::keepSaving);
     leadership.listen(views);
     if (parts.spareCore() != null) {
       ledger.listen(new Lookahead(ledger, parts.spareCore()));

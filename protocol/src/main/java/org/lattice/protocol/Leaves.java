@@ -41,6 +41,11 @@ public final class Leaves {
         refusal.getReason());
   }
 
+  /** A host: in our conversations, this root speaks for this domain. */
+  static ByteString root(String domain, ByteString der) {
+    return leaf("root", domain, der);
+  }
+
   /** Fields are text, numbers and hashes. */
   private static ByteString leaf(Object... fields) {
     MessageDigest digest = Hashes.sha256();

@@ -12,6 +12,7 @@ import org.lattice.document.Names;
 import org.lattice.document.WriterId;
 import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
+import org.lattice.trust.UntrustedException;
 import org.lattice.trust.Verifier;
 import org.lattice.trust.proto.TrustProto.Proof;
 
@@ -32,16 +33,34 @@ public final class Signatures {
   public record Claim(String domain, Proof proof, Version version, boolean head) {
     /** When it was made, if the host is to be believed. Keys in stored history are judged then. */
     public long writtenMillis(long nowMillis) {
-      return Math.min(nowMillis, version.entry().timeMillis());
+      return Math.min(nowMillis, version.entry().keyTimeMillis());
     }
 
     /** Checks that the key is the right domain's, and had not ended by that time. */
     public void checkKey(Signer signer, Trust trust, long atMillis) throws BadHistoryException {
+      check(signer, trust.vouches(signer, atMillis - GRACE_MILLIS));
+    }
+
+    /** The same for an author's key, under the root that the conversation's host vouches for. */
+    public void checkKey(VouchedKey key, Trust trust, long atMillis) throws BadHistoryException {
+      String subject =
+          "version " + version.number() + " is signed with a key that is not trusted: ";
+      if (head || !key.holdsAt(trust, atMillis - GRACE_MILLIS)) {
+        throw new BadHistoryException(subject + "no valid key of the host vouches for " + domain);
+      }
+      try {
+        check(key.signer(), key.validity(trust).lastsUntil(atMillis - GRACE_MILLIS));
+      } catch (UntrustedException e) {
+        throw new BadHistoryException(subject + e.getMessage());
+      }
+    }
+
+    private void check(Signer signer, boolean valid) throws BadHistoryException {
       if (!signer.domain().equals(domain)) {
         throw new BadHistoryException(
             "version " + version.number() + " is signed by " + signer.domain() + ", not " + domain);
       }
-      if (!trust.vouches(signer, atMillis - GRACE_MILLIS)) {
+      if (!valid) {
         throw new BadHistoryException(
             "version " + version.number() + " is signed with an expired or revoked " + signer);
       }

@@ -2,10 +2,10 @@ package org.lattice.trust;
 
 import com.google.protobuf.ByteString;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.lattice.platform.LruMap;
 import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Validity;
@@ -28,13 +28,18 @@ public final class RootTrust implements Trust {
   }
 
   @Override
-  public Set<String> domains() {
-    return roots.byDomain().keySet();
+  public Roots roots() {
+    return roots;
   }
 
   @Override
   public Signer admit(ByteString info) throws UntrustedException {
     return judge(info).signer();
+  }
+
+  @Override
+  public X509Certificate rootOf(Signer signer) throws UntrustedException {
+    return judge(signer.info()).validity().root();
   }
 
   @Override

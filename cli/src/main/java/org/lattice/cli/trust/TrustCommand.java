@@ -108,9 +108,16 @@ public final class TrustCommand {
     @Parameters(paramLabel = "FILE", description = "Their revoked.pem.")
     private Path file = Path.of("");
 
+    @Option(
+        names = "--root",
+        paramLabel = "FILE",
+        description = "Their root.pem, if it is not trusted here and hosts vouch for it.")
+    private @Nullable Path root;
+
     @Override
     void run(KeysFolder folder) throws KeysException {
-      List<RevocationList> taken = new TrustEditor(folder).importRevocations(file);
+      List<X509Certificate> others = root == null ? List.of() : List.of(TrustEditor.readRoot(root));
+      List<RevocationList> taken = new TrustEditor(folder).importRevocations(file, others);
       if (taken.isEmpty()) {
         say("Nothing in " + file + " is new.");
         return;

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Names;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.trust.RootTrust;
@@ -76,16 +78,15 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private Roots roots() throws KeysException {
     var byDomain = ImmutableSetMultimap.<String, X509Certificate>builder();
-    Map<Roots.Issued, Long> revoked = Map.of();
-    if (keys != null || rootFiles.isEmpty()) {
-      Roots folder = new KeysFolder(keys == null ? Path.of("keys") : keys).roots();
-      byDomain.putAll(folder.byDomain());
-      revoked = folder.revokedMillis();
-    }
+    Roots folder =
+        keys != null || rootFiles.isEmpty()
+            ? new KeysFolder(keys == null ? Path.of("keys") : keys).roots()
+            : new Roots(ImmutableSetMultimap.of(), Map.of());
+    byDomain.putAll(folder.byDomain());
     for (var root : rootFiles.entrySet()) {
       byDomain.put(root.getKey(), TrustEditor.readRoot(root.getValue(), root.getKey()));
     }
-    return new Roots(byDomain.build(), revoked);
+    return new Roots(byDomain.build(), folder.revokedMillis(), folder.removed(), folder.lists());
   }
 
   private ByteString parseHash(String hex) {
@@ -97,15 +98,20 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private void report(ExportAudit audit) {
     Conversation document = audit.document();
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "%s is intact.%nVersion       %d%nHistory hash  %s%nContent hash  %s%nSigned by     %s%n",
-            document.id(),
-            document.version(),
-            HexFormat.of().formatHex(document.hash().toByteArray()),
-            HexFormat.of().formatHex(document.contentHash().toByteArray()),
-            String.join(", ", audit.domains()))
-        .flush();
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "%s is intact.%nVersion       %d%nHistory hash  %s%nContent hash  %s%nSigned by     %s%n",
+        document.id(),
+        document.version(),
+        HexFormat.of().formatHex(document.hash().toByteArray()),
+        HexFormat.of().formatHex(document.contentHash().toByteArray()),
+        String.join(", ", audit.domains()));
+    String host = Names.hostOf(document.id());
+    audit
+        .vouchedRoots()
+        .forEach(
+            (domain, fingerprint) ->
+                out.printf("Vouched for   %s, by %s: root %s%n", domain, host, fingerprint));
+    out.flush();
   }
 }

@@ -26,6 +26,7 @@ import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.replication.ReplicatedLog;
 import org.lattice.trust.Signer;
+import org.lattice.trust.proto.TrustProto.Vouching;
 
 /**
  * Reads a domain's state, as of its latest commit. Nothing here checks who may see what. A
@@ -64,9 +65,13 @@ public final class Inspector {
 
   public record Head(String conversation, long version, ByteString hash) {}
 
-  /** Signed segments up to {@code end}, and the signer info that they name. */
+  /** Signed segments up to {@code end}, the signer info that they name, and who vouched for it. */
   public record Export(
-      List<ByteString> signers, List<ByteString> segments, long end, boolean more) {}
+      List<ByteString> signers,
+      List<Vouching> vouchings,
+      List<ByteString> segments,
+      long end,
+      boolean more) {}
 
   public Inspector(Domain domain) {
     this.domain = domain;
@@ -177,6 +182,7 @@ public final class Inspector {
   /** The next page of the history with its signatures. The first segment may start earlier. */
   public CompletableFuture<Export> export(String conversation, long after) {
     Map<ByteString, ByteString> signers = new LinkedHashMap<>();
+    Map<ByteString, Vouching> vouchings = new LinkedHashMap<>();
     List<ByteString> segments = new ArrayList<>();
     return walk(
             conversation,
@@ -186,14 +192,20 @@ public final class Inspector {
               segments.add(block.bytes());
               for (ByteString id : block.signers()) {
                 Signer signer = ledger.signers().find(id);
-                if (signer != null) {
-                  signers.put(id, signer.info());
+                if (signer != null && signers.put(id, signer.info()) == null) {
+                  vouchings.computeIfAbsent(id, _ -> ledger.vouchings().reliedOn(book, signer));
                 }
               }
               return block;
             })
         .thenApply(
-            end -> new Export(List.copyOf(signers.values()), segments, end.version(), end.more()));
+            end ->
+                new Export(
+                    List.copyOf(signers.values()),
+                    List.copyOf(vouchings.values()),
+                    segments,
+                    end.version(),
+                    end.more()));
   }
 
   /** Reads the checked document. The reader must not keep or change it. */

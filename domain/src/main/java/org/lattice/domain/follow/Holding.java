@@ -1,7 +1,5 @@
 package org.lattice.domain.follow;
 
-import static org.lattice.domain.schedule.Nanos.SECOND;
-
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,8 +9,6 @@ import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.platform.LruMap;
 import org.lattice.protocol.Segment;
-import org.lattice.trust.Signer;
-import org.lattice.trust.UntrustedException;
 
 /**
  * What all fetchers share about history that has arrived and must wait: a bound on its memory,
@@ -28,37 +24,17 @@ public final class Holding implements Rounds.Source {
   private static final long ASSURED_BYTES = 128 << 10;
 
   private static final int MOST_REMEMBERED = 4096;
-  private static final long DISTRUST_NANOS = 10 * SECOND;
 
   private final Office office;
   private final LinkedHashMap<Lack, Runnable> awaitingRound = new LinkedHashMap<>();
   private final Map<ByteString, Long> askedNanos = new LruMap<>(MOST_REMEMBERED);
-  private final Map<ByteString, Distrust> distrusted = new LruMap<>(MOST_REMEMBERED);
   private final Map<String, Integer> cuts = new LruMap<>(MOST_REMEMBERED);
   private final Map<String, Long> bytesByPeer = new HashMap<>();
   private long bytes;
 
-  private record Distrust(String reason, long nanos) {}
-
   public Holding(Office office) {
     this.office = office;
     office.rounds().register(this);
-  }
-
-  /** Takes signer info that was asked for. */
-  public void admit(ByteString info) {
-    try {
-      office.admissions().admit(info);
-    } catch (UntrustedException e) {
-      try {
-        Signer signer = Signer.parse(info);
-        String reason =
-            "a key of " + signer.domain() + " that is not trusted here: " + e.getMessage();
-        distrusted.put(signer.id(), new Distrust(reason, office.loop().nanos()));
-      } catch (UntrustedException unreadable) {
-        // It has no id, so nothing is waiting for it.
-      }
-    }
   }
 
   @Override
@@ -111,10 +87,8 @@ public final class Holding implements Rounds.Source {
   }
 
   /** Why the signer was turned down just now, if it was. The operator may trust it later. */
-  @Nullable String untrusted(ByteString signer) {
-    Distrust distrust = distrusted.get(signer);
-    boolean recent = distrust != null && office.loop().nanos() - distrust.nanos() < DISTRUST_NANOS;
-    return distrust != null && recent ? distrust.reason() : null;
+  @Nullable String untrusted(String peer, ByteString signer) {
+    return office.admissions().turnedDown(peer, signer);
   }
 
   /**

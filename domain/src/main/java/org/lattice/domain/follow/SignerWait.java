@@ -44,7 +44,7 @@ final class SignerWait {
     lack.signersAskedNanos = since;
     for (Signatures.Claim claim : claims) {
       ByteString id = claim.proof().getSigner();
-      String fault = holding.untrusted(id);
+      String fault = holding.untrusted(link.peer(), id);
       if (fault == null && now - since > PATIENCE_NANOS) {
         fault = "a key that " + link.peer() + " does not supply";
       }

@@ -192,7 +192,7 @@ public final class Reception implements Ledger.Listener {
       link.out().addSignerRequests(submission.getSigner());
       return List.of();
     }
-    if (!office.admissions().vouches(signer, office.loop().wallMillis())) {
+    if (!office.admissions().takesDeltas(signer, submission)) {
       return reject(link, "signed deltas with an expired or revoked key");
     }
     if (submission.getSiblings().size() > MOST_STEM_BYTES) {

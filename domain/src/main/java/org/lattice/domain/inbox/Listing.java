@@ -107,7 +107,7 @@ final class Listing {
     }
     if (search.matches()) {
       long read = Inbox.readVersion(ledger.store(), address, book.id());
-      found.add(Summary.of(document, address, read, search.snippet()));
+      found.add(Summary.of(document, book.timeMillis(), address, read, search.snippet()));
     } else {
       search.leaveFilter(ledger.store(), document);
     }

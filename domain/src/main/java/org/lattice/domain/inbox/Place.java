@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Limits;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -14,15 +15,16 @@ import org.lattice.domain.proto.LedgerProto.BookRow;
 /**
  * Where a conversation stands in an inbox. The most recently changed comes first.
  *
+ * @param rank by the order of this domain's log, so that no clock has a say
  * @param stamp the start of its history hash
  */
-record Place(long updatedMillis, String conversation, long stamp) implements Comparable<Place> {
+record Place(long rank, String conversation, long stamp) implements Comparable<Place> {
   static final Place TOP = new Place(Long.MAX_VALUE, "", 0);
 
   /** Null if the account seems not to take part. Only the checked document can say that it does. */
   static @Nullable Place of(Book book, String address) {
     return book.locals().contains(address)
-        ? new Place(book.timeMillis(), book.id(), stamp(book.hash()))
+        ? new Place(rank(book.grownIndex(), book.timeMillis()), book.id(), stamp(book.hash()))
         : null;
   }
 
@@ -35,8 +37,13 @@ record Place(long updatedMillis, String conversation, long stamp) implements Com
     byte[] stored = ledger.store().get(Keys.BOOK.of(conversation));
     BookRow row = Stored.parse(BookRow.parser(), stored == null ? Keys.NOTHING : stored);
     return row.getLocalsList().contains(address)
-        ? new Place(row.getTimeMs(), conversation, stamp(row.getHash()))
+        ? new Place(rank(row.getGrownIndex(), row.getTimeMs()), conversation, stamp(row.getHash()))
         : null;
+  }
+
+  /** Rows of earlier releases have only a time, and stand below all that changed since. */
+  private static long rank(long grownIndex, long timeMillis) {
+    return grownIndex == 0 ? timeMillis : Limits.MAX_INTEGER + grownIndex;
   }
 
   static long stamp(ByteString hash) {
@@ -48,18 +55,18 @@ record Place(long updatedMillis, String conversation, long stamp) implements Com
       return TOP;
     }
     int colon = cursor.indexOf(':');
-    Long millis = colon < 0 ? null : Longs.tryParse(cursor.substring(0, colon));
-    checkArgument(millis != null, "after must be the next of an earlier page");
-    return new Place(millis, cursor.substring(colon + 1), 0);
+    Long rank = colon < 0 ? null : Longs.tryParse(cursor.substring(0, colon));
+    checkArgument(rank != null, "after must be the next of an earlier page");
+    return new Place(rank, cursor.substring(colon + 1), 0);
   }
 
   String cursor() {
-    return updatedMillis + ":" + conversation;
+    return rank + ":" + conversation;
   }
 
   @Override
   public int compareTo(Place other) {
-    int byTime = Long.compare(other.updatedMillis, updatedMillis);
-    return byTime != 0 ? byTime : conversation.compareTo(other.conversation);
+    int byRank = Long.compare(other.rank, rank);
+    return byRank != 0 ? byRank : conversation.compareTo(other.conversation);
   }
 }

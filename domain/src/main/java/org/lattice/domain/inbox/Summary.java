@@ -30,7 +30,11 @@ public record Summary(
 
   /** Without a {@code match}, the snippet is the start of the message that was typed in last. */
   static Summary of(
-      Conversation document, String address, long readVersion, @Nullable String match) {
+      Conversation document,
+      long updatedMillis,
+      String address,
+      long readVersion,
+      @Nullable String match) {
     Activity activity = Activity.of(document, address, readVersion);
     String snippet = match;
     if (snippet == null) {
@@ -44,7 +48,7 @@ public record Summary(
         document.version(),
         readVersion,
         activity.unread(),
-        document.timeMillis(),
+        updatedMillis,
         ImmutableMap.copyOf(Iterables.limit(document.participants().entrySet(), MOST_PARTICIPANTS)),
         document.participants().size(),
         document.attributes().get("parent"));

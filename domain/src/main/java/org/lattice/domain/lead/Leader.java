@@ -18,6 +18,7 @@ import org.lattice.domain.follow.Courier;
 import org.lattice.domain.follow.Fetcher;
 import org.lattice.domain.follow.Holding;
 import org.lattice.domain.follow.Recovery;
+import org.lattice.domain.follow.RootConflicts;
 import org.lattice.domain.follow.Tracker;
 import org.lattice.domain.host.ListAnswer;
 import org.lattice.domain.host.PullAnswer;
@@ -57,7 +58,6 @@ import org.lattice.trust.Signer;
  */
 public final class Leader implements Ledger.Listener, Links.Handler {
   private static final double CHORE_SHARE = 0.5;
-  private static final int MOST_SIGNERS_PER_PACKET = 64;
   private static final int MOST_TARGETS = 256;
 
   private static final long SWEEP_NANOS = 60 * SECOND;
@@ -90,7 +90,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     this.ledger = ledger;
     this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
     Rounds rounds = new Rounds(scope, parts.log(), settings.roundNanos());
-    Admissions admissions = new Admissions(ledger.signers(), parts.keyring(), rounds);
+    Admissions admissions = new Admissions(scope, ledger, parts.keyring(), rounds);
     Chores chores = new Chores(scope, CHORE_SHARE);
     Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
     // An operator's override may lose history as a restore does, and followers must hear of it.
@@ -114,6 +114,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     ledger.signers().inMemory().forEach(links::learn);
     relay.claim(term, links);
     lease.keepRenewing(term);
+    new RootConflicts(office).start();
     ledger.peers().forEach(this::host);
     for (Book book : ledger.booksWithOutbox()) {
       book.outbox().writers().forEach(writer -> held(book, writer));
@@ -181,9 +182,13 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   @Override
   public void receive(Link link, Packet packet) {
     Host host = host(link.peer());
-    int infos = Math.min(packet.getSignerInfosCount(), MOST_SIGNERS_PER_PACKET);
+    ledger.keyClock().compare(packet, link::out);
+    int infos =
+        Math.min(
+            Math.max(packet.getSignerInfosCount(), packet.getVouchingsCount()),
+            Admissions.MOST_PER_PACKET);
     if (infos > 0 && link.grants(infos)) {
-      packet.getSignerInfosList().subList(0, infos).forEach(holding::admit);
+      office.admissions().receive(link.peer(), packet);
       host.fetcher().signersArrived();
     }
     // As host.
@@ -331,11 +336,8 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   }
 
   private void sendSigners(Link link, List<ByteString> ids) {
-    for (ByteString id : ids.subList(0, Math.min(ids.size(), MOST_SIGNERS_PER_PACKET))) {
-      Signer signer = ledger.signers().find(id);
-      if (signer != null && link.grants(1)) {
-        link.out().addSignerInfos(signer.info());
-      }
+    if (link.grants(Math.min(ids.size(), Admissions.MOST_PER_PACKET))) {
+      office.admissions().answer(ids, link.out());
     }
   }
 

@@ -71,6 +71,7 @@ final class Application {
       case REFUSAL -> refusedByHost(command.getRefusal());
       case STOP -> stop(command.getStop());
       case RESUME -> resume(command.getResume());
+      case ROOTS_AGREE -> rootsAgree();
       case CHECKED -> checked(command.getChecked());
       case ROWS, KIND_NOT_SET -> throw new IllegalStateException("unknown command at " + index);
     }
@@ -112,7 +113,10 @@ final class Application {
     Entry entry;
     try {
       checkBase(document, delta);
-      entry = document.order(delta, order.getTimeMs());
+      entry =
+          order.getKeyTimeMs() == 0
+              ? document.order(delta, order.getTimeMs())
+              : document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
     } catch (Refusal refusal) {
       refuse(delta, refusal, order.getTimeMs());
       return;
@@ -254,6 +258,7 @@ final class Application {
   private void extend(Segment segment) {
     touch();
     ledger.library().append(book, segment);
+    book.grownIndex = index;
     if (book.hosted()) {
       book.changedIndex = index;
     }
@@ -328,7 +333,13 @@ final class Application {
   }
 
   private void resume(boolean evenForked) {
-    if (book.stop != null && (evenForked || !book.forked())) {
+    if (book.stop != null && !book.stop.getRootConflict() && (evenForked || !book.forked())) {
+      setStop(null);
+    }
+  }
+
+  private void rootsAgree() {
+    if (book.stop != null && book.stop.getRootConflict()) {
       setStop(null);
     }
   }

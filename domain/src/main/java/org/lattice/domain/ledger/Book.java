@@ -32,6 +32,7 @@ public final class Book {
   ByteString hash;
   long timeMillis;
   long changedIndex;
+  long grownIndex;
   long checked;
   Members members = Members.NONE;
   ImmutableSortedSet<String> locals = ImmutableSortedSet.of();
@@ -69,6 +70,9 @@ public final class Book {
    * Segments that this node decoded and proposed, kept so that showing them need not decode again.
    */
   final List<Segment> proposed = new ArrayList<>(0);
+
+  /** The domains whose keys it took on the host's word. Null until they are looked up. */
+  @Nullable List<String> vouched;
 
   int pins;
   long countedWeight;
@@ -109,6 +113,11 @@ public final class Book {
     return timeMillis;
   }
 
+  /** The index of the log entry that last added to it, or 0 if an earlier release did. */
+  public long grownIndex() {
+    return grownIndex;
+  }
+
   /** The log index of a hosted conversation's last entry. */
   public long changedIndex() {
     return changedIndex;
@@ -137,8 +146,9 @@ public final class Book {
     return stop;
   }
 
+  /** Whether the host signed two histories, or vouched for a root that conflicts with ours. */
   public boolean forked() {
-    return stop != null && stop.hasFork();
+    return stop != null && (stop.hasFork() || stop.getRootConflict());
   }
 
   /** How many versions this node must check before it can show the head. */
@@ -177,6 +187,7 @@ public final class Book {
     hash = row.getHash();
     timeMillis = row.getTimeMs();
     changedIndex = row.getChangedIndex();
+    grownIndex = row.getGrownIndex();
     checked = row.getChecked();
     members = parsedMembers;
     locals = ImmutableSortedSet.copyOf(row.getLocalsList());
@@ -197,6 +208,7 @@ public final class Book {
             .setTimeMs(timeMillis)
             .setAppliedIndex(storedIndex)
             .setChangedIndex(changedIndex)
+            .setGrownIndex(grownIndex)
             .setChecked(checked)
             .setDocumentVersion(storedDocumentVersion)
             .setMembers(members.bytes())

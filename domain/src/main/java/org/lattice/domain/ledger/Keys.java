@@ -53,6 +53,12 @@ public enum Keys {
   SIGNER('s'),
   /** Name, SHA-256 of the token: TokenRow. */
   TOKEN('t'),
+  /** Host, signer id: the host's Vouching for that key's root. */
+  VOUCHING('v'),
+  /** Conversation, domain, id of a signer of that domain whose Vouching it relies on: nothing. */
+  VOUCHED('w'),
+  /** No parts: this node's {@link KeyClock}, in milliseconds. */
+  KEY_CLOCK('z'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

@@ -29,7 +29,9 @@ import org.lattice.trust.Trust;
 public final class Ledger {
   private final String domain;
   private final Store store;
+  private final KeyClock keyClock;
   private final Signers signers;
+  private final Vouchings vouchings;
   private final Histories histories;
   private final Library library;
   private final Documents documents;
@@ -82,7 +84,9 @@ public final class Ledger {
     this.domain = settings.domain();
     this.store = store;
     this.trust = keyring;
-    this.signers = new Signers(store, keyring);
+    this.keyClock = new KeyClock(loop, store, keyring);
+    this.signers = new Signers(store, keyring, keyClock::steadyMillis);
+    this.vouchings = new Vouchings(store, keyring);
     this.histories = new Histories(store, signers);
     this.library = new Library(settings, loop, aside, store, histories, settled);
     this.documents = new Documents(store, library, histories, signers.signatures());
@@ -231,6 +235,14 @@ public final class Ledger {
     return signers;
   }
 
+  public Vouchings vouchings() {
+    return vouchings;
+  }
+
+  public KeyClock keyClock() {
+    return keyClock;
+  }
+
   void announce(Consumer<Listener> event) {
     events.add(event);
   }
@@ -244,6 +256,10 @@ public final class Ledger {
   private void write(List<Row> rows) {
     Store.Batch batch = new Store.Batch();
     for (Row row : rows) {
+      String reliant = Vouchings.reliant(row);
+      if (reliant != null) {
+        library.get(reliant).vouched = null;
+      }
       if (row.hasValue()) {
         batch.put(row.getKey().toByteArray(), row.getValue().toByteArray());
       } else {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
@@ -26,12 +27,14 @@ public final class Signers {
 
   private final Store store;
   private final Keyring keyring;
+  private final LongSupplier steadyMillis;
   private final Map<ByteString, Signer> known =
       Collections.synchronizedMap(new LruMap<>(MOST_IN_MEMORY));
   final Verifier verifier = new Verifier();
   private final Signatures signatures;
 
-  public Signers(Store store, Keyring keyring) {
+  public Signers(Store store, Keyring keyring, LongSupplier steadyMillis) {
+    this.steadyMillis = steadyMillis;
     this.store = store;
     this.keyring = keyring;
     this.signatures = new Signatures(this::find, verifier);
@@ -84,9 +87,23 @@ public final class Signers {
 
   /** One signature, and a stem for each tree. */
   List<Proof> signTogether(List<MerkleTree> trees) {
-    OwnKey key = keyring.currentKey();
+    OwnKey key = key();
     keep(key.signer());
     return key.signTogether(trees);
+  }
+
+  /** A wall clock that went back would choose a key that has ended, and spoil what it signed. */
+  private OwnKey key() {
+    OwnKey current = keyring.currentKey();
+    long now = steadyMillis.getAsLong();
+    if (keyring.vouches(current.signer(), now)) {
+      return current;
+    }
+    return keyring.keys().stream()
+        .filter(key -> keyring.vouches(key.signer(), now))
+        .filter(key -> Signer.OLDEST_FIRST.compare(key.signer(), current.signer()) > 0)
+        .findFirst()
+        .orElse(current);
   }
 
   /** The stem of a tree with a signature of its own. */

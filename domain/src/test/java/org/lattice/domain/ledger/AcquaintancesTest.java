@@ -3,10 +3,10 @@ package org.lattice.domain.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
@@ -14,6 +14,7 @@ import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
+import org.lattice.trust.pki.Roots;
 import org.lattice.trust.testing.TestFederation;
 
 class AcquaintancesTest {
@@ -24,14 +25,19 @@ class AcquaintancesTest {
 
   private final class WatchedTrust implements Trust {
     @Override
-    public Set<String> domains() {
-      return keyring.domains();
+    public Roots roots() {
+      return keyring.roots();
     }
 
     @Override
     public Signer admit(ByteString info) throws UntrustedException {
       admitted.add(keyring.admit(info));
       return admitted.getLast();
+    }
+
+    @Override
+    public X509Certificate rootOf(Signer signer) throws UntrustedException {
+      return keyring.rootOf(signer);
     }
 
     @Override
@@ -45,7 +51,7 @@ class AcquaintancesTest {
     Signer stored = federation.keyring("b.test").own();
     Signer logged = federation.keyring("c.test").own();
     MemoryStore store = MemoryStore.opened();
-    new Signers(store, keyring).keep(stored);
+    new Signers(store, keyring, () -> 0).keep(stored);
     var acquaintances = new Acquaintances(scheduler.newProcess("node"), store, new WatchedTrust());
 
     for (Signer signer : List.of(federation.untrusted("d.test").own(), logged)) {

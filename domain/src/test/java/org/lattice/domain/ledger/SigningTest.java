@@ -21,7 +21,7 @@ class SigningTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final Loop loop = scheduler.newProcess("node");
   private final Signers signers =
-      new Signers(MemoryStore.opened(), new TestFederation(1).keyring("a.test"));
+      new Signers(MemoryStore.opened(), new TestFederation(1).keyring("a.test"), () -> 0);
   private final Signing signing = new Signing(loop, signers, () -> 8 * MILLI);
 
   private final class Statement implements Signing.Batch {

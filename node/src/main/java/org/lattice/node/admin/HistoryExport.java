@@ -46,7 +46,12 @@ public final class HistoryExport {
   private void write(Inspector.Export export) {
     out.write(
         ExportPages.encode(
-            conversation, export.signers(), export.segments(), export.end(), !export.more()));
+            conversation,
+            export.signers(),
+            export.vouchings(),
+            export.segments(),
+            export.end(),
+            !export.more()));
     if (export.more()) {
       out.whenWritable(() -> continueAfter(export.end()));
     } else {

@@ -1,5 +1,7 @@
 package org.lattice.protocol.export;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -18,10 +20,13 @@ import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Replay;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
+import org.lattice.protocol.VouchedKey;
 import org.lattice.protocol.proto.ExportProto.Page;
 import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
+import org.lattice.trust.Verifier;
+import org.lattice.trust.proto.TrustProto.Vouching;
 
 /**
  * Runs a follower's checks on an exported history. It keeps the document and a hash for each
@@ -35,6 +40,9 @@ public final class ExportAudit {
   private final Map<ByteString, Signer> signers = new HashMap<>();
   private final Signatures signatures = new Signatures(signers::get);
   private final SortedSet<String> domains = new TreeSet<>();
+  private final Map<ByteString, VouchedKey> vouched = new HashMap<>();
+  private final SetMultimap<String, String> vouchedRoots = TreeMultimap.create();
+  private final Verifier verifier = new Verifier();
 
   /** A follower that dropped bad history keeps the good part of its block without a signed head. */
   private final List<Segment> unsigned = new ArrayList<>();
@@ -82,6 +90,11 @@ public final class ExportAudit {
     return domains;
   }
 
+  /** The fingerprints of the roots that were taken on the host's word, by domain. */
+  public SetMultimap<String, String> vouchedRoots() {
+    return vouchedRoots;
+  }
+
   private void checkFile(Page first, InputStream in) throws IOException, BadHistoryException {
     Page page = first;
     checkPage(page);
@@ -101,21 +114,26 @@ public final class ExportAudit {
   }
 
   private void checkPage(Page page) throws BadHistoryException {
-    if (page.getFormat() != ExportPages.FORMAT) {
+    int format =
+        page.getVouchingsCount() == 0 ? ExportPages.FORMAT : ExportPages.FORMAT_WITH_VOUCHINGS;
+    if (page.getFormat() != format) {
       throw new BadHistoryException(
-          "the file has format %d, and this release reads %d"
-              .formatted(page.getFormat(), ExportPages.FORMAT));
+          "the file has format %d, and this release reads %d".formatted(page.getFormat(), format));
     }
     if (!page.getConversation().equals(document.id()) || !page.getUnknownFields().isEmpty()) {
       throw new BadHistoryException("a page is damaged, or of another conversation");
     }
-    for (ByteString info : page.getSignersList()) {
-      try {
+    try {
+      for (ByteString info : page.getSignersList()) {
         Signer signer = Signer.parse(info);
         signers.put(signer.id(), signer);
-      } catch (UntrustedException e) {
-        throw new BadHistoryException(String.valueOf(e.getMessage()));
       }
+      for (Vouching vouching : page.getVouchingsList()) {
+        VouchedKey key = VouchedKey.parse(vouching, Names.hostOf(document.id()), verifier);
+        vouched.put(key.signer().id(), key);
+      }
+    } catch (UntrustedException e) {
+      throw new BadHistoryException(String.valueOf(e.getMessage()));
     }
     for (ByteString segment : page.getSegmentsList()) {
       add(Segment.parse(segment));
@@ -161,6 +179,12 @@ public final class ExportAudit {
     Signer signer = signers.get(claim.proof().getSigner());
     if (signer == null) {
       throw new BadHistoryException(subject + "the file lacks");
+    }
+    VouchedKey key = vouched.get(signer.id());
+    if (key != null && !trust.domains().contains(claim.domain())) {
+      claim.checkKey(key, trust, claim.writtenMillis(nowMillis));
+      vouchedRoots.put(claim.domain(), key.rootFingerprint());
+      return;
     }
     try {
       trust.admit(signer.info());

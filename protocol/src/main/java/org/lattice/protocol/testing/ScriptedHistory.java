@@ -183,6 +183,7 @@ public final class ScriptedHistory {
     return ExportPages.encode(
         id,
         signerInfos(),
+        List.of(),
         segments.stream().map(Segment::bytes).toList(),
         segments.getLast().end(),
         last);

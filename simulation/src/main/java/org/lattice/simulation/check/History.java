@@ -245,7 +245,7 @@ public final class History {
       return delta.creates() && document.version() > 0;
     }
     try {
-      var _ = Conversation.load(document.save()).order(delta, document.timeMillis());
+      var _ = Conversation.load(document.save()).order(delta, document.keyTimeMillis());
     } catch (Refusal refusal) {
       if (refusal.code().equals(code)) {
         return true;

@@ -54,7 +54,13 @@ class KeyLifetimeTest extends HostileStory {
       Inspector.Export export =
           federation.domain(domain).call(node -> node.inspector().export(alice.id(), 0));
       byte[] file =
-          ExportPages.encode(alice.id(), export.signers(), export.segments(), export.end(), true);
+          ExportPages.encode(
+              alice.id(),
+              export.signers(),
+              export.vouchings(),
+              export.segments(),
+              export.end(),
+              true);
       ExportAudit audit =
           ExportAudit.of(new ByteArrayInputStream(file), trust.keyring(C), evil.wallMillis());
       assertThat(audit.document().hash()).isEqualTo(alice.hash());

@@ -2,6 +2,7 @@ package org.lattice.trust.folder;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.lattice.trust.OwnKey;
 import org.lattice.trust.RootTrust;
 import org.lattice.trust.Signer;
 import org.lattice.trust.UntrustedException;
+import org.lattice.trust.pki.Roots;
 
 /** The keyring in a keys folder. Thread-safe; only {@link #reload} touches the disk. */
 public final class FileKeyring implements Keyring {
@@ -83,13 +85,18 @@ public final class FileKeyring implements Keyring {
   }
 
   @Override
-  public Set<String> domains() {
-    return state.get().trust().domains();
+  public Roots roots() {
+    return state.get().trust().roots();
   }
 
   @Override
   public Signer admit(ByteString info) throws UntrustedException {
     return state.get().trust().admit(info);
+  }
+
+  @Override
+  public X509Certificate rootOf(Signer signer) throws UntrustedException {
+    return state.get().trust().rootOf(signer);
   }
 
   @Override

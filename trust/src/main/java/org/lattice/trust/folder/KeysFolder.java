@@ -1,15 +1,20 @@
 package org.lattice.trust.folder;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.google.common.collect.ImmutableSetMultimap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -98,6 +103,11 @@ public record KeysFolder(Path path) {
 
   /** Others' roots. The folder's own is always trusted, and is not listed. */
   public List<TrustedRoot> trusted() throws KeysException {
+    return listed().stream().filter(root -> root.kind() != TrustedRoot.Kind.REMOVED).toList();
+  }
+
+  /** The trusted roots, and those that the operator has removed. */
+  List<TrustedRoot> listed() throws KeysException {
     requireFormat();
     List<TrustedRoot> trusted = new ArrayList<>();
     for (Pem.Block block : Pem.read(trustedFile())) {
@@ -130,7 +140,16 @@ public record KeysFolder(Path path) {
         }
       }
     }
-    return new Roots(roots, Map.copyOf(revoked));
+    Set<PublicKey> removed =
+        listed().stream()
+            .filter(root -> root.kind() == TrustedRoot.Kind.REMOVED)
+            .map(root -> root.certificate().getPublicKey())
+            .collect(toUnmodifiableSet());
+    List<X509CRL> lists = new ArrayList<>();
+    for (Pem.Block block : Pem.read(revokedFile())) {
+      lists.add(block.revocationList());
+    }
+    return new Roots(roots, Map.copyOf(revoked), removed, List.copyOf(lists));
   }
 
   /** The lists of the folder's own root and of trusted ones. */
@@ -138,7 +157,7 @@ public record KeysFolder(Path path) {
     return revocationLists(allRoots());
   }
 
-  private List<RevocationList> revocationLists(List<X509Certificate> roots) throws KeysException {
+  List<RevocationList> revocationLists(List<X509Certificate> roots) throws KeysException {
     List<RevocationList> lists = new ArrayList<>();
     for (Pem.Block block : Pem.read(revokedFile())) {
       RevocationList.check(block, roots).ifPresent(lists::add);

@@ -20,13 +20,19 @@ public record TrustEditor(KeysFolder folder) {
 
   /** Reads the root certificate that another operator sent for the domain. */
   public static X509Certificate readRoot(Path file, String domain) throws KeysException {
-    X509Certificate root = Pem.readOne(file).certificate();
-    if (root.getBasicConstraints() < 0) {
-      throw new KeysException(file + " is not a root certificate; ask for their root.pem");
-    }
+    X509Certificate root = readRoot(file);
     if (!ownerOf(root).orElse(domain).equals(KeysFolder.checkDomain(domain))) {
       throw new KeysException(
           file + " is the root of " + ownerOf(root).orElseThrow() + ", not of " + domain);
+    }
+    return root;
+  }
+
+  /** Reads a root certificate, whoever it belongs to. */
+  public static X509Certificate readRoot(Path file) throws KeysException {
+    X509Certificate root = Pem.readOne(file).certificate();
+    if (root.getBasicConstraints() < 0) {
+      throw new KeysException(file + " is not a root certificate; ask for their root.pem");
     }
     return root;
   }
@@ -46,9 +52,13 @@ public record TrustEditor(KeysFolder folder) {
       KeysFolder.checkDomain(root.name());
     }
     try (var _ = new FolderLock(folder)) {
-      Set<TrustedRoot> trusted = new LinkedHashSet<>(folder.trusted());
-      boolean changed = trusted.addAll(roots);
-      writeTrusted(trusted);
+      Set<TrustedRoot> listed = new LinkedHashSet<>(folder.listed());
+      boolean changed = listed.addAll(roots);
+      roots.stream()
+          .filter(TrustEditor::isDomain)
+          .map(TrustedRoot::removed)
+          .forEach(listed::remove);
+      writeTrusted(listed);
       return changed;
     }
   }
@@ -56,8 +66,15 @@ public record TrustEditor(KeysFolder folder) {
   /** Removes the roots that are listed; their revocation lists stay, in case they come back. */
   public void distrust(Collection<TrustedRoot> roots) throws KeysException {
     try (var _ = new FolderLock(folder)) {
-      writeTrusted(folder.trusted().stream().filter(root -> !roots.contains(root)).toList());
+      Set<TrustedRoot> listed = new LinkedHashSet<>(folder.listed());
+      listed.removeAll(roots);
+      roots.stream().filter(TrustEditor::isDomain).map(TrustedRoot::removed).forEach(listed::add);
+      writeTrusted(listed);
     }
+  }
+
+  private static boolean isDomain(TrustedRoot root) {
+    return root.kind() == TrustedRoot.Kind.DOMAIN;
   }
 
   /** Returns whether anything changed. */
@@ -78,14 +95,22 @@ public record TrustEditor(KeysFolder folder) {
    * returns those. An old list can never undo a revocation.
    */
   public List<RevocationList> importRevocations(Path file) throws KeysException {
+    return importRevocations(file, List.of());
+  }
+
+  /** Also takes the lists of some more roots, without trusting those. */
+  public List<RevocationList> importRevocations(Path file, List<X509Certificate> others)
+      throws KeysException {
     try (var _ = new FolderLock(folder)) {
-      List<X509Certificate> roots = folder.allRoots();
+      List<X509Certificate> roots = new ArrayList<>(folder.allRoots());
+      roots.addAll(others);
       List<RevocationList> offered = new ArrayList<>();
       for (Pem.Block block : Pem.read(file)) {
         RevocationList.check(block, roots).ifPresent(offered::add);
       }
       if (offered.isEmpty()) {
-        throw new KeysException(file + " holds no revocation list from a trusted root");
+        throw new KeysException(
+            file + " holds no revocation list from a trusted root; --root names another");
       }
       return keep(offered);
     }
@@ -93,7 +118,9 @@ public record TrustEditor(KeysFolder folder) {
 
   /** Stores the lists that add something, and drops those they replace. Call it under the lock. */
   List<RevocationList> keep(List<RevocationList> offered) throws KeysException {
-    List<RevocationList> held = folder.revocationLists();
+    List<X509Certificate> issuers = new ArrayList<>(folder.allRoots());
+    offered.forEach(list -> issuers.add(list.root()));
+    List<RevocationList> held = folder.revocationLists(issuers);
     List<X509CRL> stored = new ArrayList<>();
     for (Pem.Block block : Pem.read(folder.revokedFile())) {
       stored.add(block.revocationList());

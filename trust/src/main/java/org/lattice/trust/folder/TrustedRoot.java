@@ -8,7 +8,9 @@ public record TrustedRoot(Kind kind, String name, X509Certificate certificate) {
   /** A root trusted for a domain cannot certify a relay, nor the other way round. */
   public enum Kind {
     DOMAIN("Domain: "),
-    RELAY("Relay: ");
+    RELAY("Relay: "),
+    /** No longer trusted for a domain. It is listed so that no host's word brings it back. */
+    REMOVED("Removed: ");
 
     private final String heading;
 
@@ -28,6 +30,10 @@ public record TrustedRoot(Kind kind, String name, X509Certificate certificate) {
     }
     throw new KeysException(
         block.place() + ": the line before a root must be \"Domain: NAME\" or \"Relay: NAME\"");
+  }
+
+  TrustedRoot removed() {
+    return new TrustedRoot(Kind.REMOVED, name, certificate);
   }
 
   String toPem() {

@@ -3,28 +3,48 @@ package org.lattice.trust.pki;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXCertPathValidatorResult;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
+import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Trusted roots, each under the domains that it may name, and what they have revoked.
  *
  * @param revokedMillis from when each revoked certificate vouches for nothing
+ * @param removed the keys of roots that the operator once trusted
+ * @param lists every revocation list held, whether or not a trusted root signed it
  */
 public record Roots(
-    ImmutableSetMultimap<String, X509Certificate> byDomain, Map<Issued, Long> revokedMillis) {
+    ImmutableSetMultimap<String, X509Certificate> byDomain,
+    Map<Issued, Long> revokedMillis,
+    Set<PublicKey> removed,
+    List<X509CRL> lists) {
+  public Roots(
+      ImmutableSetMultimap<String, X509Certificate> byDomain, Map<Issued, Long> revokedMillis) {
+    this(byDomain, revokedMillis, Set.of(), List.of());
+  }
 
   /** A certificate that a root issued. */
   public record Issued(X509Certificate root, BigInteger serial) {}
+
+  /** Whether both come from one reading of the operator's files. Unlike equals, it is cheap. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isSame(@Nullable Roots other) {
+    return this == other;
+  }
 
   /** Checks that the chain leads to a root trusted for the domain, and says when it vouches. */
   public Validity check(String domain, List<X509Certificate> chain) throws CertificateException {
@@ -39,7 +59,44 @@ public record Roots(
         revoked = Math.min(revoked, revokedMillis.getOrDefault(issued, Validity.NEVER));
       }
     }
-    return new Validity(notAfter, revoked);
+    return new Validity(root, notAfter, revoked);
+  }
+
+  /**
+   * As {@link #check}, under a root that someone else vouches for. That never stands against the
+   * operator's own word: a root for the domain, or the removal of this one.
+   */
+  public Validity checkVouched(X509Certificate root, String domain, List<X509Certificate> chain)
+      throws CertificateException {
+    if (byDomain.containsKey(domain)) {
+      throw new CertificateException("another root is trusted for " + domain);
+    }
+    if (removed.contains(root.getPublicKey())) {
+      throw new CertificateException("the operator removed that root of " + domain);
+    }
+    Map<Issued, Long> revoked = new HashMap<>(revokedMillis);
+    for (X509CRL list : lists) {
+      Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
+      if (entries != null && issued(root, list)) {
+        for (X509CRLEntry entry : entries) {
+          long since = entry.getRevocationDate().toInstant().toEpochMilli();
+          revoked.merge(new Issued(root, entry.getSerialNumber()), since, Math::min);
+        }
+      }
+    }
+    return new Roots(ImmutableSetMultimap.of(domain, root), revoked).check(domain, chain);
+  }
+
+  private static boolean issued(X509Certificate root, X509CRL list) {
+    if (!list.getIssuerX500Principal().equals(root.getSubjectX500Principal())) {
+      return false;
+    }
+    try {
+      list.verify(root.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   private X509Certificate rootOf(String domain, List<X509Certificate> chain)

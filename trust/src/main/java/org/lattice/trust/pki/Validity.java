@@ -1,7 +1,9 @@
 package org.lattice.trust.pki;
 
-/** How long a chain vouches: until one of its certificates expires, or it is revoked. */
-public record Validity(long notAfterMillis, long revokedMillis) {
+import java.security.cert.X509Certificate;
+
+/** The root that a chain leads to, and how long it vouches: until a link expires or is revoked. */
+public record Validity(X509Certificate root, long notAfterMillis, long revokedMillis) {
   public static final long NEVER = Long.MAX_VALUE;
 
   public boolean lastsUntil(long atMillis) {

@@ -1,11 +1,13 @@
 package org.lattice.trust.testing;
 
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.OwnKey;
 import org.lattice.trust.RootTrust;
@@ -29,9 +32,9 @@ import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Subject;
 
 /**
- * Domains that all trust each other, with real certificates, in memory. The same seed and calls
- * give the same bytes: roots here are Ed25519, whose signatures need no randomness. Keys are valid
- * from 1970 on unless a test says otherwise. For one thread.
+ * Domains that trust each other unless told otherwise, with real certificates, in memory. The same
+ * seed and calls give the same bytes: roots here are Ed25519, whose signatures need no randomness.
+ * Keys are valid from 1970 on unless a test says otherwise. For one thread.
  */
 public final class TestFederation {
   private static final Instant FAR_FUTURE = Instant.parse("9999-01-01T00:00:00Z");
@@ -73,6 +76,28 @@ public final class TestFederation {
 
   public void unblock(String by, String domain) {
     member(by).blocked.remove(domain);
+  }
+
+  /** From now on {@code by} is without a root for the domain, as if it never had one. */
+  public void lackRoot(String by, String domain) {
+    member(by).setRoots(domain, List.of());
+  }
+
+  /** As {@code lattice trust remove}. */
+  public void removeRoot(String by, String domain) {
+    member(by).removed.add(member(domain).rootCertificate().getPublicKey());
+    lackRoot(by, domain);
+  }
+
+  /** From now on {@code by} has the domain's real root, and no other. */
+  public void addRoot(String by, String domain) {
+    member(by).setRoots(domain, List.of(member(domain).rootCertificate()));
+  }
+
+  /** From now on {@code by} has only the root of {@link #untrusted} for the domain. */
+  public void addOtherRoot(String by, String domain) {
+    member(by)
+        .setRoots(domain, List.of(authority(domain, "untrusted " + domain).root().certificate()));
   }
 
   /** A keyring that claims one domain, certified by the root that is trusted for another. */
@@ -117,12 +142,41 @@ public final class TestFederation {
     private final String label;
     private final List<OwnKey> keys = new ArrayList<>();
     private final Set<String> blocked = new HashSet<>();
+    private final Map<String, List<X509Certificate>> exceptions = new TreeMap<>();
+    private final Set<PublicKey> removed = new HashSet<>();
+    private @Nullable RootTrust derivedFrom;
+    private RootTrust derived = trust;
 
     Member(String domain, Authority authority, String label) {
       this.domain = domain;
       this.authority = authority;
       this.label = label;
       addKey(FAR_FUTURE);
+    }
+
+    void setRoots(String other, List<X509Certificate> roots) {
+      exceptions.put(other, roots);
+      derivedFrom = null;
+    }
+
+    /** Members without exceptions share one instance, and so its verdicts. */
+    private RootTrust trust() {
+      if (exceptions.isEmpty()) {
+        return trust;
+      }
+      if (!trust.equals(derivedFrom)) {
+        var roots = LinkedHashMultimap.create(trust.roots().byDomain());
+        exceptions.forEach(roots::replaceValues);
+        derivedFrom = trust;
+        derived =
+            new RootTrust(
+                new Roots(
+                    ImmutableSetMultimap.copyOf(roots),
+                    Map.copyOf(revokedMillis),
+                    Set.copyOf(removed),
+                    List.of()));
+      }
+      return derived;
     }
 
     X509Certificate rootCertificate() {
@@ -157,18 +211,23 @@ public final class TestFederation {
     }
 
     @Override
-    public Set<String> domains() {
-      return trust.domains();
+    public Roots roots() {
+      return trust().roots();
     }
 
     @Override
     public Signer admit(ByteString info) throws UntrustedException {
-      return trust.admit(info);
+      return trust().admit(info);
+    }
+
+    @Override
+    public X509Certificate rootOf(Signer signer) throws UntrustedException {
+      return trust().rootOf(signer);
     }
 
     @Override
     public boolean vouches(Signer signer, long atMillis) {
-      return trust.vouches(signer, atMillis);
+      return trust().vouches(signer, atMillis);
     }
   }
 }

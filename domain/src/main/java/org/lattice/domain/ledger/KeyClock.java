@@ -1,0 +1,95 @@
+package org.lattice.domain.ledger;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.common.primitives.Longs;
+import java.util.function.Supplier;
+import org.lattice.document.Limits;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Store;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.trust.Keyring;
+
+/**
+ * The time at which a host has its entries' keys judged, for ever. It may not go back, so it must
+ * never run ahead: it follows the wall clock, but not across a jump. It then closes the gap slowly,
+ * or at once if another domain's clock agrees with ours. Time spent down counts as a jump.
+ */
+public final class KeyClock {
+  /** How far the wall clock may jump ahead and still be believed. */
+  private static final long SLACK_MILLIS = 60_000;
+
+  /** A gap closes by one part in this many of the time that passes. */
+  private static final int SLEW = 64;
+
+  private static final long SAVE_NANOS = 30 * SECOND;
+
+  private final Loop loop;
+  private final Store store;
+  private long steadyMillis;
+  private long readNanos;
+  private long askedNanos;
+
+  KeyClock(Loop loop, Store store, Keyring keyring) {
+    this.loop = loop;
+    this.store = store;
+    byte[] saved = store.get(Keys.KEY_CLOCK.of());
+    long wall = wallMillis();
+    if (saved != null) {
+      steadyMillis = Longs.fromByteArray(saved);
+    } else if (keyring.vouches(keyring.own(), wall)) {
+      steadyMillis = wall;
+    } else {
+      steadyMillis = Math.min(wall, keyring.own().notBeforeMillis());
+    }
+    readNanos = loop.nanos();
+    askedNanos = readNanos - SECOND;
+  }
+
+  /** Stores the time, now and from now on, for this node's next start. */
+  public void keepSaving() {
+    store.write(new Store.Batch().put(Keys.KEY_CLOCK.of(), Longs.toByteArray(steadyMillis())));
+    loop.schedule(SAVE_NANOS, this::keepSaving);
+  }
+
+  /** Gives a delta its two times. */
+  public Order.Builder stamp(Order.Builder order) {
+    long wall = wallMillis();
+    return order.setTimeMs(wall).setKeyTimeMs(Math.clamp(steadyMillis() + SLACK_MILLIS, 1, wall));
+  }
+
+  /** Asks a peer for its time while ours is in doubt, and answers the same question. */
+  public void compare(Packet received, Supplier<Packet.Builder> reply) {
+    if (received.getAsksClock()) {
+      reply.get().setClockMs(wallMillis());
+    }
+    long theirs = received.getClockMs();
+    if (theirs > 0 && Math.abs(theirs - wallMillis()) <= SLACK_MILLIS) {
+      steadyMillis = wallMillis();
+      readNanos = loop.nanos();
+    }
+    if (loop.nanos() - askedNanos >= SECOND) {
+      askedNanos = loop.nanos();
+      if (Math.abs(wallMillis() - steadyMillis()) > SLACK_MILLIS) {
+        reply.get().setAsksClock(true);
+      }
+    }
+  }
+
+  /** What the time would be, had the wall clock not jumped. */
+  public long steadyMillis() {
+    long steps = (loop.nanos() - readNanos) / (SLEW * MILLI);
+    if (steps > 0) {
+      readNanos += steps * SLEW * MILLI;
+      steadyMillis += steps * SLEW;
+      steadyMillis += Math.clamp(wallMillis() - steadyMillis, -steps, steps);
+    }
+    return steadyMillis;
+  }
+
+  private long wallMillis() {
+    return Math.clamp(loop.wallMillis(), 1, Limits.MAX_INTEGER);
+  }
+}
