@@ -29,6 +29,7 @@ class History:
         self._findings = findings
         self._document = Document(self.host)
         self._time_ms = 0
+        self._key_time_ms = 0
         self._versions: dict[Writer, list[int]] = {}
         # For each address, the versions at which it joined, left, joined again, and so on.
         self._moves: dict[str, list[int]] = defaultdict(list)
@@ -96,9 +97,11 @@ class History:
         except MalformedError as error:
             return self._expect(Promise.CANONICAL, False, str(error))
         time_ms = entry.get("time_ms", 0)
+        key_ms = entry.get("key_time_ms", time_ms)
         if not (
             self._expect(Promise.CANONICAL, entry.get("rebased") != delta.ops, "needless `rebased`")
-            and self._expect(Promise.VALID_HISTORY, time_ms >= self._time_ms, "time went back")
+            and self._expect(Promise.CANONICAL, entry.get("key_time_ms") != time_ms, "equal times")
+            and self._expect(Promise.VALID_HISTORY, key_ms >= self._key_time_ms, "time went back")
             and self._follows(delta)
         ):
             return False
@@ -110,6 +113,7 @@ class History:
             return False
         self._findings.totals["rebased deltas"] += "rebased" in entry
         self._time_ms = time_ms
+        self._key_time_ms = key_ms
         self.entries.append(data)
         self.hashes.append(sha256(self.hashes[-1] + data).digest())
         self._index(delta, ops)

@@ -16,7 +16,7 @@ _ENUMS = {
 _FIELDS = {
     "Delta": "author:text writer:int number:int base_version:int base_hash:bytes previous:bytes "
     "ops:*Op",
-    "Entry": "delta:bytes rebased:*Op time_ms:int",
+    "Entry": "delta:bytes rebased:*Op time_ms:int key_time_ms:int",
     "Op": "edit:Edit add_message:AddMessage delete_message:int set_participant:Participant "
     "remove_participant:text set_attribute:Attribute",
     "AddMessage": "id:int parent:int",
