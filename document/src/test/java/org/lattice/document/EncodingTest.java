@@ -175,7 +175,8 @@ final class EncodingTest {
               in.getPrevious(),
               ops);
       List<Op> rebased = Ops.decodeAll(entry.getRebasedList());
-      return Entry.of(delta, rebased.isEmpty() ? ops : rebased, entry.getTimeMs(), entry.getKeyTimeMs());
+      return Entry.of(
+          delta, rebased.isEmpty() ? ops : rebased, entry.getTimeMs(), entry.getKeyTimeMs());
     } catch (InvalidProtocolBufferException | MalformedException | IllegalArgumentException _) {
       return null;
     }
