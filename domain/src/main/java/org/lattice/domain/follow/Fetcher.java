@@ -293,7 +293,9 @@ public final class Fetcher {
     if (verify) {
       office.ledger().signers().signatures().verify(segment);
     }
-    office.rounds().add(Appends.command(book, segment, verify));
+    office
+        .rounds()
+        .add(Appends.command(book, segment, verify, office.time().recency(book, segment)));
     lack.proposed = segment.end();
     lack.proposedHash = segment.endHash();
     lack.failures = 0;

@@ -335,7 +335,7 @@ final class Intake implements Rounds.Source {
   }
 
   private Order.Builder order(Delta delta) {
-    return office.ledger().keyClock().stamp(Order.newBuilder().setDelta(delta.bytes()));
+    return office.time().stamp(Order.newBuilder().setDelta(delta.bytes()));
   }
 
   private static Command command(String conversation, Order order) {

@@ -15,7 +15,7 @@ import org.lattice.domain.proto.LedgerProto.BookRow;
 /**
  * Where a conversation stands in an inbox. The most recently changed comes first.
  *
- * @param rank by the order of this domain's log, so that no clock has a say
+ * @param rank its recency, which no wrong clock spoils
  * @param stamp the start of its history hash
  */
 record Place(long rank, String conversation, long stamp) implements Comparable<Place> {
@@ -24,7 +24,7 @@ record Place(long rank, String conversation, long stamp) implements Comparable<P
   /** Null if the account seems not to take part. Only the checked document can say that it does. */
   static @Nullable Place of(Book book, String address) {
     return book.locals().contains(address)
-        ? new Place(rank(book.grownIndex(), book.timeMillis()), book.id(), stamp(book.hash()))
+        ? new Place(rank(book.recency(), book.timeMillis()), book.id(), stamp(book.hash()))
         : null;
   }
 
@@ -37,13 +37,13 @@ record Place(long rank, String conversation, long stamp) implements Comparable<P
     byte[] stored = ledger.store().get(Keys.BOOK.of(conversation));
     BookRow row = Stored.parse(BookRow.parser(), stored == null ? Keys.NOTHING : stored);
     return row.getLocalsList().contains(address)
-        ? new Place(rank(row.getGrownIndex(), row.getTimeMs()), conversation, stamp(row.getHash()))
+        ? new Place(rank(row.getRecency(), row.getTimeMs()), conversation, stamp(row.getHash()))
         : null;
   }
 
   /** Rows of earlier releases have only a time, and stand below all that changed since. */
-  private static long rank(long grownIndex, long timeMillis) {
-    return grownIndex == 0 ? timeMillis : Limits.MAX_INTEGER + grownIndex;
+  private static long rank(long recency, long timeMillis) {
+    return recency == 0 ? timeMillis : Limits.MAX_INTEGER + recency;
   }
 
   static long stamp(ByteString hash) {

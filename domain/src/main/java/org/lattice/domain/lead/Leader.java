@@ -33,6 +33,7 @@ import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.presence.Exchange;
@@ -95,7 +96,16 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
     // An operator's override may lose history as a restore does, and followers must hear of it.
     long epoch = epoch(rounds) + parts.log().status().era();
-    this.office = new Office(scope, ledger, rounds, signing, admissions, chores, epoch);
+    this.office =
+        new Office(
+            scope,
+            ledger,
+            rounds,
+            signing,
+            admissions,
+            new Timekeeper(scope, ledger, rounds),
+            chores,
+            epoch);
     this.links = new Links(scope, relay, parts.keyring(), chores, this);
     this.doorman = new Doorman(ledger.store(), rounds);
     this.lease = new Lease(scope, parts.log());
@@ -182,7 +192,7 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   @Override
   public void receive(Link link, Packet packet) {
     Host host = host(link.peer());
-    ledger.keyClock().compare(packet, link::out);
+    office.time().heard(link.peer(), packet.getClockMs());
     int infos =
         Math.min(
             Math.max(packet.getSignerInfosCount(), packet.getVouchingsCount()),

@@ -11,7 +11,7 @@ public final class Appends {
 
   private Appends() {}
 
-  public static Command command(Book book, Segment segment, boolean verified) {
+  public static Command command(Book book, Segment segment, boolean verified, long recency) {
     if (book.pinned()) {
       if (book.proposed.size() == MOST_KEPT_DECODED) {
         book.proposed.removeFirst();
@@ -28,6 +28,7 @@ public final class Appends {
             .setEnd(outline.end())
             .setEndHash(outline.endHash())
             .setTimeMs(outline.timeMillis())
+            .setRecency(recency)
             .setEntryBytes(outline.entryBytes())
             .setMessagesOnly(outline.messagesOnly())
             .build();

@@ -125,6 +125,7 @@ final class Application {
         new Version(
             document.version(), entry, document.hash(), order.hasProof() ? order.getProof() : null);
     ordered.add(version);
+    noteRecency(order.getRecency());
     orderedBytes += entry.bytes().size();
     if (!document.domains().equals(domainsBefore)) {
       updateMembers(document);
@@ -222,6 +223,7 @@ final class Application {
     if (!append.getVerified()) {
       book.verifiedAfter = segment.end();
     }
+    noteRecency(append.getRecency());
     extend(segment);
     if (!book.outbox.isEmpty()) {
       for (Version version : segment.versions()) {
@@ -255,10 +257,13 @@ final class Application {
     }
   }
 
+  private void noteRecency(long recency) {
+    book.recency = Math.max(book.recency, recency);
+  }
+
   private void extend(Segment segment) {
     touch();
     ledger.library().append(book, segment);
-    book.grownIndex = index;
     if (book.hosted()) {
       book.changedIndex = index;
     }

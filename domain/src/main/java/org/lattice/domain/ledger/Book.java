@@ -32,7 +32,7 @@ public final class Book {
   ByteString hash;
   long timeMillis;
   long changedIndex;
-  long grownIndex;
+  long recency;
   long checked;
   Members members = Members.NONE;
   ImmutableSortedSet<String> locals = ImmutableSortedSet.of();
@@ -113,9 +113,11 @@ public final class Book {
     return timeMillis;
   }
 
-  /** The index of the log entry that last added to it, or 0 if an earlier release did. */
-  public long grownIndex() {
-    return grownIndex;
+  /**
+   * When it last grew, on the {@link Timekeeper}'s scale. 0 if that was under an earlier release.
+   */
+  public long recency() {
+    return recency;
   }
 
   /** The log index of a hosted conversation's last entry. */
@@ -187,7 +189,7 @@ public final class Book {
     hash = row.getHash();
     timeMillis = row.getTimeMs();
     changedIndex = row.getChangedIndex();
-    grownIndex = row.getGrownIndex();
+    recency = row.getRecency();
     checked = row.getChecked();
     members = parsedMembers;
     locals = ImmutableSortedSet.copyOf(row.getLocalsList());
@@ -208,7 +210,7 @@ public final class Book {
             .setTimeMs(timeMillis)
             .setAppliedIndex(storedIndex)
             .setChangedIndex(changedIndex)
-            .setGrownIndex(grownIndex)
+            .setRecency(recency)
             .setChecked(checked)
             .setDocumentVersion(storedDocumentVersion)
             .setMembers(members.bytes())

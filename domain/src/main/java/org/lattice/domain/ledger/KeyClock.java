@@ -4,12 +4,10 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.primitives.Longs;
-import java.util.function.Supplier;
 import org.lattice.document.Limits;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Store;
-import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.trust.Keyring;
 
 /**
@@ -30,7 +28,6 @@ public final class KeyClock {
   private final Store store;
   private long steadyMillis;
   private long readNanos;
-  private long askedNanos;
 
   KeyClock(Loop loop, Store store, Keyring keyring) {
     this.loop = loop;
@@ -45,7 +42,6 @@ public final class KeyClock {
       steadyMillis = Math.min(wall, keyring.own().notBeforeMillis());
     }
     readNanos = loop.nanos();
-    askedNanos = readNanos - SECOND;
   }
 
   /** Stores the time, now and from now on, for this node's next start. */
@@ -55,26 +51,17 @@ public final class KeyClock {
   }
 
   /** Gives a delta its two times. */
-  public Order.Builder stamp(Order.Builder order) {
+  Order.Builder stamp(Order.Builder order) {
     long wall = wallMillis();
     return order.setTimeMs(wall).setKeyTimeMs(Math.clamp(steadyMillis() + SLACK_MILLIS, 1, wall));
   }
 
-  /** Asks a peer for its time while ours is in doubt, and answers the same question. */
-  public void compare(Packet received, Supplier<Packet.Builder> reply) {
-    if (received.getAsksClock()) {
-      reply.get().setClockMs(wallMillis());
-    }
-    long theirs = received.getClockMs();
-    if (theirs > 0 && Math.abs(theirs - wallMillis()) <= SLACK_MILLIS) {
-      steadyMillis = wallMillis();
+  /** Another domain's clock shows this. Two wrong clocks hardly ever agree. */
+  void witness(long theirMillis) {
+    long wall = wallMillis();
+    if (Math.abs(theirMillis - wall) <= SLACK_MILLIS) {
+      steadyMillis = wall;
       readNanos = loop.nanos();
-    }
-    if (loop.nanos() - askedNanos >= SECOND) {
-      askedNanos = loop.nanos();
-      if (Math.abs(wallMillis() - steadyMillis()) > SLACK_MILLIS) {
-        reply.get().setAsksClock(true);
-      }
     }
   }
 

@@ -59,6 +59,8 @@ public enum Keys {
   VOUCHED('w'),
   /** No parts: this node's {@link KeyClock}, in milliseconds. */
   KEY_CLOCK('z'),
+  /** No parts: RecencyRow. */
+  RECENCY('Z'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

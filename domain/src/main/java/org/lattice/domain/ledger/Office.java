@@ -14,6 +14,7 @@ public record Office(
     Rounds rounds,
     Signing signing,
     Admissions admissions,
+    Timekeeper time,
     Chores chores,
     long epoch) {
 

@@ -346,6 +346,7 @@ public final class Link {
       measures.setWantsReport(true);
       reportOwed = true;
     }
+    packet.setClockMs(loop.wallMillis());
     byte[] frame =
         links.seal(peer, packet.setProtocol(Protocols.FEDERATION).setMeasures(measures).build());
     if (frame == null) {

@@ -115,7 +115,7 @@ final class View implements Room.Audience {
 
   void add(Viewer viewer) {
     viewers.add(viewer);
-    if (status.getState() != Status.State.LIVE) {
+    if (status.getState() != Status.State.LIVE || status.getVouchedCount() > 0) {
       viewer.session.send(ServerMessage.newBuilder().setStatus(status));
     }
     admission.add(viewer);

@@ -14,8 +14,11 @@ import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.ledger.Vouchings;
 import org.lattice.domain.presence.CursorQueue;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Loop;
@@ -96,6 +99,16 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   }
 
   @Override
+  public void applied(Command command) {
+    for (Row row : command.getRows().getRowsList()) {
+      String reliant = Vouchings.reliant(row);
+      if (reliant != null) {
+        tell(reliant, View::showStatus);
+      }
+    }
+  }
+
+  @Override
   public void newLeader() {
     List.copyOf(views.values()).forEach(view -> view.submissions().sendAgain());
   }
@@ -146,9 +159,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     views.remove(view.book().id());
   }
 
-  Status status(Book book) {
+  /** What every read of the conversation says about this domain's copy. */
+  public Status status(Book book) {
     Health health = leadership.health();
     Status.Builder status = Status.newBuilder().setConversation(book.id());
+    status.addAllVouched(ledger.vouchings().domains(book));
     var stop = book.stop();
     if (stop != null) {
       return status.setState(Status.State.STOPPED).setReason(stop.getReason()).build();

@@ -119,7 +119,7 @@ class DocumentSaverTest {
     }
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
     for (var segment : history.segmentsAfter(book().version(), keys)) {
-      round.addCommands(Appends.command(book(), segment, true));
+      round.addCommands(Appends.command(book(), segment, true, 0));
     }
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
     while (ledger.documents().advance(book())) {

@@ -110,7 +110,7 @@ class FollowingTest {
 
   private void log(List<Segment> segments) {
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
-    segments.forEach(segment -> round.addCommands(Appends.command(book, segment, false)));
+    segments.forEach(segment -> round.addCommands(Appends.command(book, segment, false, 0)));
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
   }
 

@@ -70,6 +70,15 @@ public final class TestFederation {
     refreshTrust();
   }
 
+  /** Only {@code by} learns of it. */
+  public void revokeOnlyAt(String by, Signer signer, long fromMillis) {
+    X509Certificate root = member(signer.domain()).rootCertificate();
+    member(by)
+        .imported
+        .put(new Roots.Issued(root, signer.certificate().getSerialNumber()), fromMillis);
+    member(by).derivedFrom = null;
+  }
+
   public void block(String by, String domain) {
     member(by).blocked.add(domain);
   }
@@ -143,6 +152,7 @@ public final class TestFederation {
     private final List<OwnKey> keys = new ArrayList<>();
     private final Set<String> blocked = new HashSet<>();
     private final Map<String, List<X509Certificate>> exceptions = new TreeMap<>();
+    private final Map<Roots.Issued, Long> imported = new HashMap<>();
     private final Set<PublicKey> removed = new HashSet<>();
     private @Nullable RootTrust derivedFrom;
     private RootTrust derived = trust;
@@ -161,20 +171,19 @@ public final class TestFederation {
 
     /** Members without exceptions share one instance, and so its verdicts. */
     private RootTrust trust() {
-      if (exceptions.isEmpty()) {
+      if (exceptions.isEmpty() && imported.isEmpty()) {
         return trust;
       }
       if (!trust.equals(derivedFrom)) {
         var roots = LinkedHashMultimap.create(trust.roots().byDomain());
         exceptions.forEach(roots::replaceValues);
+        Map<Roots.Issued, Long> revoked = new HashMap<>(revokedMillis);
+        revoked.putAll(imported);
         derivedFrom = trust;
         derived =
             new RootTrust(
                 new Roots(
-                    ImmutableSetMultimap.copyOf(roots),
-                    Map.copyOf(revokedMillis),
-                    Set.copyOf(removed),
-                    List.of()));
+                    ImmutableSetMultimap.copyOf(roots), revoked, Set.copyOf(removed), List.of()));
       }
       return derived;
     }

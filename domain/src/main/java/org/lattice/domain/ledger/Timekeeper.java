@@ -1,0 +1,84 @@
+package org.lattice.domain.ledger;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.lattice.document.Limits;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.proto.LedgerProto.RecencyRow;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
+
+/**
+ * The leader's times for what it logs. Inboxes sort by <i>recency</i>, which counts milliseconds on
+ * a scale of this domain's own and never goes back. Another host's entry is placed on it by its age
+ * on that host's clock, so neither clock need be right.
+ */
+public final class Timekeeper {
+  /** No recency is given out that is this far past the last one stored. */
+  private static final long RESERVED_MILLIS = 60_000;
+
+  /** A packet that seems this much slower than the quickest shows that the clock was changed. */
+  private static final long JITTER_MILLIS = 1000;
+
+  private final Loop loop;
+  private final KeyClock keyClock;
+  private final Rounds rounds;
+  private final long startNanos;
+  private final long startRecency;
+  private long reservedRecency;
+
+  /** What to add to each peer's clock to get recency. Only trusted domains are heard. */
+  private final Map<String, Long> offsets = new HashMap<>();
+
+  public Timekeeper(Loop loop, Ledger ledger, Rounds rounds) {
+    this.loop = loop;
+    this.keyClock = ledger.keyClock();
+    this.rounds = rounds;
+    byte[] stored = ledger.store().get(Keys.RECENCY.of());
+    RecencyRow row = Stored.parse(RecencyRow.parser(), stored == null ? Keys.NOTHING : stored);
+    this.startNanos = loop.nanos();
+    this.startRecency = 1 + row.getReserved() + Math.max(0, loop.wallMillis() - row.getWallMs());
+  }
+
+  /** Takes the clock of a peer's packet, before its segments. */
+  public void heard(String peer, long clockMillis) {
+    if (clockMillis <= 0 || clockMillis > Limits.MAX_INTEGER) {
+      return;
+    }
+    keyClock.witness(clockMillis);
+    long offset = now() - clockMillis;
+    Long known = offsets.get(peer);
+    if (known == null || offset < known || offset > known + JITTER_MILLIS) {
+      offsets.put(peer, offset);
+    }
+  }
+
+  /** Gives a hosted delta its times. */
+  public Order.Builder stamp(Order.Builder order) {
+    return keyClock.stamp(order).setRecency(reserve());
+  }
+
+  /** Of the last entry in a segment from the conversation's host. */
+  public long recency(Book book, Segment segment) {
+    long now = reserve();
+    Long offset = offsets.get(book.host());
+    return offset == null ? now : Math.clamp(segment.outline().timeMillis() + offset, 1, now);
+  }
+
+  private long reserve() {
+    long now = now();
+    if (now > reservedRecency) {
+      reservedRecency = now + RESERVED_MILLIS;
+      RecencyRow row =
+          RecencyRow.newBuilder().setReserved(reservedRecency).setWallMs(loop.wallMillis()).build();
+      rounds.addUnhurried(Stored.write(Stored.put(Keys.RECENCY.of(), row.toByteString())), null);
+    }
+    return now;
+  }
+
+  private long now() {
+    return startRecency + (loop.nanos() - startNanos) / MILLI;
+  }
+}
