@@ -168,6 +168,15 @@ public final class Accounts {
    * password or token was checked: if those have been ended since, the new token is useless too.
    */
   public CompletableFuture<String> issueToken(Account account, String label) {
+    return issueToken(account, label, null);
+  }
+
+  /** With a secret of the caller's choosing, a repeat issues the same token and not another. */
+  public CompletableFuture<String> issueToken(
+      Account account, String label, @Nullable String chosen) {
+    checkArgument(
+        chosen == null || chosen.matches("[A-Za-z0-9_-]{32,128}"),
+        "a secret is 32 to 128 random characters of A-Z, a-z, 0-9, _ and -");
     checkArgument(
         label.length() <= MOST_LABEL_LENGTH,
         "a label has at most %s characters",
@@ -177,7 +186,8 @@ public final class Accounts {
           byte[] secret = new byte[SECRET_BYTES];
           live.loop().random().nextBytes(secret);
           String name = account.name();
-          String token = name + "." + BaseEncoding.base64Url().encode(secret);
+          String token =
+              name + "." + (chosen == null ? BaseEncoding.base64Url().encode(secret) : chosen);
           List<Row> rows = sweep(live, name);
           rows.add(tokenRow(live, token, label, account.generation()));
           return live.leadership().request(Stored.write(rows)).thenApply(_ -> token);

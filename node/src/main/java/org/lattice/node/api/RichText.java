@@ -7,49 +7,56 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import org.commonmark.ext.gfm.strikethrough.Strikethrough;
+import java.util.Optional;
 import org.commonmark.node.BlockQuote;
 import org.commonmark.node.BulletList;
-import org.commonmark.node.Code;
-import org.commonmark.node.Emphasis;
 import org.commonmark.node.FencedCodeBlock;
 import org.commonmark.node.Heading;
-import org.commonmark.node.HtmlInline;
-import org.commonmark.node.Link;
+import org.commonmark.node.HtmlBlock;
 import org.commonmark.node.ListBlock;
 import org.commonmark.node.ListItem;
 import org.commonmark.node.Node;
 import org.commonmark.node.OrderedList;
 import org.commonmark.node.Paragraph;
-import org.commonmark.node.StrongEmphasis;
-import org.commonmark.node.Text;
 import org.lattice.document.Attributes;
 import org.lattice.document.Span;
 
-/** Turns one message into CommonMark blocks. Every attribute's value is untrusted. */
+/**
+ * Turns one message's lines into CommonMark blocks, numbered and nested as the web app shows them.
+ * Every attribute's value is untrusted.
+ */
 final class RichText {
   private static final int MOST_INDENT = 6;
 
   /** A message's headings rank below the transcript's title and bylines. */
   private static final int HEADINGS_BELOW = 2;
 
-  private static final Pattern SAFE_LINK =
-      Pattern.compile("(?i)(https?://|mailto:)[^\\s\\p{Cc}<>\\\\`]+");
-  private static final CharMatcher UNPRINTABLE =
-      CharMatcher.javaIsoControl().and(CharMatcher.isNot('\t')).precomputed();
-  private static final CharMatcher VISIBLE = CharMatcher.whitespace().negate();
-
   private final Node into;
 
   /** The lists that the last line was in, outermost first. */
-  private final List<ListBlock> lists = new ArrayList<>();
+  private final List<OpenList> lists = new ArrayList<>();
+
+  /** By indent: the number of the last item, until another kind of line ends its list. */
+  private final int[] numbers = new int[MOST_INDENT + 1];
+
+  private record OpenList(ListBlock block, int indent) {}
 
   private record Line(Attributes marker, List<Span> spans) {
     String kind() {
       return requireNonNullElse(marker.get("line"), "");
+    }
+
+    int indent() {
+      Integer indent = Ints.tryParse(requireNonNullElse(marker.get("indent"), ""));
+      return Math.clamp(requireNonNullElse(indent, 0), 0, MOST_INDENT);
+    }
+
+    Optional<Integer> start() {
+      return Optional.ofNullable(marker.get("start"))
+          .filter(start -> start.matches("[0-9]{1,9}"))
+          .map(Integer::valueOf);
     }
 
     String text() {
@@ -63,159 +70,136 @@ final class RichText {
 
   static void append(List<Span> spans, Node into) {
     RichText out = new RichText(into);
-    List<String> code = new ArrayList<>();
-    for (Line line : lines(spans)) {
-      if (line.kind().equals("code")) {
-        code.add(line.text());
-      } else {
-        out.addCode(code);
-        out.add(line);
+    List<Line> lines = lines(spans);
+    for (int i = 0; i < lines.size(); ) {
+      int end = i + 1;
+      while (end < lines.size() && shareABlock(lines.get(i), lines.get(end))) {
+        end++;
       }
+      out.add(lines.subList(i, end));
+      i = end;
     }
-    out.addCode(code);
   }
 
-  /** Markdown takes a carriage return for the end of a line, which would end a code span too. */
-  static String printable(String text) {
-    return UNPRINTABLE.replaceFrom(text, ' ').replace("\uFFFC", "");
-  }
-
+  /**
+   * The first line takes the attributes of a marker at the very start, or else of the leftmost one
+   * with {@code first}. Such a marker starts no line, wherever it stands.
+   */
   private static List<Line> lines(List<Span> spans) {
     List<Line> lines = new ArrayList<>(List.of(new Line(Attributes.NONE, new ArrayList<>())));
+    boolean atStart = true;
+    boolean described = false;
     for (Span span : spans) {
       boolean afterMarker = false;
       for (String piece : Splitter.on('\n').split(span.text())) {
-        if (afterMarker) {
+        if (afterMarker && !atStart && !"1".equals(span.attributes().get("first"))) {
           lines.add(new Line(span.attributes(), new ArrayList<>()));
+        } else if (afterMarker && !described) {
+          lines.set(0, new Line(span.attributes(), lines.getFirst().spans()));
+          described = true;
         }
+        atStart &= !afterMarker && piece.isEmpty();
         afterMarker = true;
-        lines.getLast().spans().add(new Span(printable(piece), span.attributes()));
+        lines.getLast().spans().add(new Span(InlineText.printable(piece), span.attributes()));
       }
     }
-    return lines;
+    return spans.isEmpty() ? List.of() : lines;
   }
 
-  private void addCode(List<String> lines) {
-    if (!lines.isEmpty()) {
-      FencedCodeBlock block = new FencedCodeBlock();
-      block.setLiteral(String.join("\n", lines) + "\n");
-      addOutsideLists(block);
-      lines.clear();
-    }
+  private static boolean shareABlock(Line first, Line next) {
+    return (first.kind().equals("code") || first.kind().equals("quote"))
+        && first.kind().equals(next.kind())
+        && first.indent() == next.indent();
   }
 
-  private void add(Line line) {
-    if (VISIBLE.matchesNoneOf(line.text())) {
-      return;
-    }
+  private void add(List<Line> lines) {
+    Line line = lines.getFirst();
+    int indent = line.indent();
+    int next = numbers[indent] + 1;
+    numbers[indent] = line.kind().equals("number") ? line.start().orElse(next) : 0;
+    Arrays.fill(numbers, indent + 1, numbers.length, 0);
     switch (line.kind()) {
       case "h1", "h2", "h3" -> {
         Heading heading = new Heading();
         heading.setLevel(HEADINGS_BELOW + line.kind().charAt(1) - '0');
-        addOutsideLists(fill(heading, line));
+        place(InlineText.fill(heading, line.spans()), indent);
       }
-      case "bullet", "number", "check" -> addItem(line);
+      case "bullet", "number", "check" -> addItem(line, numbers[indent] == next);
+      case "code" -> {
+        FencedCodeBlock block = new FencedCodeBlock();
+        block.setLiteral(lines.stream().map(Line::text).collect(joining("\n", "", "\n")));
+        place(block, indent);
+      }
       case "quote" -> {
-        Node quote = into.getLastChild() instanceof BlockQuote last ? last : new BlockQuote();
-        quote.appendChild(fill(new Paragraph(), line));
-        addOutsideLists(quote);
+        BlockQuote quote = new BlockQuote();
+        lines.forEach(quoted -> quote.appendChild(paragraph(quoted)));
+        place(quote, indent);
       }
-      default -> addOutsideLists(fill(new Paragraph(), line));
+      default -> place(paragraph(line), indent);
     }
   }
 
-  private void addOutsideLists(Node block) {
-    lists.clear();
-    into.appendChild(block);
+  private static Node paragraph(Line line) {
+    return CharMatcher.anyOf(" \t").matchesAllOf(line.text())
+        ? html("<br>")
+        : InlineText.fill(new Paragraph(), line.spans());
   }
 
-  private void addItem(Line line) {
-    Integer indent = Ints.tryParse(requireNonNullElse(line.marker().get("indent"), ""));
-    int depth = Math.clamp(requireNonNullElse(indent, 0), 0, Math.min(MOST_INDENT, lists.size()));
+  private void addItem(Line line, boolean countsOn) {
+    int indent = line.indent();
     boolean numbered = line.kind().equals("number");
+    lists.removeIf(open -> open.indent() > indent);
     boolean continues =
-        depth < lists.size() && (lists.get(depth) instanceof OrderedList) == numbered;
-    lists.subList(continues ? depth + 1 : depth, lists.size()).clear();
+        !lists.isEmpty()
+            && lists.getLast().indent() == indent
+            && (lists.getLast().block() instanceof OrderedList) == numbered
+            && (countsOn || !numbered);
     if (!continues) {
-      ListBlock list = numbered ? new OrderedList() : new BulletList();
+      ListBlock list = numbered ? numberedFrom(numbers[indent]) : new BulletList();
       list.setTight(true);
-      (lists.isEmpty() ? into : lists.getLast().getLastChild()).appendChild(list);
-      lists.add(list);
+      place(list, indent);
+      lists.add(new OpenList(list, indent));
     }
-    Paragraph text = new Paragraph();
+    List<Span> spans = new ArrayList<>(line.spans());
     if (line.kind().equals("check")) {
-      text.appendChild(new Text(isOn(line.marker(), "checked") ? "☑ " : "☐ "));
+      String box = "1".equals(line.marker().get("checked")) ? "☑ " : "☐ ";
+      spans.addFirst(new Span(box, Attributes.NONE));
+    }
+    Paragraph text = InlineText.fill(new Paragraph(), spans);
+    if (text.getFirstChild() == null) {
+      // A bare marker would be read as part of the line above it.
+      text.appendChild(InlineText.html("<span></span>"));
     }
     ListItem item = new ListItem();
-    item.appendChild(fill(text, line));
-    lists.getLast().appendChild(item);
+    item.appendChild(text);
+    lists.getLast().block().appendChild(item);
   }
 
-  /** Blanks stay outside the marks, as Markdown requires. */
-  private static <B extends Node> B fill(B block, Line line) {
-    StringBuilder plain = new StringBuilder();
-    for (Span span : line.spans()) {
-      String text = span.text();
-      int start = VISIBLE.indexIn(text);
-      int end = VISIBLE.lastIndexIn(text) + 1;
-      Node marked = start < 0 ? null : mark(text.substring(start, end), span.attributes());
-      if (marked == null || (marked instanceof Text && !isOn(span.attributes(), "underline"))) {
-        plain.append(text); // Joined, so that the renderer sees what the pieces would spell.
-      } else {
-        addPlain(block, plain.append(text, 0, start));
-        addMarked(block, marked, span.attributes());
-        plain.append(text, end, text.length());
-      }
+  private static OrderedList numberedFrom(int number) {
+    OrderedList list = new OrderedList();
+    list.setMarkerStartNumber(number);
+    return list;
+  }
+
+  /** Adds a block to the nearest item above it that is less indented, or else to the message. */
+  private void place(Node block, int indent) {
+    lists.removeIf(open -> open.indent() >= indent);
+    Node parent = lists.isEmpty() ? into : lists.getLast().block().getLastChild();
+    if (block instanceof ListBlock && block.getClass().isInstance(parent.getLastChild())) {
+      parent.appendChild(html("<!-- -->")); // Otherwise the two would be read as one.
     }
-    addPlain(block, plain);
-    return block;
-  }
-
-  private static void addPlain(Node block, StringBuilder plain) {
-    if (!plain.isEmpty()) {
-      block.appendChild(new Text(plain.toString()));
-      plain.setLength(0);
+    boolean followsText =
+        parent.getFirstChild() == parent.getLastChild()
+            && (block instanceof BulletList
+                || (block instanceof OrderedList list && list.getMarkerStartNumber() == 1));
+    if (!lists.isEmpty() && !followsText) {
+      lists.getLast().block().setTight(false); // Other blocks need a blank line before them.
     }
-  }
-
-  private static Node mark(String text, Attributes attributes) {
-    Node node = isOn(attributes, "code") ? new Code(text) : new Text(text);
-    node = wrap(node, isOn(attributes, "italic"), Emphasis::new);
-    node = wrap(node, isOn(attributes, "bold"), StrongEmphasis::new);
-    node = wrap(node, isOn(attributes, "strike"), () -> new Strikethrough("~~"));
-    String link = requireNonNullElse(attributes.get("link"), "");
-    return wrap(node, SAFE_LINK.matcher(link).matches(), () -> new Link(link, null));
-  }
-
-  private static boolean isOn(Attributes attributes, String key) {
-    return "1".equals(attributes.get(key));
-  }
-
-  private static Node wrap(Node inner, boolean wanted, Supplier<Node> mark) {
-    if (!wanted) {
-      return inner;
-    }
-    Node outer = mark.get();
-    outer.appendChild(inner);
-    return outer;
-  }
-
-  /** Markdown has no underline of its own. */
-  private static void addMarked(Node block, Node marked, Attributes attributes) {
-    boolean underlined = isOn(attributes, "underline");
-    if (underlined) {
-      block.appendChild(html("<u>"));
-    } else if (marked instanceof Code && block.getLastChild() instanceof Code) {
-      block.appendChild(html("<!-- -->")); // Touching backticks would end neither span.
-    }
-    block.appendChild(marked);
-    if (underlined) {
-      block.appendChild(html("</u>"));
-    }
+    parent.appendChild(block);
   }
 
   private static Node html(String tag) {
-    HtmlInline html = new HtmlInline();
+    HtmlBlock html = new HtmlBlock();
     html.setLiteral(tag);
     return html;
   }

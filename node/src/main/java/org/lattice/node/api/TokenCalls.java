@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
@@ -18,7 +19,7 @@ final class TokenCalls {
 
   private record Tokens(List<Token> tokens) {}
 
-  private record Wanted(String label) {}
+  private record Wanted(String label, @Nullable String secret) {}
 
   private record Issued(String id, String label, String token) {}
 
@@ -39,7 +40,8 @@ final class TokenCalls {
   }
 
   static CompletableFuture<Response> issue(Call call) {
-    String label = call.request().json(Wanted.class).label();
+    Wanted wanted = call.request().json(Wanted.class);
+    String label = wanted.label();
     if (label.isBlank() || label.equals(SignIn.LABEL)) {
       throw HttpException.badRequest("Give the token a label that says what it is for.");
     }
@@ -52,7 +54,7 @@ final class TokenCalls {
                 throw HttpException.conflict(
                     "An account has at most " + MOST_TOKENS + " tokens. Revoke one first.");
               }
-              return accounts.issueToken(call.account(), label);
+              return accounts.issueToken(call.account(), label, wanted.secret());
             })
         .thenApply(token -> Response.json(201, new Issued(Accounts.tokenId(token), label, token)));
   }

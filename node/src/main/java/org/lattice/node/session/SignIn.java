@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Accounts;
@@ -30,7 +31,7 @@ public final class SignIn {
   private final PasswordHasher passwords;
   private final Attempts attempts;
 
-  private record Credentials(String name, String password) {}
+  private record Credentials(String name, String password, @Nullable String secret) {}
 
   private record NewPassword(String current, String replacement) {}
 
@@ -62,10 +63,12 @@ public final class SignIn {
   private CompletableFuture<Response> signIn(Request request) {
     Credentials credentials = request.json(Credentials.class);
     String name = nameIn(credentials.name());
-    return check(name, credentials.password(), request.source())
+    return check(name, List.of(credentials.password()), request.source())
         .thenApply(account -> account.orElseThrow(SignIn::wrong))
         .thenCompose(
-            account -> makeRoom(name).thenCompose(_ -> accounts.issueToken(account, LABEL)))
+            account ->
+                makeRoom(name)
+                    .thenCompose(_ -> accounts.issueToken(account, LABEL, credentials.secret())))
         .thenApply(token -> Response.json(new SignedIn(token, name + suffix)));
   }
 
@@ -82,7 +85,11 @@ public final class SignIn {
             account -> {
               NewPassword given = request.json(NewPassword.class);
               PasswordHasher.checkLength(given.replacement(), "The new password");
-              return check(account.name(), given.current(), request.source())
+              // A repeat of a change whose answer was lost finds the replacement in force.
+              return check(
+                      account.name(),
+                      List.of(given.current(), given.replacement()),
+                      request.source())
                   .thenApply(checked -> checked.orElseThrow(SignIn::notTheOldPassword))
                   .thenCompose(checked -> change(checked, given.replacement(), request.bearer()));
             })
@@ -116,16 +123,15 @@ public final class SignIn {
     return address.substring(0, address.length() - suffix.length());
   }
 
-  /** The account, if the password is right. A wrong one counts against the limits. */
+  /** The account, if one of the passwords is right. A failure counts against the limits. */
   private CompletableFuture<Optional<Accounts.Account>> check(
-      String name, String password, InetAddress source) {
+      String name, List<String> candidates, InetAddress source) {
     attempts.charge(name, source);
     return accounts
         .find(name)
         .thenCompose(
             account ->
-                passwords
-                    .matches(password, account.map(Accounts.Account::passwordHash).orElse(null))
+                matchesAny(candidates, account.map(Accounts.Account::passwordHash).orElse(null))
                     .thenApply(right -> account.filter(_ -> right)))
         .whenComplete(
             (account, failure) -> {
@@ -133,6 +139,16 @@ public final class SignIn {
                 attempts.refund(name, source);
               }
             });
+  }
+
+  private CompletableFuture<Boolean> matchesAny(List<String> candidates, @Nullable String hash) {
+    CompletableFuture<Boolean> found = completedFuture(false);
+    for (String candidate : candidates) {
+      found =
+          found.thenCompose(
+              right -> right ? completedFuture(true) : passwords.matches(candidate, hash));
+    }
+    return found;
   }
 
   private CompletableFuture<Boolean> makeRoom(String name) {

@@ -43,6 +43,7 @@ paths:
               properties:
                 name: { type: string }
                 password: { type: string, format: password }
+                secret: { $ref: "#/components/schemas/Secret" }
       responses:
         "200":
           description: Signed in.
@@ -70,7 +71,8 @@ paths:
       summary: Change your password
       description: >-
         Ends every sign-in and token but the one that makes the call. A wrong `current` answers 403,
-        and counts against the same limits as one at sign-in.
+        and counts against the same limits as one at sign-in. A repeat succeeds: the call also passes if
+        `replacement` is the password already.
       requestBody:
         required: true
         content:
@@ -112,7 +114,7 @@ paths:
     post:
       operationId: issueToken
       summary: Issue a token
-      description: It can do all that the account can. A repeat issues another.
+      description: It can do all that the account can. A repeat issues another, unless it has the same `secret`.
       requestBody:
         required: true
         content:
@@ -122,6 +124,7 @@ paths:
               required: [label]
               properties:
                 label: { type: string, minLength: 1, maxLength: 200 }
+                secret: { $ref: "#/components/schemas/Secret" }
       responses:
         "201":
           description: The token, which cannot be read again.
@@ -611,6 +614,10 @@ components:
         properties:
           text: { type: string }
           attributes: { $ref: "#/components/schemas/Attributes" }
+    Secret:
+      type: string
+      description: The part of the token after the name. Draw it at random, and keep it for a retry.
+      pattern: "^[A-Za-z0-9_-]{32,128}$"
     Message:
       type: object
       description: Has `spans` only if some of its text has attributes.

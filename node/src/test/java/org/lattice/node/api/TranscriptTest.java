@@ -27,6 +27,7 @@ class TranscriptTest {
     line("a < b", "line", "code");
     line("```", "line", "code");
     document.addMessage(2, 0);
+    document.deleteMessage(2);
     document.addMessage(3, 1);
     document.insert(3, 0, "Done");
 
