@@ -6,6 +6,7 @@ import { UpdateSchema } from "./generated/lattice/client_pb";
 /** For a response's headers. Its body may take as long as it needs. */
 const ANSWER_TIMEOUT_MS = 15_000;
 const CHECK_MS = 1000;
+const SECRET_BYTES = 24;
 const INBOX_PAGE_ENTRIES = 100;
 
 export interface Credentials {
@@ -74,11 +75,21 @@ export class HttpError extends Error {
   }
 }
 
+/** The random part of a token. */
+export function newSecret(): string {
+  const bytes = crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
+  return btoa(String.fromCharCode(...bytes))
+    .replaceAll("+", "-")
+    .replaceAll("/", "_");
+}
+
 interface Call {
   readonly method?: string;
   readonly query?: Readonly<Record<string, string | number | undefined>>;
   readonly body?: object;
   readonly accept?: string;
+  /** The status that a repeat gets, when the first answer was lost. */
+  readonly alsoFine?: number;
 }
 
 /** The calls of the HTTP API that an interactive client needs beside its socket. */
@@ -89,11 +100,12 @@ export class HttpApi {
   ) {}
 
   signIn(name: string, password: string): Promise<Credentials> {
-    return this.json("sign-in", { method: "POST", body: { name, password } });
+    return this.json("sign-in", { method: "POST", body: { name, password, secret: newSecret() } });
   }
 
+  /** Succeeds once the token is no longer valid, even if it was ended before. */
   async signOut(): Promise<void> {
-    await this.call("sign-out", { method: "POST" });
+    await this.call("sign-out", { method: "POST", alsoFine: 401 });
   }
 
   /** Ends the account's other sign-ins and tokens. */
@@ -150,13 +162,15 @@ export class HttpApi {
     return (await this.json<{ tokens: TokenInfo[] }>("tokens")).tokens;
   }
 
-  async issueToken(label: string): Promise<string> {
-    return (await this.json<{ token: string }>("tokens", { method: "POST", body: { label } }))
-      .token;
+  /** A repeat with the same secret makes no second token. */
+  async issueToken(label: string, secret = newSecret()): Promise<string> {
+    return (
+      await this.json<{ token: string }>("tokens", { method: "POST", body: { label, secret } })
+    ).token;
   }
 
   async revokeToken(id: string): Promise<void> {
-    await this.call(`tokens/${encodeURIComponent(id)}`, { method: "DELETE" });
+    await this.call(`tokens/${encodeURIComponent(id)}`, { method: "DELETE", alsoFine: 404 });
   }
 
   private async json<Result>(path: string, call?: Call): Promise<Result> {
@@ -168,7 +182,7 @@ export class HttpApi {
     let error = new HttpError(0, "Your server cannot be reached.");
     for (const node of this.nodes()) {
       const response = await this.fetchFrom(node, path, call).catch(() => undefined);
-      if (response?.ok) return response;
+      if (response && (response.ok || response.status === call.alsoFine)) return response;
       if (response) error = await errorOf(response);
       if (response && response.status !== 503) break;
     }

@@ -7,6 +7,7 @@ export {
   patched,
   sameAttributes,
 } from "./document/attributes";
+export { isEdited, noteAuthorship } from "./document/authorship";
 export { Edits, newMessage, spansOf } from "./document/edits";
 export { ANCHOR_MARKER, Item, itemsOf, LINE_MARKER } from "./document/item-list";
 export { LimitError } from "./document/limits";
@@ -20,6 +21,7 @@ export { Client, type ClientOptions } from "./session/client";
 export type { ConnectionState, Socket } from "./session/connection";
 export type { Access, Conversation, HostStatus } from "./session/conversation";
 export { Listeners } from "./session/listeners";
-export type { Refusal, SaveState, SubmissionStore } from "./session/outbox";
+export type { Refusal, SaveState, SubmissionStore, Wait } from "./session/outbox";
 export { type Peer, type Place, samePlace } from "./session/presence";
+export { typedText } from "./session/typed-text";
 export type { Submission } from "./session/writer";

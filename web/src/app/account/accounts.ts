@@ -1,6 +1,7 @@
 // The accounts signed in on this browser. Each tab uses one of them.
 import { signal } from "@preact/signals";
 import type { Credentials } from "../../client";
+import { endSignIn } from "./sign-outs";
 
 const ACCOUNTS_KEY = "lattice.1.accounts";
 const CURRENT_KEY = "lattice.1.current";
@@ -25,9 +26,12 @@ export function switchTo(address: string): void {
   currentAddress.value = address;
 }
 
+/** Ends the account's earlier sign-in here, which nothing could reach afterwards. */
 export function addAccount({ address, token }: Credentials): void {
+  const earlier = read().find((other) => other.address === address);
   write([{ address, token }, ...read().filter((other) => other.address !== address)]);
   switchTo(address);
+  if (earlier) endSignIn(earlier);
 }
 
 /** By token, because another tab may have signed the same account in again. */

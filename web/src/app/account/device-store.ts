@@ -1,175 +1,238 @@
 import { signal } from "@preact/signals";
-import { type DBSchema, type IDBPDatabase, type IDBPTransaction, openDB } from "idb";
-import type { Refusal, Submission, SubmissionStore } from "../../client";
+import {
+  Listeners,
+  type Refusal,
+  type Submission,
+  type SubmissionStore,
+  typedText,
+} from "../../client";
+import {
+  type DeviceDatabase,
+  type KeptRefusal,
+  openDatabase,
+  tabsWithDeltas,
+} from "./device-database";
+import { Tabs } from "./tabs";
 
-const SCHEMA_VERSION = 1;
 /** Firefox asks the user about persistence, so that waits until there is something to lose. */
 const UNSAVED_FOR_LONG_MS = 3000;
-
-export type KeptRefusal = Refusal & { readonly timeMs: number };
-
-interface Schema extends DBSchema {
-  unsaved: {
-    key: [writer: number, number: number];
-    value: Submission & { readonly tab: string };
-    indexes: { tab: string };
-  };
-  refused: { key: number; value: KeptRefusal };
-}
-
-type Transaction = IDBPTransaction<Schema, ["unsaved", "refused"], "readwrite">;
+const RETRY_MS = 1000;
 
 /**
- * One account's unsaved deltas and refused text, in IndexedDB.
- *
- * Each delta belongs to the tab that wrote it, and each tab holds a Web Lock for as long as it
- * lives. The account's other tabs wait on that lock, so exactly one of them takes over the deltas of
- * a tab that was closed, reloaded or crashed.
+ * One account's unsaved deltas and refused text on this device. Each delta belongs to the tab that
+ * wrote it, until another adopts it.
  *
  * Text is written through to the disk. What is typed during one write goes into the next, so a slow
- * disk makes the writes larger, and never builds up a queue.
+ * disk makes the writes larger, and never builds up a queue. A write that fails is tried again, and
+ * the store outlives its session until one succeeds.
  */
 export class DeviceStore implements SubmissionStore {
-  /** Set once a write has failed, as when the disk is full. */
-  readonly failed = signal(false);
-  /** Whether some text is not on the disk yet. */
-  readonly writing = signal(false);
-  private readonly prefix: string;
-  private readonly tab: string;
-  private readonly channel: BroadcastChannel;
-  private readonly watched = new Set<string>();
+  /** By address: stores whose session has ended, and that have text which the disk would not take. */
+  static readonly stranded = signal<ReadonlyMap<string, DeviceStore>>(new Map());
+
+  readonly tabs: Tabs;
+  readonly refusals = signal<readonly KeptRefusal[]>([]);
+  /** Fires when a write has ended. */
+  readonly writes = new Listeners();
+  /** Whether the last write of text failed, as when the disk is full. */
+  failed = false;
+  /** This tab's deltas, by writer and number. */
+  private readonly deltas = new Map<number, Map<number, Submission>>();
+  /** Each with the time when it came, oldest first. */
+  private readonly unwritten = new Map<Submission | KeptRefusal, number>();
+  /** By writer: the deltas up to this number are to be deleted. */
+  private readonly answered = new Map<number, number>();
   private readonly closing = new AbortController();
-  private readonly waiting: ((tx: Transaction) => Promise<unknown>)[] = [];
-  private waitingHasText = false;
-  private writesUnderWay = 0;
+  /** Set while a session uses the store. */
+  private send: ((submissions: Submission[]) => void) | undefined;
+  private inUse = true;
+  private writing = false;
   private unsavedTimer: ReturnType<typeof setTimeout> | undefined;
 
-  private constructor(private readonly db: IDBPDatabase<Schema>) {
-    this.prefix = `${db.name}/`;
-    this.tab = this.prefix + crypto.randomUUID();
-    this.channel = new BroadcastChannel(db.name);
-    addEventListener("pagehide", () => void this.flush(), { signal: this.closing.signal });
+  private constructor(
+    private readonly address: string,
+    private readonly db: DeviceDatabase,
+  ) {
+    this.tabs = new Tabs(db.name, (tab) => this.adopt(tab));
+    this.tabs.refusalChanges.subscribe(() => void this.loadRefusals().catch(() => undefined));
+    const { signal } = this.closing;
+    addEventListener("pagehide", () => queueMicrotask(() => void this.write()), { signal });
+    addEventListener("beforeunload", (event) => !this.inUse && event.preventDefault(), { signal });
   }
 
   static async open(address: string): Promise<DeviceStore> {
-    const db = await openDB<Schema>(`lattice/${address}`, SCHEMA_VERSION, {
-      upgrade(db) {
-        db.createObjectStore("unsaved", { keyPath: ["writer", "number"] }).createIndex(
-          "tab",
-          "tab",
-        );
-        db.createObjectStore("refused", { keyPath: "writer" });
-      },
-    });
-    const store = new DeviceStore(db);
-    await new Promise<void>((granted) => {
-      void navigator.locks.request(store.tab, () => {
-        granted();
-        return store.closed();
-      });
-    });
+    const stranded = DeviceStore.stranded.value.get(address);
+    if (stranded) {
+      stranded.inUse = true;
+      stranded.setStranded(false);
+      return stranded;
+    }
+    const store = new DeviceStore(address, await openDatabase(address));
+    await store.loadRefusals();
+    await store.tabs.join(await tabsWithDeltas(store.db));
     return store;
   }
 
-  /** Whether closing the tab now could lose a delta that the server lacks. */
-  get atRisk(): boolean {
-    return this.writing.value || this.failed.value;
+  /** When the oldest delta came that is not on the disk yet, or Infinity. */
+  get unwrittenSinceMs(): number {
+    for (const [entry, sinceMs] of this.unwritten) if ("bytes" in entry) return sinceMs;
+    return Infinity;
   }
 
-  /** Hands over the deltas of every tab that has gone, now and from now on. */
-  async adoptOrphans(adopt: (submissions: Submission[]) => void): Promise<void> {
-    this.channel.onmessage = ({ data }) => this.watch(String(data), adopt);
-    this.channel.postMessage(this.tab);
-    const { held = [] } = await navigator.locks.query();
-    for (const { name } of held) if (name?.startsWith(this.prefix)) this.watch(name, adopt);
-    const index = this.db.transaction("unsaved").store.index("tab");
-    let cursor = await index.openKeyCursor(null, "nextunique");
-    for (; cursor; cursor = await cursor.continue()) this.watch(cursor.key, adopt);
+  /** Whether some refused text is not on the disk yet. */
+  get hasUnwrittenRefusal(): boolean {
+    return this.refusals.peek().some((kept) => this.unwritten.has(kept));
+  }
+
+  /** All that this tab has and the host lacks, for people to copy. */
+  text(): string {
+    const texts = [...this.deltas.values()].map((deltas) => typedText([...deltas.values()]));
+    const refused = this.refusals.peek().filter((kept) => this.unwritten.has(kept));
+    return [...refused.map(({ text }) => text), ...texts].filter(Boolean).join("\n\n");
+  }
+
+  /** Hands over the deltas of earlier sessions and of every tab that has gone, now and from now on. */
+  resendThrough(send: (submissions: Submission[]) => void): void {
+    this.send = send;
+    send([...this.deltas.values()].flatMap((deltas) => [...deltas.values()]));
   }
 
   add(submission: Submission): void {
-    this.keep((tx) => tx.objectStore("unsaved").put({ ...submission, tab: this.tab }));
+    const replaced = this.deltas.get(submission.writer)?.get(submission.number);
+    if (replaced) this.unwritten.delete(replaced);
+    this.own(submission);
+    this.unwritten.set(submission, performance.now());
+    this.writeSoon();
     this.unsavedTimer ??= setTimeout(askToPersist, UNSAVED_FOR_LONG_MS);
   }
 
   saved(writer: number, number: number): void {
-    this.write((tx) => tx.objectStore("unsaved").delete(deltasOf(writer, number)));
+    this.drop(writer, number);
     clearTimeout(this.unsavedTimer);
     this.unsavedTimer = undefined;
   }
 
   refused(refusal: Refusal): void {
+    this.drop(refusal.writer, Infinity);
+    if (!refusal.text) return;
     const kept = { ...refusal, timeMs: Date.now() };
-    this.keep((tx) =>
-      Promise.all([
-        tx.objectStore("unsaved").delete(deltasOf(kept.writer, Infinity)),
-        kept.text && tx.objectStore("refused").put(kept),
-      ]),
-    );
+    this.unwritten.set(kept, performance.now());
+    this.refusals.value = [...this.refusalsBut(kept.writer), kept];
   }
 
-  refusals(): Promise<KeptRefusal[]> {
-    return this.db.getAll("refused");
+  async discardRefusal(writer: number): Promise<void> {
+    for (const kept of this.refusals.value) if (kept.writer === writer) this.unwritten.delete(kept);
+    await this.db.delete("refused", writer);
+    this.refusals.value = this.refusalsBut(writer);
+    this.tabs.reportRefusals();
   }
 
-  discardRefusal(writer: number): Promise<void> {
-    return this.db.delete("refused", writer);
+  /** The session has ended. */
+  release(): void {
+    this.inUse = false;
+    this.send = undefined;
+    this.closeOnceWritten();
   }
 
-  close(): void {
-    void this.flush();
-    this.closing.abort();
-    this.channel.close();
-    this.db.close();
+  private refusalsBut(writer: number): KeptRefusal[] {
+    return this.refusals.value.filter((kept) => kept.writer !== writer);
   }
 
-  private keep(request: (tx: Transaction) => Promise<unknown>): void {
-    this.writing.value = this.waitingHasText = true;
-    this.write(request);
+  private async loadRefusals(): Promise<void> {
+    const stored = await this.db.getAll("refused");
+    const unwritten = this.refusals.value.filter((kept) => this.unwritten.has(kept));
+    this.refusals.value = [...stored, ...unwritten];
   }
 
-  private write(request: (tx: Transaction) => Promise<unknown>): void {
-    if (this.waiting.push(request) === 1 && this.writesUnderWay === 0)
-      queueMicrotask(() => void this.flush());
+  private async adopt(tab: string): Promise<boolean> {
+    const submissions = await this.db.getAllFromIndex("unsaved", "tab", tab);
+    for (const submission of submissions) this.own(submission);
+    this.send?.(submissions);
+    return submissions.length > 0;
   }
 
-  private async flush(): Promise<void> {
-    if (this.waiting.length === 0) return;
-    const requests = this.waiting.splice(0);
+  private own(submission: Submission): void {
+    const deltas = this.deltas.get(submission.writer) ?? new Map<number, Submission>();
+    this.deltas.set(submission.writer, deltas.set(submission.number, submission));
+  }
+
+  private drop(writer: number, lastNumber: number): void {
+    const deltas = this.deltas.get(writer);
+    for (const [number, submission] of deltas ?? []) {
+      if (number > lastNumber) break;
+      deltas?.delete(number);
+      this.unwritten.delete(submission);
+    }
+    if (deltas?.size === 0) this.deltas.delete(writer);
+    this.answered.set(writer, lastNumber);
+    this.writeSoon();
+  }
+
+  private writeSoon(): void {
+    if (this.writing) return;
+    this.writing = true;
+    queueMicrotask(() => void this.writeAll());
+  }
+
+  private async writeAll(): Promise<void> {
+    while (this.unwritten.size + this.answered.size > 0) {
+      const written = await this.write();
+      this.writes.notify();
+      if (written) continue;
+      if (this.unwritten.size === 0) break;
+      this.closeOnceWritten();
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+    this.writing = false;
+    this.closeOnceWritten();
+  }
+
+  private async write(): Promise<boolean> {
+    const [entries, answered] = [[...this.unwritten.keys()], [...this.answered]];
     // A saved delta that a power cut leaves behind is only sent again, which changes nothing.
-    const durability = this.waitingHasText ? "strict" : "relaxed";
-    this.waitingHasText = false;
-    this.writesUnderWay++;
+    const durability = entries.length > 0 ? "strict" : "relaxed";
+    const requests: Promise<unknown>[] = [];
     try {
       const tx = this.db.transaction(["unsaved", "refused"], "readwrite", { durability });
-      const results = requests.map((request) => request(tx));
+      const [unsaved, refused] = [tx.objectStore("unsaved"), tx.objectStore("refused")];
+      requests.push(tx.done);
+      for (const entry of entries)
+        requests.push(
+          "bytes" in entry ? unsaved.put({ ...entry, tab: this.tabs.own }) : refused.put(entry),
+        );
+      for (const [writer, number] of answered)
+        requests.push(unsaved.delete(IDBKeyRange.bound([writer, 0], [writer, number])));
       // Otherwise the commit waits for a reply to reach this tab, which may be closing.
       tx.commit();
-      await Promise.all([...results, tx.done]);
+      await Promise.all(requests);
     } catch {
-      this.failed.value ||= durability === "strict";
+      await Promise.allSettled(requests);
+      this.failed ||= entries.length > 0;
+      return false;
     }
-    if (--this.writesUnderWay > 0) return;
-    this.writing.value = this.waitingHasText;
-    void this.flush();
+    this.failed &&= entries.length === 0;
+    for (const entry of entries) this.unwritten.delete(entry);
+    for (const [writer, number] of answered)
+      if (this.answered.get(writer) === number) this.answered.delete(writer);
+    if (entries.some((entry) => "text" in entry)) this.tabs.reportRefusals();
+    return true;
   }
 
-  private watch(tab: string, adopt: (submissions: Submission[]) => void): void {
-    if (tab === this.tab || this.watched.has(tab)) return;
-    this.watched.add(tab);
-    const { signal } = this.closing;
-    navigator.locks
-      .request(tab, { signal }, async () => {
-        const submissions = await this.db.getAllFromIndex("unsaved", "tab", tab);
-        if (submissions.length === 0 || signal.aborted) return;
-        adopt(submissions);
-        await this.closed();
-      })
-      .catch(() => (this.failed.value ||= !signal.aborted));
+  private closeOnceWritten(): void {
+    if (this.inUse) return;
+    this.setStranded(this.unwritten.size > 0);
+    if (this.unwritten.size > 0) {
+      if (this.failed) this.tabs.report({ place: "tab", unsent: true, moving: false });
+    } else if (!this.writing) {
+      this.closing.abort();
+      this.tabs.close();
+      this.db.close();
+    }
   }
 
-  private closed(): Promise<unknown> {
-    return new Promise((resolve) => this.closing.signal.addEventListener("abort", resolve));
+  private setStranded(stranded: boolean): void {
+    const others = [...DeviceStore.stranded.value].filter(([, store]) => store !== this);
+    DeviceStore.stranded.value = new Map(stranded ? [...others, [this.address, this]] : others);
   }
 }
 
@@ -179,8 +242,4 @@ let askedToPersist = false;
 function askToPersist(): void {
   if (!askedToPersist) void navigator.storage.persist().catch(() => false);
   askedToPersist = true;
-}
-
-function deltasOf(writer: number, lastNumber: number): IDBKeyRange {
-  return IDBKeyRange.bound([writer, 0], [writer, lastNumber]);
 }

@@ -1,6 +1,6 @@
 import { signal } from "@preact/signals";
 import type { HttpApi, InboxEntry } from "../../client";
-import { describe } from "../ui/toasts";
+import { describe } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 
 const PAGE_SIZE = 40;

@@ -1,57 +1,43 @@
 import { computed, signal } from "@preact/signals";
-import type { HttpApi, Refusal, RefusedText } from "../../client";
-import type { DeviceStore, KeptRefusal } from "./device-store";
-
-export type Recoverable = RefusedText & { readonly discard: () => Promise<unknown> };
+import type { HttpApi, RefusedText } from "../../client";
+import type { DeviceStore } from "./device-store";
 
 /** Text that a host refused: what this device kept, and what the server kept while it was away. */
 export class RefusedTexts {
-  /** Newest first. Text that both have kept is listed once. */
+  /** Under the ids that the server gives them: `host:name:writer`. */
+  readonly onDevice = computed(() =>
+    this.store.refusals.value.map((kept): RefusedText => ({
+      ...kept,
+      id: `${kept.conversation.replace("/", ":")}:${kept.writer}`,
+    })),
+  );
+
+  /** Newest first. Where both have kept a writer's text, the device has seen more of it. */
   readonly all = computed(() => {
-    const copies = [...this.onDevice.value, ...this.onServer.value].filter(({ text }) =>
-      text.trim(),
-    );
-    const same = Map.groupBy(copies, ({ conversation, text }) => `${conversation} ${text.trim()}`);
-    return [...same.values()]
-      .flatMap((group) => {
-        const discard = () => Promise.all(group.map((copy) => copy.discard()));
-        return group.slice(0, 1).map((first): Recoverable => ({ ...first, discard }));
-      })
+    const copies = [...this.onServer.value, ...this.onDevice.value];
+    return [...new Map(copies.map((kept) => [kept.id, kept])).values()]
+      .map((kept) => ({ ...kept, text: kept.text.trim() }))
+      .filter(({ text }) => text !== "")
       .sort((a, b) => b.timeMs - a.timeMs);
   });
 
-  private readonly onDevice = signal<readonly Recoverable[]>([]);
-  private readonly onServer = signal<readonly Recoverable[]>([]);
+  private readonly onServer = signal<readonly RefusedText[]>([]);
 
   constructor(
     private readonly api: HttpApi,
     private readonly store: DeviceStore,
   ) {}
 
-  async loadFromDevice(): Promise<void> {
-    for (const kept of await this.store.refusals()) this.keep(kept);
-  }
-
   /** If the server cannot be asked, the next connection asks again. */
   async loadFromServer(): Promise<void> {
-    const list = await this.api.refused().catch(() => undefined);
-    const discard = (id: string) => this.api.discardRefused(id).then(() => this.loadFromServer());
-    if (list)
-      this.onServer.value = list.map((kept) => ({ ...kept, discard: () => discard(kept.id) }));
+    this.onServer.value = await this.api.refused().catch(() => this.onServer.value);
   }
 
-  /** Shows it at once, so that the page never calls it saved in between. */
-  add(refusal: Refusal): void {
-    this.keep({ ...refusal, timeMs: Date.now() });
-    void this.loadFromServer();
-  }
-
-  private keep(kept: KeptRefusal): void {
-    const id = String(kept.writer);
-    const discard = () => {
-      this.onDevice.value = this.onDevice.value.filter((other) => other.id !== id);
-      return this.store.discardRefusal(kept.writer);
-    };
-    this.onDevice.value = [...this.onDevice.value, { ...kept, id, discard }];
+  /** The server's copy goes first, or it would come back in place of this device's. */
+  async discard({ id }: RefusedText): Promise<void> {
+    await this.api.discardRefused(id);
+    this.onServer.value = this.onServer.value.filter((kept) => kept.id !== id);
+    await this.store.discardRefusal(Number(id.slice(id.lastIndexOf(":") + 1)));
+    await this.loadFromServer();
   }
 }

@@ -8,11 +8,15 @@ import {
   type Credentials,
   HttpApi,
 } from "../../client";
+import { explainRefusal } from "../ui/explanations";
 import { toast } from "../ui/toasts";
 import { forgetToken } from "./accounts";
 import { DeviceStore } from "./device-store";
 import { Inbox } from "./inbox";
+import { answers, knownNodes, rememberNodes } from "./nodes";
 import { RefusedTexts } from "./refused-texts";
+import { endSignIn } from "./sign-outs";
+import { TypingStatus } from "./typing-status";
 
 /** Everything that belongs to the account that this tab uses. */
 export class Session {
@@ -21,6 +25,7 @@ export class Session {
   readonly api: HttpApi;
   readonly inbox: Inbox;
   readonly refused: RefusedTexts;
+  readonly typing: TypingStatus;
   readonly connection = signal<ConnectionState>("connecting");
   /** Conversations that were left with unsaved edits, and how to stop watching each. */
   private readonly draining = new Map<Conversation, () => void>();
@@ -28,8 +33,7 @@ export class Session {
 
   static async start(credentials: Credentials): Promise<Session> {
     const session = new Session(credentials, await DeviceStore.open(credentials.address));
-    await session.refused.loadFromDevice();
-    await session.store.adoptOrphans((submissions) => session.client.resend(submissions));
+    session.store.resendThrough((submissions) => session.client.resend(submissions));
     return session;
   }
 
@@ -40,23 +44,31 @@ export class Session {
     this.address = credentials.address;
     this.client = new Client({
       ...credentials,
-      nodes: [location.origin],
+      nodes: knownNodes(),
       openSocket: (url) => new WebSocket(url),
+      answers,
       store,
       watchInbox: true,
     });
     this.api = new HttpApi(() => this.client.nodes, credentials.token);
     this.inbox = new Inbox(this.api);
     this.refused = new RefusedTexts(this.api, store);
+    this.typing = new TypingStatus(this.client, store);
     this.client.stateChanges.subscribe(() => this.connectionChanged());
     this.client.inboxChanges.subscribe(() => this.inbox.refresh());
     this.client.refusals.subscribe((refusal) => {
-      if (refusal.text) this.refused.add(refusal);
-      else toast(`Your change was not saved. ${refusal.reason}`);
+      if (refusal.text) void this.refused.loadFromServer();
+      else toast(`Your change was not saved. ${explainRefusal(refusal.reason)}`);
     });
     const { signal } = this.closing;
+    const unsubscribe = store.tabs.refusalChanges.subscribe(
+      () => void this.refused.loadFromServer(),
+    );
+    signal.addEventListener("abort", unsubscribe);
     addEventListener("online", () => this.client.retryNow(), { signal });
-    addEventListener("beforeunload", (event) => this.warnOfLoss(event), { signal });
+    addEventListener("beforeunload", (event) => this.typing.atRisk && event.preventDefault(), {
+      signal,
+    });
     this.inbox.refresh();
   }
 
@@ -101,9 +113,9 @@ export class Session {
     releaseIfSaved();
   }
 
-  /** Ends the sign-in here even if the server cannot be told. */
-  async signOut(): Promise<void> {
-    await this.api.signOut().catch(() => undefined);
+  /** This browser stops using the sign-in at once. The server ends it as soon as it can be told. */
+  signOut(): void {
+    endSignIn(this.credentials);
     forgetToken(this.credentials.token);
   }
 
@@ -111,7 +123,8 @@ export class Session {
     this.closing.abort();
     this.inbox.close();
     this.client.close();
-    this.store.close();
+    this.typing.close();
+    this.store.release();
   }
 
   private connectionChanged(): void {
@@ -119,13 +132,10 @@ export class Session {
     this.connection.value = state;
     if (state === "unauthorized") forgetToken(this.credentials.token);
     if (state === "connected") {
+      rememberNodes(this.client.nodes);
       this.inbox.refresh();
       void this.refused.loadFromServer();
     }
-  }
-
-  private warnOfLoss(event: BeforeUnloadEvent): void {
-    if (this.client.saveState === "device" && this.store.atRisk) event.preventDefault();
   }
 }
 

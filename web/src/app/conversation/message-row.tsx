@@ -1,7 +1,7 @@
 import { useComputed } from "@preact/signals";
 import { Link, Lock, MessageSquareText, Pin, PinOff, Reply, Trash } from "lucide-preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import type { InboxEntry, Message } from "../../client";
+import { type InboxEntry, isEdited, type Message } from "../../client";
 import { ACTIONS } from "../editor/formats";
 import { MessageEditor } from "../editor/message-editor";
 import { hrefOf } from "../shell/route";
@@ -11,6 +11,7 @@ import { Menu } from "../ui/menu";
 import { listOfPeople } from "../ui/names";
 import { fullTime, messageTime } from "../ui/times";
 import { copyText } from "../ui/toasts";
+import { EditedNote } from "./edited-note";
 import type { Row } from "./outline";
 import { PrivateReplyDialog } from "./private-reply-dialog";
 import type { Stage } from "./stage";
@@ -24,6 +25,8 @@ export function rowProps(stage: Stage, { message, depth }: Row) {
     message,
     depth,
     timeMs: message.timeMs,
+    editors: message.editors,
+    changedMs: isEdited(message) ? message.changedMs : undefined,
     deleted: message.deleted,
     gone: message.gone,
     inUse: message.gone && message === stage.inUse,
@@ -77,6 +80,9 @@ export function MessageRow(props: RowProps) {
             </p>
           )}
           <Editor stage={stage} message={message} label={label} />
+          {props.changedMs !== undefined && (
+            <EditedNote editors={props.editors} changedMs={props.changedMs} />
+          )}
           {!isDraft && stage.conversation && <Actions {...props} />}
           {isDraft && (
             <p class="hint">
@@ -116,7 +122,7 @@ function Actions({ stage, message, isSummary, canEdit }: RowProps) {
     new URL(hrefOf({ conversation: stage.conversation?.id, message: message.id }), location.href);
   const question = {
     title: "Delete this message?",
-    text: "It goes for everyone, but its replies stay, and the conversation’s history still shows it.",
+    text: "It goes for everyone, but its replies stay, private ones too. Its text stays in the history, which everyone here, and anyone added later, can read.",
     action: "Delete",
   };
   const items = () => [

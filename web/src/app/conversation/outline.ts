@@ -15,6 +15,8 @@ export interface Row {
 
 /** A document's messages in reading order, with the empty ones that wait for a first keystroke. */
 export class Outline {
+  /** The ids of the messages that have private replies. */
+  answeredPrivately: ReadonlySet<number> = new Set();
   private composerDraft: Message;
   private replyDraft: Message | undefined;
 
@@ -52,7 +54,8 @@ export class Outline {
     // Replies come after their parents, so going backwards meets each family from the bottom up.
     const lastToFirst = new Map<number, Message[]>();
     for (const message of messages.reverse()) {
-      if (message.gone && message !== inUse && !lastToFirst.has(message.id)) continue;
+      const isAnswered = lastToFirst.has(message.id) || this.answeredPrivately.has(message.id);
+      if (message.gone && message !== inUse && !isAnswered) continue;
       const siblings = lastToFirst.get(message.parent) ?? [];
       siblings.push(message);
       lastToFirst.set(message.parent, siblings);

@@ -2,7 +2,7 @@ import { X } from "lucide-preact";
 import { useState } from "preact/hooks";
 import { type Conversation, type Edits, hostOf, type Role } from "../../client";
 import { useSession } from "../account/session";
-import { Address, Avatar, IconButton } from "../ui/controls";
+import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
 import { HISTORY_WARNING, parseAddresses } from "./addresses";
 import { PeopleField } from "./people-field";
@@ -97,7 +97,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
                 <IconButton
                   icon={X}
                   label={`Remove ${address}`}
-                  onClick={() => change((edits) => edits.removeParticipant(address))}
+                  onClick={onFirstClick(() => change((edits) => edits.removeParticipant(address)))}
                 />
               </>
             ) : (

@@ -1,6 +1,13 @@
 import { signal } from "@preact/signals";
-import { type Change, type HttpApi, LocalDocument, type Op, userOf } from "../../client";
-import { describe } from "../ui/toasts";
+import {
+  noteAuthorship,
+  type Change,
+  type HttpApi,
+  LocalDocument,
+  type Op,
+  userOf,
+} from "../../client";
+import { describe } from "../ui/explanations";
 
 const PAGE_VERSIONS = 5000;
 /** Each version takes a few hundred bytes here. Longer histories can be exported. */
@@ -45,6 +52,7 @@ export class Playback {
     if (backwards) this.document = new LocalDocument();
     for (const change of this.changes.slice(backwards ? 0 : this.version.value, version)) {
       this.lastMessage = this.document.applyRemote(change)?.message.id ?? this.lastMessage;
+      noteAuthorship(this.document, change);
     }
     this.version.value = version;
   }

@@ -99,13 +99,15 @@ export function usePrivateReplies(stage: Stage, { id }: Conversation): void {
   useEffect(() => {
     const { session } = stage;
     const throttle = new Throttle(PRIVATE_REPLIES_GAP_MS, async () => {
-      const page = await session.api.inbox({ parent: id, limit: 100 }).catch(() => undefined);
+      const page = await session.api.inbox({ parent: id, limit: Infinity }).catch(() => undefined);
       if (!page || (page.conversations.length === 0 && stage.privateReplies.value.size === 0))
         return;
       stage.privateReplies.value = Map.groupBy(
         page.conversations,
         (entry) => parseParent(entry.parent)?.message ?? 0,
       );
+      stage.outline.answeredPrivately = new Set(stage.privateReplies.value.keys());
+      stage.refresh(true);
     });
     throttle.request();
     const unsubscribe = session.watch(

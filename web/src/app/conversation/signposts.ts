@@ -1,5 +1,5 @@
 import { signal } from "@preact/signals";
-import { highlight, wordsOf } from "../ui/highlight";
+import { fold, highlight, wordsOf } from "../ui/highlight";
 import type { Row } from "./outline";
 import type { Stage } from "./stage";
 
@@ -72,7 +72,7 @@ export function bestMatches(rows: readonly Row[], query: string): number[] {
   const words = wordsOf(query);
   if (words.length === 0) return [];
   const scores = rows.map(({ message }) => {
-    const text = message.text.toLowerCase();
+    const text = fold(message.text);
     return words.filter((word) => text.includes(word)).length;
   });
   const best = scores.reduce((most, score) => Math.max(most, score), 1);

@@ -1,13 +1,12 @@
-import { CloudCheck, CloudUpload, Laptop, Server, TriangleAlert } from "lucide-preact";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
-import { type Conversation, domainOf, hostOf, type SaveState } from "../../client";
+import { type Conversation, hostOf } from "../../client";
 import { useSession } from "../account/session";
+import { PATIENCE_MS } from "../account/typing-status";
+import { AccountStatus, statusOf } from "../shell/account-status";
 import { RefusedItem } from "../shell/refused-dialog";
+import { sentence } from "../ui/explanations";
 import { useLive } from "./use-changes";
-
-/** Most edits are saved, and most reconnections done, sooner than this. Saying more would flicker. */
-const PATIENCE_MS = 900;
 
 /** Whether a condition has held for a while. */
 function useLasting(condition: boolean): boolean {
@@ -20,55 +19,11 @@ function useLasting(condition: boolean): boolean {
   return condition && lasting;
 }
 
-/** Unlike `useLive` it does not wait for a quiet frame, so "Saved" is never out of date. */
-function useSaveState(conversation: Conversation): SaveState {
-  const [state, setState] = useState(conversation.saveState);
-  useLayoutEffect(() => {
-    setState(conversation.saveState);
-    return conversation.changes.subscribe(() => setState(conversation.saveState));
-  }, [conversation]);
-  return state;
-}
-
 export function SaveStatus({ conversation }: { conversation: Conversation }) {
-  const session = useSession();
   useLive(conversation);
-  const state = useSaveState(conversation);
-  const { failed, writing } = session.store;
-  const held = useLasting(state === "held");
-  const stored = useLasting(state === "device" && (failed.value || !writing.value));
-  const refused = session.refused.all.value.some((kept) => kept.conversation === conversation.id);
-  const [host, own] = [hostOf(conversation.id), domainOf(session.address)];
-  const labels = {
-    saved: [CloudCheck, "Saved", `${host} has saved all your edits.`],
-    saving: [CloudUpload, "Saving…", "Your latest edits are not saved yet."],
-    held: [
-      Server,
-      "Held by your server",
-      `${own} has your edits and will deliver them to ${host}, even if you leave.`,
-    ],
-    device: [
-      Laptop,
-      "On this device",
-      "Your edits are on this device’s disk, and will be sent as soon as possible.",
-    ],
-    tab: [
-      TriangleAlert,
-      "Only in this tab",
-      "This browser could not store your edits. Keep the tab open.",
-    ],
-    refused: [TriangleAlert, "Not all saved", `${host} refused some of your text.`],
-  } as const;
-  let shown: keyof typeof labels = "saving";
-  if (state === "saved") shown = refused ? "refused" : "saved";
-  if (held) shown = "held";
-  if (stored) shown = failed.value ? "tab" : "device";
-  if (shown === "saved" && conversation.access !== "open") return null;
-  const [Icon, label, detail] = labels[shown];
-  return (
-    <span class="save-status" data-state={shown} title={detail}>
-      <Icon /> {label}
-    </span>
+  const isSaved = statusOf(useSession(), conversation.id).place === "saved";
+  return isSaved && conversation.access !== "open" ? null : (
+    <AccountStatus open={conversation.id} />
   );
 }
 
@@ -81,13 +36,16 @@ export function Notices({ conversation }: { conversation: Conversation }) {
   const catchingUp = useLasting(host.state === "catchingUp");
   const earlier = conversation.earlierTyping();
   const waiting = useLasting(earlier !== "");
+  const onlyInTab = statusOf(session).place === "tab";
   const hostName = hostOf(conversation.id);
   const refused = session.refused.all.value.filter((kept) => kept.conversation === conversation.id);
   return (
     <div class="notices" role="status">
       {offline && (
         <Notice title="Your server is unreachable.">
-          You can keep typing. It stays on this device until the connection is back.
+          {onlyInTab
+            ? "This browser cannot store your typing. Keep the tab open until the connection is back."
+            : "You can keep typing. It stays on this device until the connection is back."}
         </Notice>
       )}
       {!offline && host.state === "unreachable" && (
@@ -106,12 +64,13 @@ export function Notices({ conversation }: { conversation: Conversation }) {
       )}
       {host.state === "stopped" && (
         <Notice title="This conversation is paused." kind="danger">
-          {host.reason}
+          Your server shows no later changes until its operator or the host has put this right.
+          <small class="cause">For the operator: {sentence(host.reason)}</small>
         </Notice>
       )}
       {deferral && (
         <Notice title="Your server is not taking edits just now.">
-          {deferral} They stay on this device and will be sent again.
+          They stay on this device and will be sent again.
         </Notice>
       )}
       {access === "removed" && (

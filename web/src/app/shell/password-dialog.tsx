@@ -1,9 +1,12 @@
 import { useState } from "preact/hooks";
 import { useSession } from "../account/session";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
-import { describe, toast } from "../ui/toasts";
+import { describe, isUnanswered } from "../ui/explanations";
+import { toast } from "../ui/toasts";
 
 const LEAST_LENGTH = 8;
+const UNANSWERED =
+  "Your server did not answer, so the password may have changed. Press Change again to make sure.";
 
 export function PasswordDialog() {
   const { address, api } = useSession();
@@ -20,7 +23,7 @@ export function PasswordDialog() {
         closeDialog();
         toast("Your password is changed.");
       })
-      .catch((failure: unknown) => setError(describe(failure)))
+      .catch((failure: unknown) => setError(isUnanswered(failure) ? UNANSWERED : describe(failure)))
       .finally(() => setBusy(false));
   };
   return (

@@ -1,18 +1,21 @@
 import { useState } from "preact/hooks";
-import type { Recoverable } from "../account/refused-texts";
+import type { RefusedText } from "../../client";
 import { useSession } from "../account/session";
+import { onFirstClick } from "../ui/controls";
 import { Dialog } from "../ui/dialog";
+import { explainRefusal } from "../ui/explanations";
 import { messageTime } from "../ui/times";
 import { copyText, toastError } from "../ui/toasts";
 
-export function RefusedItem({ kept }: { kept: Recoverable }) {
+export function RefusedItem({ kept }: { kept: RefusedText }) {
+  const { refused } = useSession();
   // This may be the only copy, so one stray click must not lose it.
   const [sure, setSure] = useState(false);
-  const discard = () => (sure ? void kept.discard().catch(toastError) : setSure(true));
+  const discard = () => (sure ? void refused.discard(kept).catch(toastError) : setSure(true));
   return (
     <section class="refused" aria-label={`Text refused at ${messageTime(kept.timeMs)}`}>
       <p>
-        <b>This text was not saved.</b> {kept.reason}
+        <b>This text was not saved.</b> {explainRefusal(kept.reason)}
       </p>
       <pre class="kept-text" tabIndex={0}>
         {kept.text}
@@ -21,7 +24,7 @@ export function RefusedItem({ kept }: { kept: Recoverable }) {
         <time class="note">{messageTime(kept.timeMs)}</time>
         <button
           class={sure ? "button danger" : "button"}
-          onClick={discard}
+          onClick={onFirstClick(discard)}
           onBlur={() => setSure(false)}
         >
           {sure ? "Discard for good" : "Discard"}

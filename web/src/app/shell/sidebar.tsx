@@ -15,17 +15,20 @@ import type { InboxEntry } from "../../client";
 import { accounts, switchTo } from "../account/accounts";
 import { type Session, useSession } from "../account/session";
 import { Address, Avatar, IconButton, moveFocus } from "../ui/controls";
-import { confirmThen, openDialog } from "../ui/dialog";
+import { openDialog } from "../ui/dialog";
 import { highlight } from "../ui/highlight";
 import { Menu } from "../ui/menu";
 import { listOfPeople, titleOf } from "../ui/names";
 import { briefTime } from "../ui/times";
+import { AccountStatus, statusOf } from "./account-status";
+import { LeftTyping } from "./left-typing";
 import { NewConversationDialog } from "./new-conversation-dialog";
 import { unreadConversations } from "./page-title";
 import { PasswordDialog } from "./password-dialog";
 import { RefusedDialog } from "./refused-dialog";
 import { hrefOf, navigate, route } from "./route";
 import { ShortcutsDialog } from "./shortcuts";
+import { signOut } from "./sign-out";
 import { isDark, toggleTheme } from "./theme";
 import { TokensDialog } from "./tokens-dialog";
 
@@ -95,6 +98,8 @@ export function Sidebar() {
         </ul>
         {inbox.error.value && <p class="note">This list may be out of date. {inbox.error.value}</p>}
       </div>
+      <LeftTyping except={session.address} />
+      {!route.value.conversation && <WaitingTyping />}
       {refused > 0 && (
         <button class="button unsaved" onClick={() => openDialog(<RefusedDialog />)}>
           <TriangleAlert /> Unsaved text ({refused})
@@ -102,6 +107,16 @@ export function Sidebar() {
       )}
       <Account session={session} />
     </nav>
+  );
+}
+
+/** The status, for when there is no title to show it under. */
+function WaitingTyping() {
+  const { place } = statusOf(useSession());
+  return place === "saved" || place === "refused" ? null : (
+    <p class="subline late">
+      <AccountStatus />
+    </p>
   );
 }
 
@@ -177,15 +192,4 @@ function Account({ session }: { session: Session }) {
       <Menu label="Account and settings" items={items} />
     </div>
   );
-}
-
-function signOut(session: Session): void {
-  const finish = () => void session.signOut().then(() => navigate({}));
-  if (session.client.saveState !== "device") {
-    finish();
-    return;
-  }
-  const text =
-    "Some of your typing has not reached your server. It stays on this device, and is sent when you sign in here again.";
-  confirmThen({ title: "Sign out now?", text, action: "Sign out" }, finish);
 }

@@ -1,11 +1,15 @@
 import { useEffect, useState } from "preact/hooks";
 import { HttpApi } from "../../client";
 import { accounts, addAccount, currentAddress, switchTo } from "../account/accounts";
+import { knownNodes, rememberNodes } from "../account/nodes";
+import { unconfirmedSignOuts } from "../account/sign-outs";
 import { Address, Avatar } from "../ui/controls";
 import { FormError, submitted } from "../ui/dialog";
-import { describe } from "../ui/toasts";
+import { describe } from "../ui/explanations";
+import { Toasts } from "../ui/toasts";
+import { LeftTyping } from "./left-typing";
 
-const api = new HttpApi(() => [location.origin]);
+const api = new HttpApi(knownNodes);
 
 export function SignIn() {
   const [domain, setDomain] = useState("");
@@ -14,11 +18,17 @@ export function SignIn() {
   useEffect(
     () =>
       void api.server().then(
-        (server) => setDomain(server.domain),
+        (server) => {
+          setDomain(server.domain);
+          if (knownNodes().length === 1) rememberNodes([location.origin, ...server.nodes]);
+        },
         () => undefined,
       ),
     [],
   );
+
+  const unconfirmed = unconfirmedSignOuts.value.map(({ address }) => address);
+  const listed = new Intl.ListFormat("en").format(new Set(unconfirmed));
 
   const submit = submitted((field) => {
     const [name = "", home = domain] = field("name").trim().toLowerCase().split("@");
@@ -39,10 +49,20 @@ export function SignIn() {
         <img src="/favicon.svg" alt="" width="44" height="44" />
         <h1>Sign in to {domain || "Lattice"}</h1>
         <p class="note">
-          {currentAddress.value
-            ? "You are signed out."
-            : "Live conversations across organisations."}
+          {unconfirmed.length > 0
+            ? "Signing out…"
+            : currentAddress.value
+              ? "You are signed out."
+              : "Live conversations across organisations."}
         </p>
+        {unconfirmed.length > 0 && (
+          <p class="notice warning late" role="status">
+            <b>The sign-in of {listed} is still valid.</b> Your server has not confirmed its end.
+            This browser keeps asking while Lattice is open. You can also revoke it from another
+            device.
+          </p>
+        )}
+        <LeftTyping />
         <label>
           Name
           <input
@@ -67,6 +87,7 @@ export function SignIn() {
           </button>
         ))}
       </form>
+      <Toasts />
     </main>
   );
 }

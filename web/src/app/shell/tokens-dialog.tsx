@@ -1,15 +1,21 @@
-import { useEffect, useState } from "preact/hooks";
-import type { TokenInfo } from "../../client";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { newSecret, type TokenInfo } from "../../client";
 import { useSession } from "../account/session";
+import { onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
+import { describe } from "../ui/explanations";
 import { messageTime } from "../ui/times";
-import { copyText, describe } from "../ui/toasts";
+import { copyText } from "../ui/toasts";
 
 export function TokensDialog() {
   const { api } = useSession();
   const [tokens, setTokens] = useState<readonly TokenInfo[]>([]);
   const [issued, setIssued] = useState<string>();
   const [error, setError] = useState<string>();
+  // A revoked token keeps its row, so that no other moves under the pointer.
+  const [revoked, setRevoked] = useState<readonly TokenInfo[]>([]);
+  // Kept until a token has been shown, so that trying again cannot make a second.
+  const secret = useRef(newSecret());
   const reloadAfter = (call?: Promise<unknown>) => {
     setError(undefined);
     Promise.resolve(call)
@@ -17,10 +23,18 @@ export function TokensDialog() {
       .then(setTokens, (failure: unknown) => setError(describe(failure)));
   };
   useEffect(() => reloadAfter(), []);
-  const issue = submitted((field, form) => {
-    reloadAfter(api.issueToken(field("label")).then(setIssued));
-    form.reset();
-  });
+  const issue = submitted((field, form) =>
+    reloadAfter(
+      api.issueToken(field("label"), secret.current).then((token) => {
+        secret.current = newSecret();
+        setIssued(token);
+        form.reset();
+      }),
+    ),
+  );
+  const revoke = (token: TokenInfo) =>
+    reloadAfter(api.revokeToken(token.id).then(() => setRevoked((earlier) => [...earlier, token])));
+  const listed = new Map([...tokens, ...revoked].map((token) => [token.id, token]));
   return (
     <Dialog title="Tokens and sign-ins">
       <p class="note">
@@ -43,31 +57,35 @@ export function TokensDialog() {
       {issued && (
         <div class="notice info">
           <b>Copy it now.</b> It is not shown again.
-          <pre class="kept-text">{issued}</pre>
+          <pre class="kept-text token">{issued}</pre>
           <button class="button" onClick={() => copyText(issued)}>
             Copy token
           </button>
         </div>
       )}
       <ul class="people" aria-label="Tokens">
-        {tokens
-          .toSorted((a, b) => b.createdMs - a.createdMs)
-          .map(({ id, label, createdMs, current }) => (
-            <li key={id}>
+        {[...listed.values()]
+          .sort((a, b) => b.createdMs - a.createdMs || a.id.localeCompare(b.id))
+          .map((token) => (
+            <li key={token.id}>
               <span class="grow">
-                {label}{" "}
+                {token.label}{" "}
                 <small>
-                  {messageTime(createdMs)}
-                  {current && " · This browser"}
+                  {messageTime(token.createdMs)}
+                  {token.current && " · This browser"}
                 </small>
               </span>
-              <button
-                class="button"
-                aria-label={`Revoke ${label}`}
-                onClick={() => reloadAfter(api.revokeToken(id))}
-              >
-                Revoke
-              </button>
+              {revoked.includes(token) ? (
+                <span class="note">Revoked</span>
+              ) : (
+                <button
+                  class="button"
+                  aria-label={`Revoke ${token.label}`}
+                  onClick={onFirstClick(() => revoke(token))}
+                >
+                  Revoke
+                </button>
+              )}
             </li>
           ))}
       </ul>

@@ -66,3 +66,10 @@ export function moveFocus(event: KeyboardEvent, back: string, forward: string): 
   items.at((index + (key === forward ? 1 : -1)) % items.length)?.focus();
   event.preventDefault();
 }
+
+/** For a button whose place another takes: the second click of a double click does nothing. */
+export function onFirstClick(act: () => void): (event: MouseEvent) => void {
+  return ({ detail }) => {
+    if (detail <= 1) act();
+  };
+}

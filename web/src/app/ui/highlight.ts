@@ -1,4 +1,6 @@
 const MAX_RANGES = 1000;
+/** A word may run through several of these, but not from one line into the next. */
+const INLINE = "a, span, strong, em, u, s, code";
 
 /** Marks a search's words in some elements' text, without changing the page. CSS styles it by name. */
 export function highlight(name: string, elements: Iterable<Element>, query: string): void {
@@ -7,27 +9,62 @@ export function highlight(name: string, elements: Iterable<Element>, query: stri
     CSS.highlights.delete(name);
     return;
   }
-  const pattern = new RegExp(words.join("|"), "giu");
-  CSS.highlights.set(name, new Highlight(...rangesOf(pattern, elements)));
+  const ranges = new Highlight();
+  for (const range of rangesOf(words, elements)) if (ranges.add(range).size === MAX_RANGES) break;
+  CSS.highlights.set(name, ranges);
 }
 
-/** In lower case, and only letters and digits. */
+/** As the server reads a search: folded, and split only at blanks. */
 export function wordsOf(query: string): string[] {
-  return query.toLowerCase().match(/[\p{L}\p{M}\p{N}]+/gu) ?? [];
+  return fold(query).split(/\s+/).filter(Boolean);
 }
 
-function rangesOf(pattern: RegExp, elements: Iterable<Element>): Range[] {
-  const ranges: Range[] = [];
+/** Drops what a search ignores: case, accents, Unicode forms and the anchors of inline replies. */
+export function fold(text: string): string {
+  return text
+    .normalize("NFKD")
+    .toLowerCase()
+    .toUpperCase()
+    .replace(/[\p{Mn}\p{Default_Ignorable_Code_Point}\uFFFC]/gu, "");
+}
+
+function* rangesOf(words: readonly string[], elements: Iterable<Element>): Generator<Range> {
   for (const element of elements) {
-    const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
-    for (let node = walker.nextNode(); node instanceof Text; node = walker.nextNode()) {
-      for (const match of node.data.matchAll(pattern)) {
-        const range = new Range();
-        range.setStart(node, match.index);
-        range.setEnd(node, match.index + match[0].length);
-        if (ranges.push(range) === MAX_RANGES) return ranges;
+    for (const nodes of linesOf(element)) {
+      const text = fold(nodes.map(({ data }) => data).join(""));
+      const found = words.filter((word) => text.includes(word));
+      const sources = found.length > 0 ? sourcesOf(nodes) : [];
+      for (const word of found) {
+        for (let at = text.indexOf(word); at >= 0; at = text.indexOf(word, at + word.length)) {
+          const [first, last] = [sources[at], sources[at + word.length - 1]];
+          if (!first || !last) break;
+          const range = new Range();
+          range.setStart(first.node, first.from);
+          range.setEnd(last.node, last.to);
+          yield range;
+        }
       }
     }
   }
-  return ranges;
+}
+
+function linesOf(element: Element): Iterable<Text[]> {
+  const nodes: Text[] = [];
+  const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+  for (let node = walker.nextNode(); node instanceof Text; node = walker.nextNode())
+    nodes.push(node);
+  return Map.groupBy(nodes, (node) => node.parentElement?.closest(`:not(${INLINE})`)).values();
+}
+
+/** For each UTF-16 unit of the nodes' folded text, the character that it came from. */
+function sourcesOf(nodes: readonly Text[]): { node: Text; from: number; to: number }[] {
+  return nodes.flatMap((node) =>
+    [...node.data.matchAll(/.\p{Mn}*/gsu)].flatMap(({ 0: char, index: from }) =>
+      Array.from({ length: char < "\x80" && char.length === 1 ? 1 : fold(char).length }, () => ({
+        node,
+        from,
+        to: from + char.length,
+      })),
+    ),
+  );
 }

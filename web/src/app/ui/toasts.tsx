@@ -1,4 +1,5 @@
 import { signal } from "@preact/signals";
+import { describe } from "./explanations";
 
 const TOAST_MS = 6000;
 
@@ -15,10 +16,6 @@ export function toast(text: string): void {
 /** For screen readers only. */
 export function announce(text: string): void {
   spoken.value = text;
-}
-
-export function describe(error: unknown): string {
-  return error instanceof Error ? error.message : "Something went wrong.";
 }
 
 export function toastError(error: unknown): void {

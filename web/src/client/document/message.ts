@@ -17,6 +17,10 @@ export class Message implements MessageHeader {
   /** The host's clock, or this device's until the message is saved. */
   timeMs: number;
   deleted = false;
+  /** Everyone but the author whose changes to it are saved, in the order of their first. */
+  editors: readonly string[] = [];
+  /** When it was last changed. Within its first minute, this may be 0. */
+  changedMs = 0;
   /** Grows with every change to the message. */
   revision = 0;
   /** Most messages of a long conversation are never looked at, so items are made on first use. */

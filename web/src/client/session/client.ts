@@ -3,7 +3,7 @@ import { domainOf, isConversation } from "../names";
 import { Connection, type ConnectionState, type Endpoint, type Incoming } from "./connection";
 import { Conversation } from "./conversation";
 import { Listeners } from "./listeners";
-import { Outbox, type Refusal, type SaveState, type SubmissionStore } from "./outbox";
+import { Outbox, type Refusal, type SaveState, type SubmissionStore, type Wait } from "./outbox";
 import type { Submission } from "./writer";
 
 export interface ClientOptions extends Endpoint {
@@ -19,6 +19,8 @@ export class Client {
   readonly stateChanges = new Listeners();
   /** Names a conversation of this account that has changed. */
   readonly inboxChanges = new Listeners<string>();
+  /** Fires when a delta is made, held, saved or refused, in any conversation. */
+  readonly saveChanges = new Listeners();
   readonly refusals = new Listeners<Refusal>();
   private readonly conversations = new Map<string, Conversation>();
   private readonly connection: Connection;
@@ -28,7 +30,10 @@ export class Client {
     this.outbox = new Outbox({
       send: (message) => this.connection.send(message),
       store: options.store,
-      changed: (id) => this.conversations.get(id)?.changes.notify(),
+      changed: (id) => {
+        this.conversations.get(id)?.changes.notify();
+        this.saveChanges.notify();
+      },
       refused: (refusal) => {
         this.conversations.get(refusal.conversation)?.receiveRefusal(refusal.writer);
         this.refusals.notify(refusal);
@@ -54,6 +59,11 @@ export class Client {
   /** Over all conversations, open or not. */
   get saveState(): SaveState {
     return this.outbox.state();
+  }
+
+  /** One for each writer with unsaved deltas. */
+  waits(): Wait[] {
+    return this.outbox.waits();
   }
 
   open(id: string): Conversation {

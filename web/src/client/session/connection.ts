@@ -34,6 +34,11 @@ export interface Endpoint {
   readonly nodes: readonly string[];
   readonly token: string;
   readonly openSocket: (url: string) => Socket;
+  /**
+   * Whether a node answers a plain request. With it, sockets are not dialled through an outage:
+   * Firefox delays each one that follows a failure, by up to a minute.
+   */
+  readonly answers?: (node: string) => Promise<boolean>;
 }
 
 export type ConnectionState = "connecting" | "connected" | "unauthorized" | "closed";
@@ -57,6 +62,7 @@ export class Connection {
   /** The node in use comes first. */
   nodes: readonly string[];
   private socket: Socket | undefined;
+  private probe: Promise<boolean> | undefined;
   private spare: Socket | undefined;
   /** The spare's place in `nodes`. */
   private spareIndex = 0;
@@ -100,7 +106,7 @@ export class Connection {
 
   /** Cuts a wait short, as when the device is back online. */
   retryNow(): void {
-    if (this.state === "connecting" && !this.socket) this.connect();
+    if (this.state === "connecting" && !this.socket) this.reconnect();
   }
 
   close(): void {
@@ -113,8 +119,26 @@ export class Connection {
     if (this.givingWay) this.connect();
   }
 
+  private reconnect(): void {
+    const { answers } = this.endpoint;
+    const [node] = this.nodes;
+    if (!answers || !node || this.failures < this.nodes.length) {
+      this.connect();
+      return;
+    }
+    this.after(WELCOME_TIMEOUT_MS + this.queueMs, () => this.fail());
+    const probe = answers(node);
+    this.probe = probe;
+    void probe.then((answered) => {
+      if (this.probe !== probe) return;
+      if (answered) this.connect();
+      else this.fail();
+    });
+  }
+
   private connect(socket = this.dial(this.nodes[0])): void {
     this.socket = socket;
+    this.probe = undefined;
     this.givingWay = false;
     this.silenceMs = WELCOME_TIMEOUT_MS + this.queueMs;
     this.awaitFrame();
@@ -236,7 +260,7 @@ export class Connection {
       this.connect(spare);
     } else {
       this.givingWay = givingWay;
-      this.after((waitMs * (1 + Math.random())) / 2, () => this.connect());
+      this.after((waitMs * (1 + Math.random())) / 2, () => this.reconnect());
     }
   }
 
@@ -246,6 +270,7 @@ export class Connection {
     this.vigil.stop();
     this.takeSpare()?.close();
     this.socket = undefined;
+    this.probe = undefined;
     this.givingWay = false;
     this.open = false;
     this.queue = [];

@@ -1,3 +1,4 @@
+import { loadAuthorships, noteAuthorship } from "../document/authorship";
 import { decodeChange } from "../document/codec";
 import { Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
@@ -135,9 +136,10 @@ export class Conversation {
     this.scheduleCursor(0);
   }
 
-  receiveSnapshot({ version, hash, content }: wire.Snapshot): void {
+  receiveSnapshot({ version, hash, content, authorships }: wire.Snapshot): void {
     if (this.access !== "loading") return;
     this.document = LocalDocument.load(content);
+    loadAuthorships(this.document, authorships);
     this.head = { version: Number(version), hash: hash.slice() };
     this.access = "open";
     this.scheduleCursor(0);
@@ -151,7 +153,10 @@ export class Conversation {
       return;
     }
     try {
-      for (const change of changes) this.apply(document, decodeChange(change));
+      for (const change of changes.map(decodeChange)) {
+        this.apply(document, change);
+        noteAuthorship(document, change);
+      }
       this.head = { version: Number(version), hash: hash.slice() };
     } catch {
       // The document is now at no version, so nothing more may be based on it.
@@ -159,7 +164,7 @@ export class Conversation {
     }
   }
 
-  receiveLeap({ after, version, hash, content, number, unseen }: wire.Leap): void {
+  receiveLeap({ after, version, hash, content, number, unseen, authorships }: wire.Leap): void {
     const { document, writer } = this;
     if (!document || this.access !== "open") return;
     if (Number(after) !== this.version) {
@@ -169,6 +174,7 @@ export class Conversation {
     try {
       this.parts.outbox.saved(writer.id, Number(number));
       const edited = document.leap(content, unseen, writer.confirmUpTo(Number(number)));
+      loadAuthorships(document, authorships);
       this.head = { version: Number(version), hash: hash.slice() };
       for (const id of edited) this.othersEdits.notify(id);
     } catch {

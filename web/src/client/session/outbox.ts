@@ -1,10 +1,19 @@
 import type * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
-import { typedText } from "./typed-text";
+import { isDeparture, typedText } from "./typed-text";
 import type { Submission } from "./writer";
 
 /** Where the least advanced edit is: on this device, held by the user's server, or saved. */
 export type SaveState = "device" | "held" | "saved";
+
+/** How long one writer's deltas have waited, by `performance.now()`. */
+export interface Wait {
+  readonly conversation: string;
+  /** When the oldest that is not saved was handed over. */
+  readonly unsavedSinceMs: number;
+  /** The same for the oldest that the server does not hold, or Infinity. */
+  readonly unsentSinceMs: number;
+}
 
 export interface Refusal {
   readonly conversation: string;
@@ -43,6 +52,7 @@ export interface Backlog {
 /** Sends each delta at once, and again until it is saved or refused, whatever is open. */
 export class Outbox {
   private readonly backlogs = new Map<number, Backlog>();
+  private readonly sinceMs = new WeakMap<Submission, number>();
 
   constructor(private readonly parts: OutboxParts) {}
 
@@ -55,6 +65,18 @@ export class Outbox {
     if (backlogs.length === 0) return "saved";
     const held = backlogs.every((it) => it.submissions.at(-1)?.number === it.heldNumber);
     return held ? "held" : "device";
+  }
+
+  /** Leaves out a departure that the server holds: its writer has nothing to wait for. */
+  waits(): Wait[] {
+    const since = (submission?: Submission) =>
+      (submission && this.sinceMs.get(submission)) ?? Infinity;
+    return [...this.backlogs.values()].flatMap(({ conversation, submissions, heldNumber }) => {
+      const [first] = submissions;
+      const unsent = submissions[Math.max(0, heldNumber + 1 - (first?.number ?? 0))];
+      if (!first || (!unsent && submissions.length === 1 && isDeparture(first))) return [];
+      return { conversation, unsavedSinceMs: since(first), unsentSinceMs: since(unsent) };
+    });
   }
 
   submit(submission: Submission): void {
@@ -73,6 +95,7 @@ export class Outbox {
     };
     this.backlogs.set(writer, backlog);
     backlog.submissions.push(submission);
+    this.sinceMs.set(submission, performance.now());
     if (!backlog.deferral) this.send(submission);
     this.parts.changed(conversation);
   }

@@ -13,6 +13,7 @@ interface Passage {
 
 /**
  * What a writer typed in some deltas, for people to read when the document itself is not at hand.
+ * The title comes first, and a blank line parts messages.
  *
  * Positions compare only between deltas with the same base version. So a backspace removes a letter
  * only within one base, and across bases text is kept in the order typed: nothing is ever dropped.
@@ -27,12 +28,14 @@ export function typedText(submissions: readonly Submission[]): string {
     }
     passages = new Map();
   };
+  let title = "";
   let baseVersion: bigint | undefined;
   for (const { bytes } of submissions) {
     const delta = fromBinary(DeltaSchema, bytes);
     if (delta.baseVersion !== baseVersion) settle();
     baseVersion = delta.baseVersion;
     for (const op of delta.ops.map(decodeOp)) {
+      if (op.kind === "setAttribute" && op.key === "title") title = op.value;
       if (op.kind !== "edit") continue;
       const list = passages.get(op.message) ?? [];
       passages.set(op.message, list);
@@ -40,7 +43,11 @@ export function typedText(submissions: readonly Submission[]): string {
     }
   }
   settle();
-  return [...texts.values()].join("\n\n").replaceAll(ANCHOR_MARKER, "").trim();
+  return [title, ...texts.values()]
+    .map((text) => text.replaceAll(ANCHOR_MARKER, "").replace(/^\n+|(?<!\n)\n+$/g, ""))
+    .filter((text) => text !== "")
+    .join("\n\n")
+    .trim();
 }
 
 function applySteps(passages: Passage[], steps: readonly Step[]): void {
@@ -77,4 +84,10 @@ function insert(passages: Passage[], position: number, chars: string[]): void {
     passages.push({ position, chars });
     passages.sort((a, b) => a.position - b.position);
   }
+}
+
+/** Whether all that the delta does is take its author out of the conversation. */
+export function isDeparture({ bytes }: Submission): boolean {
+  const { author, ops } = fromBinary(DeltaSchema, bytes);
+  return ops.every(({ kind }) => kind.case === "removeParticipant" && kind.value === author);
 }

@@ -189,7 +189,8 @@ final class RichText {
       parent.appendChild(html("<!-- -->")); // Otherwise the two would be read as one.
     }
     boolean followsText =
-        parent.getFirstChild() == parent.getLastChild()
+        parent.getFirstChild() instanceof Paragraph text
+            && text.getNext() == null
             && (block instanceof BulletList
                 || (block instanceof OrderedList list && list.getMarkerStartNumber() == 1));
     if (!lists.isEmpty() && !followsText) {

@@ -1,0 +1,107 @@
+import { signal } from "@preact/signals";
+import { Listeners } from "../../client";
+import { SAVED, type TypingState } from "./typing-state";
+
+type Post =
+  | { readonly kind: "hello" | "refusals" | "adopted"; readonly tab: string }
+  | { readonly kind: "state"; readonly tab: string; readonly state: TypingState };
+
+/** Takes over what a tab left behind. Returns whether there was anything. */
+type Adopt = (tab: string) => Promise<boolean>;
+
+/**
+ * The tabs that one account has open in this browser. Each holds a Web Lock for as long as it
+ * lives. The others wait on that lock, so exactly one of them takes over from a tab that was closed,
+ * reloaded or crashed.
+ */
+export class Tabs {
+  readonly own: string;
+  /** Where each other tab's typing is. */
+  readonly states = signal<ReadonlyMap<string, TypingState>>(new Map());
+  /** Fires when another tab has kept or discarded refused text. */
+  readonly refusalChanges = new Listeners();
+  private readonly channel: BroadcastChannel;
+  private readonly watched = new Set<string>();
+  private readonly closing = new AbortController();
+  private state = SAVED;
+
+  constructor(
+    private readonly group: string,
+    private readonly adopt: Adopt,
+  ) {
+    this.own = `${group}/${crypto.randomUUID()}`;
+    this.channel = new BroadcastChannel(`${group}/tabs`);
+  }
+
+  static async living(group: string): Promise<string[]> {
+    const { held = [] } = await navigator.locks.query();
+    return held.flatMap(({ name }) => (name?.startsWith(`${group}/`) ? [name] : []));
+  }
+
+  /** `earlier` names tabs that may have left something behind. */
+  async join(earlier: readonly string[]): Promise<void> {
+    await new Promise<void>((granted) => {
+      void navigator.locks.request(this.own, () => {
+        granted();
+        return this.closed();
+      });
+    });
+    this.channel.onmessage = ({ data }) => this.hear(data as Post);
+    this.post({ kind: "hello", tab: this.own });
+    for (const tab of [...(await Tabs.living(this.group)), ...earlier]) this.watch(tab);
+  }
+
+  report(state: TypingState): void {
+    this.state = state;
+    this.post({ kind: "state", tab: this.own, state });
+  }
+
+  reportRefusals(): void {
+    this.post({ kind: "refusals", tab: this.own });
+  }
+
+  close(): void {
+    this.closing.abort();
+    this.channel.close();
+  }
+
+  private post(post: Post): void {
+    if (!this.closing.signal.aborted) this.channel.postMessage(post);
+  }
+
+  private hear(post: Post): void {
+    this.watch(post.tab);
+    if (post.kind === "hello") this.report(this.state);
+    if (post.kind === "state")
+      this.states.value = new Map(this.states.value).set(post.tab, post.state);
+    if (post.kind === "refusals") this.refusalChanges.notify();
+    if (post.kind === "adopted") this.forget(post.tab);
+  }
+
+  private watch(tab: string): void {
+    if (tab === this.own || this.watched.has(tab)) return;
+    this.watched.add(tab);
+    const takeOver = async () => {
+      const adopted = await this.adopt(tab);
+      this.forget(tab);
+      this.watched.delete(tab);
+      if (!adopted) return;
+      this.watched.add(tab);
+      this.post({ kind: "adopted", tab });
+      await this.closed();
+    };
+    // After a failure the deltas stay on the disk, for the next tab.
+    navigator.locks.request(tab, { signal: this.closing.signal }, takeOver).catch(() => undefined);
+  }
+
+  private forget(tab: string): void {
+    this.states.value = new Map([...this.states.value].filter(([other]) => other !== tab));
+  }
+
+  private closed(): Promise<unknown> {
+    const { signal } = this.closing;
+    return new Promise((resolve) =>
+      signal.aborted ? resolve(undefined) : signal.addEventListener("abort", resolve),
+    );
+  }
+}

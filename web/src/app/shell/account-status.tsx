@@ -1,0 +1,60 @@
+import { CloudCheck, CloudUpload, Laptop, Server, TriangleAlert } from "lucide-preact";
+import { domainOf, hostOf } from "../../client";
+import { type Session, useSession } from "../account/session";
+import { type TypingPlace, type TypingState, worstOf } from "../account/typing-state";
+import { hrefOf } from "./route";
+
+type Shown = Omit<TypingState, "place"> & { readonly place: TypingPlace | "refused" };
+
+/** The worst of all that the account has typed on this device. Of equals, the open conversation's. */
+export function statusOf({ typing, refused }: Session, open?: string): Shown {
+  const states = typing.all.value;
+  const worst = worstOf([...states.filter(({ conversation }) => conversation === open), ...states]);
+  if (worst.place !== "saved") return worst;
+  const kept =
+    refused.all.value.find(({ conversation }) => conversation === open) ??
+    refused.onDevice.value[0];
+  return kept ? { ...worst, place: "refused", conversation: kept.conversation } : worst;
+}
+
+export function AccountStatus({ open }: { open?: string }) {
+  const session = useSession();
+  const { place, moving, conversation, inAnotherTab } = statusOf(session, open);
+  const own = domainOf(session.address);
+  const host = conversation ? hostOf(conversation) : "its host";
+  const labels = {
+    saved: [CloudCheck, "Saved", "All that you have typed on this device is saved."],
+    saving: [CloudUpload, "Saving…", "Your latest edits are not saved yet."],
+    held: [
+      Server,
+      "Held by your server",
+      `${own} has your edits and will deliver them to ${host}, even if you leave.`,
+    ],
+    device: [
+      Laptop,
+      "On this device",
+      "Your edits are on this device’s disk, and will be sent as soon as possible.",
+    ],
+    tab: [
+      TriangleAlert,
+      inAnotherTab ? "Only in another tab" : "Only in this tab",
+      "This browser could not store your edits. Keep the tab open.",
+    ],
+    refused: [TriangleAlert, "Not all saved", `${host} refused some of your text.`],
+  } as const;
+  const [Icon, label, detail] = labels[place];
+  const elsewhere = place !== "saving" && conversation && conversation !== open;
+  return (
+    <>
+      <span class="save-status" data-state={place} title={detail}>
+        <Icon /> {label}
+        {moving && "…"}
+      </span>
+      {elsewhere && (
+        <a class="status-link" href={hrefOf({ conversation })}>
+          {open ? "in another conversation" : "Show"}
+        </a>
+      )}
+    </>
+  );
+}

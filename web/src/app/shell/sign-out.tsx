@@ -1,0 +1,61 @@
+import type { Session } from "../account/session";
+import { worstOf } from "../account/typing-state";
+import { closeDialog, Dialog, DialogForm, openDialog } from "../ui/dialog";
+import { copyText } from "../ui/toasts";
+import { navigate } from "./route";
+
+/** Asks first if any tab has typing of this account that its server lacks, or that was refused. */
+export function signOut(session: Session): void {
+  const { typing, refused } = session;
+  if (worstOf(typing.all.value).unsent || refused.onDevice.value.length > 0)
+    openDialog(<SignOutDialog session={session} />);
+  else finish(session);
+}
+
+function finish(session: Session): void {
+  closeDialog();
+  session.signOut();
+  navigate({});
+}
+
+function SignOutDialog({ session }: { session: Session }) {
+  const { typing, store, refused } = session;
+  const { place, unsent } = worstOf(typing.all.value);
+  const hasRefused = refused.onDevice.value.length > 0;
+  const notStored = store.failed && typing.atRisk;
+  const text = notStored ? store.text() : "";
+  const copy = (
+    <button type="button" class="button" onClick={() => copyText(text)}>
+      Copy text
+    </button>
+  );
+  return (
+    <Dialog title="Sign out now?">
+      <DialogForm action="Sign out" danger extra={text && copy} onSubmit={() => finish(session)}>
+        {notStored || place === "tab" ? (
+          <p>
+            This browser could not store some of your typing, so it is only in{" "}
+            {notStored ? "this" : "another"} tab. It is lost if that tab is closed or reloaded
+            before you have signed in again.
+          </p>
+        ) : (
+          unsent && (
+            <p>
+              Some of your typing has not reached your server. It stays on this device, and is sent
+              when you sign in here again.
+            </p>
+          )
+        )}
+        {text && (
+          <pre class="kept-text" tabIndex={0}>
+            {text}
+          </pre>
+        )}
+        {hasRefused && (
+          <p>Some of your text was refused. Once you sign in again, it is under Unsaved text.</p>
+        )}
+        {!unsent && !hasRefused && <p>Your server has all your typing now.</p>}
+      </DialogForm>
+    </Dialog>
+  );
+}

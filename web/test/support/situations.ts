@@ -1,0 +1,52 @@
+import type { Page } from "playwright-core";
+import { type Options, Person } from "./person";
+
+/** Someone with a sign-in of their own, which a test may end. */
+export async function signedIn(
+  address: string,
+  conversation = "",
+  options: Options = {},
+): Promise<Person> {
+  const person = await Person.arrive(address, "", { ...options, signedOut: true });
+  await person.signIn();
+  await person.reads("Work it out together");
+  await person.page.goto(`/#/${conversation}`);
+  if (conversation) await person.page.locator("article").first().waitFor();
+  return person;
+}
+
+/** Makes the page's writes to IndexedDB fail. Returns what ends that. */
+export async function breakStorage(page: Page): Promise<() => Promise<unknown>> {
+  const disk = await page.evaluateHandle(() => {
+    const disk = { full: true };
+    IDBObjectStore.prototype.put = new Proxy(Reflect.get(IDBObjectStore.prototype, "put"), {
+      apply(put, store: IDBObjectStore, values: [unknown]) {
+        if (disk.full) throw new DOMException("The disk is full.", "QuotaExceededError");
+        return put.apply(store, values);
+      },
+    });
+    return disk;
+  });
+  return () => disk.evaluate((disk) => (disk.full = false));
+}
+
+/** Calls reach the server, but their answers are lost, until the returned function is called. */
+export async function loseAnswers(
+  page: Page,
+  method: string,
+  url: string,
+): Promise<() => Promise<void>> {
+  await page.route(url, async (route) => {
+    if (route.request().method() !== method) return route.continue();
+    await route.fetch();
+    return route.abort();
+  });
+  return () => page.unroute(url);
+}
+
+export async function inspectWideAndNarrow(person: Person, name: string): Promise<void> {
+  await person.inspect(name);
+  await person.page.setViewportSize({ width: 375, height: 667 });
+  await person.inspect(`${name}-phone`);
+  await person.page.setViewportSize({ width: 1280, height: 800 });
+}
