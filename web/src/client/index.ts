@@ -9,8 +9,9 @@ export {
 } from "./document/attributes";
 export { isEdited, noteAuthorship } from "./document/authorship";
 export { Edits, newMessage, spansOf } from "./document/edits";
+export { addLeadingMarker, firstLineMarker } from "./document/first-line";
 export { ANCHOR_MARKER, Item, itemsOf, LINE_MARKER } from "./document/item-list";
-export { LimitError } from "./document/limits";
+export { checkRoom, LimitError } from "./document/limits";
 export { LocalDocument } from "./document/local-document";
 export type { Message } from "./document/message";
 export type { Change, Op, Role, Span } from "./document/ops";

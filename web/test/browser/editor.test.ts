@@ -1,28 +1,8 @@
 import { expect, test } from "vitest";
-import { attributesOf, type Conversation, spansOf } from "../../src/client";
+import { attributesOf } from "../../src/client";
 import { ALICE, BOB, CAROL, startConversation } from "../support/federation";
+import { bobComposes, markup } from "../support/markup";
 import { Person } from "../support/person";
-
-/** A message as the host has it, with each span's attributes in braces. */
-function markup(conversation: Conversation, index = 0): string {
-  const spans = spansOf(conversation.document?.messages[index]?.items.slice() ?? []);
-  const names = (attributes: ReadonlyMap<string, string>) =>
-    [...attributes]
-      .map(([key, value]) => (key === "line" ? value : value === "1" ? key : `${key}=${value}`))
-      .sort();
-  return spans
-    .map(({ text, attributes }) =>
-      attributes.size > 0 ? `{${names(attributes).join(" ")}:${text}}` : text,
-    )
-    .join("");
-}
-
-async function bobComposes() {
-  const conversation = await startConversation([BOB]);
-  const bob = await Person.arrive(BOB, conversation.id);
-  await bob.composer.click();
-  return { bob, stored: () => markup(conversation) };
-}
 
 test("Markdown-style typing gives all the rich text", async () => {
   const { bob, stored } = await bobComposes();

@@ -3,6 +3,7 @@ import { type Command, EditorState, TextSelection } from "prosemirror-state";
 import { expect, test } from "vitest";
 import * as commands from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
+import { setLink } from "../../src/app/editor/link-commands";
 import { isSafeLink, linkFromInput } from "../../src/app/editor/links";
 import { replaceLines } from "../../src/app/editor/line-ranges";
 import { LocalEdits } from "../../src/app/editor/local-edits";
@@ -82,7 +83,7 @@ test("whatever a person does, others see the same lines", () => {
         deleteSelection,
       ].flatMap((it) => [it, it, it]),
       commands.toggleChecked,
-      commands.setLink("https://example.org/"),
+      setLink("https://example.org/"),
       pasteFrom(random(5), 5 + random(20), random(3) === 0),
     ];
     for (let step = 0; step < 40; step++) {

@@ -10,7 +10,6 @@ import {
   UserPlus,
   Users,
 } from "lucide-preact";
-import { useState } from "preact/hooks";
 import { type Conversation, type ExportFormat } from "../../client";
 import { type Session, useSession } from "../account/session";
 import { hrefOf, navigate, parseParent } from "../shell/route";
@@ -24,6 +23,7 @@ import { plainText } from "./outline";
 import { PeopleDialog } from "./people-dialog";
 import type { Stage } from "./stage";
 import { SaveStatus } from "./status";
+import { Title } from "./title";
 import { useLive } from "./use-changes";
 
 const SUMMARY_CHARS = 400;
@@ -92,36 +92,6 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
       />
       <Menu label="Conversation actions" items={items} />
     </header>
-  );
-}
-
-/** Others' changes to the title wait while this person is typing one. */
-function Title({ conversation }: { conversation: Conversation }) {
-  useLive(conversation);
-  const [typed, setTyped] = useState<string>();
-  const title = conversation.document?.attributes.get("title") ?? "";
-  const commit = () => {
-    if (typed !== undefined && typed.trim() !== title && conversation.canEdit) {
-      conversation.edit((edits) => edits.setAttribute("title", typed.trim().toWellFormed()));
-    }
-    setTyped(undefined);
-  };
-  return (
-    <h1 aria-label={titleOf(title)}>
-      <input
-        aria-label="Title"
-        placeholder={titleOf(undefined)}
-        maxLength={200}
-        value={typed ?? title}
-        readOnly={!conversation.canEdit}
-        onInput={(event) => setTyped(event.currentTarget.value)}
-        onBlur={commit}
-        onKeyDown={({ key, isComposing, currentTarget }) => {
-          if (key === "Escape") setTyped(undefined);
-          if (key === "Enter" && !isComposing) currentTarget.blur();
-        }}
-      />
-    </h1>
   );
 }
 

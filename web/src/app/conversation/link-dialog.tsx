@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { linkAtSelection, setLink } from "../editor/commands";
+import { linkAtSelection, setLink } from "../editor/link-commands";
 import { linkFromInput } from "../editor/links";
 import type { MessageEditor } from "../editor/message-editor";
 import { closeDialog, Dialog, DialogForm, openDialog } from "../ui/dialog";

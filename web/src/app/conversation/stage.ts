@@ -54,6 +54,10 @@ export class Stage implements EditorHost {
     return !this.conversation;
   }
 
+  get author(): string {
+    return this.session.address;
+  }
+
   /** The message being edited. It stays even if someone deletes it, or the next keys would be lost. */
   get inUse(): Message | undefined {
     return this.canEdit() ? this.active.peek()?.editor.message : undefined;
@@ -146,6 +150,11 @@ export class Stage implements EditorHost {
   openMessage(id: number): void {
     this.focus(id);
     this.reveal(id);
+  }
+
+  isReplyTo(message: Message, id: number): boolean {
+    const reply = this.document.message(id);
+    return reply?.parent === message.id && !reply.gone;
   }
 
   private redraw(list: VirtualList<Row>, rowsChanged: boolean): void {

@@ -3,7 +3,9 @@ import { Fragment, type Node } from "prosemirror-model";
 import { type Command, type EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import {
-  hrefOf,
+  isHeading,
+  isList,
+  lineAfter,
   type LineAttrs,
   lineAttrs,
   type LineStyle,
@@ -12,14 +14,6 @@ import {
   schema,
   type TextStyle,
 } from "./schema";
-
-const LISTS: readonly LineStyle[] = ["bullet", "number", "check"];
-
-export interface LinkRange {
-  readonly from: number;
-  readonly to: number;
-  readonly href: string;
-}
 
 function selectedLines({ doc, selection }: EditorState): { node: Node; position: number }[] {
   const lines: { node: Node; position: number }[] = [];
@@ -83,7 +77,8 @@ export function toggleLineStyle(style: LineStyle): Command {
     const change = ({ indent }: LineAttrs) => ({
       line,
       checked: false,
-      indent: LISTS.includes(line) ? indent : 0,
+      start: null,
+      indent: isList(line) ? indent : 0,
     });
     return changeLines(change)(state, dispatch);
   };
@@ -92,6 +87,7 @@ export function toggleLineStyle(style: LineStyle): Command {
 export function indentBy(levels: number): Command {
   return changeLines(({ indent }) => ({
     indent: Math.min(Math.max(indent + levels, 0), MAX_INDENT),
+    start: null,
   }));
 }
 
@@ -100,7 +96,7 @@ export function indentListBy(levels: number): Command {
   return (state, dispatch) => {
     const { line, indent } = lineAttrs(state.selection.$from.parent);
     const fits = indent + levels >= 0 && indent + levels <= MAX_INDENT;
-    return LISTS.includes(line) && fits && indentBy(levels)(state, dispatch);
+    return isList(line) && fits && indentBy(levels)(state, dispatch);
   };
 }
 
@@ -110,23 +106,48 @@ export const toggleChecked: Command = (state, dispatch) =>
 
 /** Takes a line one step back towards a plain paragraph. */
 const unwrapLine = changeLines(({ indent, line }) =>
-  indent > 0 && line !== "code" ? { indent: indent - 1 } : { line: "", indent: 0, checked: false },
+  indent > 0 && line !== "code"
+    ? { indent: indent - 1, start: null }
+    : { line: "", indent: 0, checked: false, start: null },
 );
 
+const isBlankCode = (node: Node | null) =>
+  node?.content.size === 0 && lineAttrs(node).line === "code";
+
+/** Enter on a blank line leaves a list or a quote. Code has blank lines, so there it takes two. */
+const leaveBlock: Command = (state, dispatch) => {
+  const { empty, $from } = state.selection;
+  const { line } = lineAttrs($from.parent);
+  if (!empty || !line || $from.parent.content.size > 0) return false;
+  if (line !== "code") return unwrapLine(state, dispatch);
+  const index = $from.index(0);
+  const next = state.doc.maybeChild(index + 1);
+  if (!isBlankCode(state.doc.maybeChild(index - 1)) || (next && lineAttrs(next).line === "code"))
+    return false;
+  const tr = setLine(state.tr, $from.before(), PLAIN_LINE);
+  dispatch?.(tr.delete($from.before() - 2, $from.before()).scrollIntoView());
+  return true;
+};
+
 export const splitLine: Command = (state, dispatch) => {
+  if (leaveBlock(state, dispatch)) return true;
   const tr = state.tr.deleteSelection();
+  if (tr.selection.$from.depth === 0) tr.setSelection(TextSelection.atStart(tr.doc));
   const { $from } = tr.selection;
-  if ($from.depth === 0) tr.setSelection(TextSelection.atStart(tr.doc));
-  const { parent, parentOffset, pos } = tr.selection.$from;
-  const attrs = lineAttrs(parent);
-  const next = tr.doc.maybeChild(tr.selection.$from.indexAfter(0));
-  const insideCode = attrs.line === "code" && next && lineAttrs(next).line === "code";
-  if (attrs.line && parent.content.size === 0 && !insideCode && !tr.docChanged) {
-    return unwrapLine(state, dispatch);
+  const attrs = lineAttrs($from.parent);
+  const atEnd = $from.parentOffset === $from.parent.content.size;
+  if (attrs.line && !attrs.continues && $from.parentOffset === 0 && !atEnd) {
+    // The text keeps its own marker, with its tick and whatever others are doing to it.
+    setLine(tr, $from.before(), { start: null });
+    tr.insert(
+      $from.before(),
+      schema.nodes.line.create({ ...lineAfter(attrs), start: attrs.start }),
+    );
+  } else {
+    const after = atEnd ? lineAfter(attrs) : { ...lineAfter(attrs), line: attrs.line };
+    tr.split($from.pos, 1, [{ type: schema.nodes.line, attrs: after }]);
   }
-  const endsHeading = attrs.line.startsWith("h") && parentOffset === parent.content.size;
-  const after = endsHeading ? PLAIN_LINE : { ...attrs, checked: false, continues: false };
-  dispatch?.(tr.split(pos, 1, [{ type: schema.nodes.line, attrs: after }]).scrollIntoView());
+  dispatch?.(tr.scrollIntoView());
   return true;
 };
 
@@ -136,6 +157,10 @@ export const joinWithPrevious: Command = (state, dispatch) => {
   if (!empty || $from.parentOffset > 0) return false;
   const { line, indent, continues } = lineAttrs($from.parent);
   const previous = $from.index(0) > 0 ? state.doc.child($from.index(0) - 1) : undefined;
+  if (isHeading(line) && !continues && previous?.content.size === 0) {
+    dispatch?.(state.tr.delete($from.before() - 2, $from.before()).scrollIntoView());
+    return true;
+  }
   const insideCode = line === "code" && previous && lineAttrs(previous).line === "code";
   if (!continues && !insideCode && (line || indent > 0)) return unwrapLine(state, dispatch);
   // What parts two segments is the character that ends the first.
@@ -150,36 +175,12 @@ export const joinWithNext: Command = (state, dispatch) => {
   if (!empty || $from.parentOffset < $from.parent.content.size) return false;
   const next = state.doc.maybeChild($from.indexAfter(0));
   if (!next) return true;
+  if ($from.parent.content.size === 0 && !lineAttrs(next).continues) {
+    // The blank line goes, so the next one stays what it was.
+    dispatch?.(state.tr.delete($from.before(), $from.after()).scrollIntoView());
+    return true;
+  }
   const [first = ""] = lineAttrs(next).continues ? next.textContent : "";
   dispatch?.(state.tr.delete($from.pos, $from.pos + 2 + first.length).scrollIntoView());
   return true;
 };
-
-/** The whole link that the selection starts in. */
-export function linkAtSelection({ selection: { $from } }: EditorState): LinkRange | undefined {
-  const links: LinkRange[] = [];
-  $from.parent.forEach((node, offset) => {
-    const mark = schema.marks.link.isInSet(node.marks);
-    if (!mark) return;
-    const href = hrefOf(mark);
-    const start = $from.start() + offset;
-    const joined =
-      links.at(-1)?.to === start && links.at(-1)?.href === href ? links.pop() : undefined;
-    links.push({ from: joined?.from ?? start, to: start + node.nodeSize, href });
-  });
-  return links.find(({ from, to }) => from <= $from.pos && $from.pos < to);
-}
-
-/** Links the selection, or inserts the address. Without an address, unlinks. */
-export function setLink(href: string | undefined): Command {
-  return (state, dispatch) => {
-    const { tr, selection } = state;
-    const { from, to } = (selection.empty ? linkAtSelection(state) : undefined) ?? selection;
-    const mark = href === undefined ? undefined : schema.marks.link.create({ href });
-    if (!mark) tr.removeMark(from, to, schema.marks.link);
-    else if (from < to) tr.addMark(from, to, mark);
-    else tr.replaceSelectionWith(schema.text(hrefOf(mark), [mark]), false);
-    dispatch?.(tr.scrollIntoView());
-    return true;
-  };
-}

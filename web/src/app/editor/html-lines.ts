@@ -1,20 +1,27 @@
 // Reads pasted HTML into flat lines. Only text, known styles and safe links get through.
 import type { Mark, Node as EditorNode } from "prosemirror-model";
-import { isSafeLink } from "./links";
+import { isItemMark, itemOf, numbersOf } from "./html-items";
+import { formulaText, type Script, scriptText } from "./html-scripts";
+import { isHidden, marksOf, scriptOf, styleOf } from "./html-styles";
+import { Numbering } from "./numbering";
 import {
-  LINE_STYLES,
+  isList,
   type LineAttrs,
+  lineAttrsFrom,
   type LineStyle,
   MAX_INDENT,
   PLAIN_LINE,
   schema,
-  type TextStyle,
 } from "./schema";
 
-const IGNORED = /^(script|style|head|title|meta|template|noscript|iframe|object|svg|input|select)$/;
+const MAX_COLUMN_SPAN = 50;
+const PICTURES = /^(img|video|audio|canvas|iframe|object|embed)$/;
+const OWN_LINE = "[data-lattice]";
+const FORMULAS = ".katex, .mwe-math-element, mjx-container";
+const EMOJI = /^(\p{Extended_Pictographic}|\p{Regional_Indicator})[^\p{L}\s]*$/u;
 const BLOCKS = new Set(
   `address article aside blockquote caption center dd details div dl dt fieldset figcaption figure
-  footer form h1 h2 h3 h4 h5 h6 header hr legend li main nav ol p pre section summary table tr ul`.split(
+  footer form h1 h2 h3 h4 h5 h6 header hr legend li main menu nav ol p pre section summary table tr ul`.split(
     /\s+/,
   ),
 );
@@ -26,148 +33,218 @@ const TAG_LINES: Readonly<Record<string, LineStyle>> = {
   h4: "h3",
   h5: "h3",
   h6: "h3",
-  ul: "bullet",
-  ol: "number",
   blockquote: "quote",
   pre: "code",
 };
 
-const TAG_STYLES: Readonly<Record<string, TextStyle>> = {
-  b: "bold",
-  strong: "bold",
-  th: "bold",
-  i: "italic",
-  em: "italic",
-  u: "underline",
-  s: "strike",
-  del: "strike",
-  strike: "strike",
-  code: "code",
-  kbd: "code",
-  tt: "code",
-};
-
 interface Context {
+  /** Of the lines here. An item gives its own to its first line, and these to the rest. */
   readonly attrs: LineAttrs;
   readonly marks: readonly Mark[];
   readonly lists: number;
+  readonly numbers?: ReadonlyMap<Element, number>;
   readonly keepSpaces: boolean;
+  /** A table's row is one line, whatever its cells hold. */
+  readonly inCell: boolean;
 }
 
-export function linesFromHtml(root: Node, keepSpaces: boolean): EditorNode[] {
+export interface Pasted {
+  readonly lines: EditorNode[];
+  /** Whether there is more than the descriptions of pictures. */
+  readonly hasText: boolean;
+  readonly hasPictures: boolean;
+}
+
+export function readHtml(html: string): Pasted {
+  // A template keeps a fragment's spaces and stray rows, and neither loads nor runs anything.
+  const page = new DOMParser().parseFromString(`<template>${html}`, "text/html");
   const reader = new Reader();
-  reader.children(root, { attrs: PLAIN_LINE, marks: [], lists: 0, keepSpaces });
-  reader.endLine();
-  return reader.lines;
+  reader.children(page.querySelector("template")?.content ?? page.body, {
+    attrs: PLAIN_LINE,
+    marks: [],
+    lists: 0,
+    keepSpaces: false,
+    inCell: false,
+  });
+  reader.finish();
+  return reader;
 }
 
-class Reader {
+class Reader implements Pasted {
   readonly lines: EditorNode[] = [];
+  hasText = false;
+  hasPictures = false;
   private attrs = PLAIN_LINE;
   private content: EditorNode[] = [];
   /** Collapsed white space, which counts only if more text follows on the line. */
   private space: EditorNode | undefined;
+  /** Whether it counts anyway, because what was copied is a piece of a line and ends there. */
+  private edgeSpace = false;
+  private hasBlocks = false;
+  /** An item that has begun, and has no line yet. */
+  private item: LineAttrs | undefined;
+  private readonly numbering = new Numbering();
 
   children(parent: Node, context: Context): void {
     for (const child of parent.childNodes) {
       if (child instanceof Text) this.text(child.data, context);
       else if (child instanceof HTMLElement) this.element(child, context);
+      else if (child instanceof MathMLElement) this.text(formulaText(child), context);
     }
   }
 
+  finish(): void {
+    if (this.space && this.edgeSpace) this.content.push(this.space);
+    this.endLine();
+  }
+
   /** With `evenEmpty`, ends a line that has no text too, and gives it those attributes. */
-  endLine(evenEmpty?: LineAttrs): void {
-    const attrs = this.content.length > 0 ? this.attrs : evenEmpty;
-    if (attrs) this.lines.push(schema.nodes.line.create(attrs, this.content));
+  private endLine(evenEmpty?: LineAttrs): void {
+    if (this.content.length === 0 && evenEmpty) this.beginLine(evenEmpty);
+    if (this.content.length > 0 || evenEmpty)
+      this.lines.push(schema.nodes.line.create(this.attrs, this.content));
     this.content = [];
     this.space = undefined;
+    this.edgeSpace = false;
+    this.hasBlocks = true;
+  }
+
+  /** An item keeps its number only where counting would not give it. */
+  private beginLine(attrs: LineAttrs): void {
+    const { item } = this;
+    const counts = item !== undefined && this.numbering.upcoming(item.indent) === item.start;
+    this.attrs = counts ? { ...item, start: null } : (item ?? attrs);
+    this.item = undefined;
+    this.numbering.count(this.attrs);
   }
 
   private element(element: HTMLElement, outer: Context): void {
     const tag = element.localName;
-    if (IGNORED.test(tag)) return;
-    const context = contextOf(element, outer);
-    // Word processors put a paragraph in every cell, and a row should still be one line.
-    const isBlock =
-      (BLOCKS.has(tag) || element.style.display === "block") &&
-      !element.matches(":is(td, th) > :is(p, div):only-child");
-    if (isBlock) this.endLine();
-    if (tag === "br") this.endLine(context.attrs);
-    if (tag === "img") this.text(element.getAttribute("alt") ?? "", context);
-    if (/^t[dh]$/.test(tag) && element.previousElementSibling) this.text(" | ", outer);
-    this.children(element, context);
-    const isOwnEmptyLine = element.classList.contains("line") && element.textContent === "";
-    if (isBlock) this.endLine(isOwnEmptyLine ? context.attrs : undefined);
+    const style = styleOf(element);
+    if (isHidden(element, style) || isItemMark(element)) return;
+    const context = contextOf(element, style, outer);
+    // Libraries draw a formula with spans or a picture, and hide its MathML beside them.
+    const formula = element.matches(FORMULAS) ? element.querySelector("math") : null;
+    const script = scriptOf(element, style);
+    if (formula) this.text(formulaText(formula), context);
+    else if (script) this.script(element, context, script);
+    else if (PICTURES.test(tag)) this.picture(element.getAttribute("alt") ?? "", context);
+    else if (element.matches(`${OWN_LINE} .anchor`)) this.anchor(element, context);
+    else if (tag === "br") this.lineBreak(element, context);
+    else if (tag === "td" || tag === "th") this.cell(element, context, outer);
+    else if (BLOCKS.has(tag) || style.display === "block") this.block(element, context, outer);
+    else this.children(element, context);
+  }
+
+  private block(element: HTMLElement, context: Context, outer: Context): void {
+    if (context.inCell) {
+      this.gap(context);
+      this.children(element, context);
+      this.gap(context);
+      return;
+    }
+    this.endLine();
+    const own = element.matches(OWN_LINE) ? ownAttrsOf(element) : undefined;
+    const item = own ?? itemOf(element, outer.lists - 1, outer.numbers?.get(element) ?? 1);
+    // An item that holds nothing but a list is still a line, unless it only serves to nest that list.
+    if (item && this.item && own) this.endLine(this.item);
+    this.item = item ?? this.item;
+    this.hasText ||= own !== undefined;
+    const rest =
+      item && isList(item.line)
+        ? { ...PLAIN_LINE, indent: Math.min(item.indent + 1, MAX_INDENT) }
+        : context.attrs;
+    const keepSpaces = context.keepSpaces || own !== undefined;
+    this.children(element, { ...context, attrs: rest, keepSpaces });
+    this.endLine(item && this.item === item ? item : undefined);
+  }
+
+  private cell(cell: HTMLElement, context: Context, row: Context): void {
+    // A table with one cell in a row, or with tables in it, only lays a page out.
+    if (cell.matches(":only-child, :has(table)")) {
+      this.block(cell, context, row);
+      return;
+    }
+    if (cell.previousElementSibling) this.text(" | ", { ...row, keepSpaces: false });
+    this.children(cell, { ...context, inCell: true });
+    const span = Math.min(Number(cell.getAttribute("colspan")) || 1, MAX_COLUMN_SPAN);
+    if (span > 1) this.text(" | ".repeat(span - 1), { ...row, keepSpaces: false });
+  }
+
+  private lineBreak(element: HTMLElement, context: Context): void {
+    if (context.inCell) this.gap(context);
+    // Browsers end a selection that takes in the end of a line with this one.
+    else if (!element.matches(".Apple-interchange-newline")) this.endLine(context.attrs);
+  }
+
+  private script(element: HTMLElement, context: Context, script: Script): void {
+    const inner = new Reader();
+    inner.children(element, context);
+    inner.finish();
+    const pieces = inner.lines.flatMap((line) => line.children);
+    const text = pieces.map((piece) => piece.textContent).join("");
+    this.text(scriptText(text, script), { ...context, marks: pieces[0]?.marks ?? context.marks });
+  }
+
+  private picture(description: string, context: Context): void {
+    const isEmoji = EMOJI.test(description);
+    const { hasText } = this;
+    this.text(description, context);
+    this.hasText = hasText || isEmoji;
+    this.hasPictures ||= !isEmoji;
+  }
+
+  private anchor({ dataset: { reply = "" } }: HTMLElement, context: Context): void {
+    this.add(schema.nodes.anchor.create({ reply }, null, context.marks), context);
   }
 
   private text(text: string, context: Context): void {
-    if (context.keepSpaces) {
-      text.split(/\r\n?|\n/).forEach((part, i) => {
-        if (i > 0) this.endLine(context.attrs);
-        this.add(part, context);
-      });
-      return;
-    }
-    text.split(/[ \t\r\n\f]+/).forEach((word, i) => {
-      if (i > 0 && this.content.length > 0) this.space ??= schema.text(" ", context.marks);
-      this.add(word, context);
+    const marks = context.attrs.line === "code" ? [] : context.marks;
+    const parts = text.split(context.keepSpaces ? /\r\n?|\n/ : /[ \t\r\n\f]+/);
+    parts.forEach((part, i) => {
+      if (i > 0 && context.keepSpaces && !context.inCell) this.endLine(context.attrs);
+      else if (i > 0) this.gap(context, !/[\r\n]/.test(text));
+      if (part) this.add(schema.text(part, marks), context);
     });
+    this.hasText ||= text.trim() !== "";
   }
 
-  private add(text: string, { attrs, marks }: Context): void {
-    if (text === "") return;
-    if (this.content.length === 0) this.attrs = attrs;
-    if (this.space) this.content.push(this.space);
+  /** A line break in the source is only its layout, so it never counts at an edge. */
+  private gap({ marks }: Context, countsAtEdge = false): void {
+    this.space ??= schema.text(" ", marks);
+    this.edgeSpace ||= countsAtEdge && !this.hasBlocks;
+  }
+
+  private add(node: EditorNode, { attrs }: Context): void {
+    if (this.content.length === 0) this.beginLine(attrs);
+    if (this.space && (this.content.length > 0 || this.edgeSpace)) this.content.push(this.space);
     this.space = undefined;
-    this.content.push(schema.text(text, attrs.line === "code" ? [] : marks));
+    this.edgeSpace = false;
+    this.content.push(node);
   }
 }
 
-function contextOf(element: HTMLElement, outer: Context): Context {
+function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Context): Context {
   const tag = element.localName;
-  const lists = outer.lists + (tag === "ul" || tag === "ol" ? 1 : 0);
-  // The Content-Security-Policy keeps the parser from reading style attributes; this is allowed.
-  element.style.cssText = element.getAttribute("style") ?? "";
+  const line = TAG_LINES[tag];
+  const isListElement = /^(ul|ol|menu)$/.test(tag);
   return {
-    lists,
-    attrs: lineAttrsOf(element, outer.attrs, lists),
-    marks: marksOf(element, outer.marks),
-    keepSpaces: outer.keepSpaces || tag === "pre" || /^(pre|break)/.test(element.style.whiteSpace),
+    attrs: line ? { ...PLAIN_LINE, line, indent: outer.attrs.indent } : outer.attrs,
+    marks: marksOf(element, style, outer.marks),
+    lists: outer.lists + (isListElement ? 1 : 0),
+    numbers: isListElement ? numbersOf(element) : outer.numbers,
+    keepSpaces: style.whiteSpace
+      ? /^(pre|break)/.test(style.whiteSpace)
+      : outer.keepSpaces || tag === "pre",
+    inCell: outer.inCell,
   };
 }
 
-function lineAttrsOf(element: HTMLElement, outer: LineAttrs, lists: number): LineAttrs {
-  const { dataset, localName } = element;
-  const box = element.querySelector(
-    ":scope:is(li) > [type=checkbox], :scope:is(li) > p > [type=checkbox]",
+/** Of a line that was copied from a message. */
+function ownAttrsOf({
+  dataset: { line = "", indent = "", start = "", checked },
+}: HTMLElement): LineAttrs {
+  return lineAttrsFrom(
+    new Map(Object.entries({ line, indent, start, checked: checked === "true" ? "1" : "" })),
   );
-  if (box || element.role === "checkbox") {
-    const checked = box?.hasAttribute("checked") ?? element.ariaChecked === "true";
-    return { ...outer, line: "check", checked };
-  }
-  const line = LINE_STYLES.find((style) => style === dataset.line) ?? TAG_LINES[localName];
-  const indent = Math.trunc(Number(dataset.indent)) || lists - 1;
-  if (!line && !dataset.indent) return outer;
-  return {
-    line: line ?? "",
-    indent: Math.min(Math.max(indent, 0), MAX_INDENT),
-    checked: dataset.checked === "true",
-    continues: false,
-  };
-}
-
-function marksOf(element: HTMLElement, outer: readonly Mark[]): readonly Mark[] {
-  let marks = outer;
-  const add = (name: TextStyle) => (marks = schema.marks[name].create().addToSet(marks));
-  const tagStyle = TAG_STYLES[element.localName];
-  if (tagStyle) add(tagStyle);
-  const { fontWeight, fontStyle, textDecorationLine } = element.style;
-  if (/^(bold|[6-9]00)/.test(fontWeight)) add("bold");
-  // Google Docs wraps a whole selection in <b style="font-weight: normal">.
-  if (/^(normal|[1-4]00)/.test(fontWeight)) marks = schema.marks.bold.removeFromSet(marks);
-  if (fontStyle === "italic") add("italic");
-  if (textDecorationLine.includes("line-through")) add("strike");
-  if (textDecorationLine.includes("underline") && !element.closest("a")) add("underline");
-  const href = element.localName === "a" ? element.getAttribute("href") : null;
-  return href && isSafeLink(href) ? schema.marks.link.create({ href }).addToSet(marks) : marks;
 }

@@ -5,15 +5,17 @@ import { type Command, Plugin } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { indentListBy, joinWithNext, joinWithPrevious, splitLine, toggleChecked } from "./commands";
 import { type Action, ACTIONS, FORMATS } from "./formats";
+import { endFence } from "./markdown-rules";
 
+const enter = chainCommands(endFence, splitLine);
 const backspace = chainCommands(undoInputRule, deleteSelection, joinWithPrevious);
 const forwardDelete = chainCommands(deleteSelection, joinWithNext);
 
 export const editingKeys = keymap({
   ...Object.fromEntries(Object.values(FORMATS).map(({ key, command }) => [key, command])),
   [ACTIONS.tick.key]: toggleChecked,
-  Enter: splitLine,
-  "Shift-Enter": splitLine,
+  Enter: enter,
+  "Shift-Enter": enter,
   Backspace: backspace,
   "Shift-Backspace": backspace,
   "Mod-Backspace": backspace,

@@ -1,3 +1,5 @@
+import { find } from "linkifyjs";
+
 const SAFE_SCHEMES = new Set(["http:", "https:", "mailto:"]);
 const MAX_LINK_LENGTH = 2500;
 
@@ -13,6 +15,20 @@ export function linkFromInput(input: string): string | undefined {
   const scheme = /^[^/]+@[^/]+$/.test(text) ? "mailto:" : "https://";
   const href = hasScheme ? text : scheme + text;
   return isSafeLink(href) && !/\s/.test(href) ? href : undefined;
+}
+
+/** Whether some text is one web address and nothing else. */
+export function isAddress(text: string): boolean {
+  return /^https?:\/\/\S+$/i.test(text) && isSafeLink(text);
+}
+
+/** The web address in a word, without the brackets and punctuation of the sentence around it. */
+export function addressIn(word: string): { href: string; start: number } | undefined {
+  const start = word.search(/\bhttps?:\/\//i);
+  // Chinese and Japanese punctuation has no space after it.
+  const [text = ""] = word.slice(start).split(/[。、，；：！？「」『』（）]/u);
+  const href = start < 0 ? undefined : find(text, "url").find((it) => it.start === 0)?.value;
+  return href && isAddress(href) ? { href, start } : undefined;
 }
 
 export function openLink(href: string): void {

@@ -4,15 +4,19 @@ import {
   AddMarkStep,
   AttrStep,
   RemoveMarkStep,
+  ReplaceStep,
   type Step,
   type Transform,
 } from "prosemirror-transform";
 import {
+  addLeadingMarker,
   ANCHOR_MARKER,
   type Attributes,
   attributesOf,
+  checkRoom,
   difference,
   type Edits,
+  firstLineMarker,
   Item,
   itemsOf,
   LINE_MARKER,
@@ -35,6 +39,8 @@ interface ChangedRange {
 /** Tokens that cannot be items: half a surrogate pair, or a marker's character typed as text. */
 const unwritable = new WeakSet<Item>();
 
+const isFirstMarker = (item: Item) => item.isFirstMarker;
+
 export class LocalEdits {
   constructor(
     private readonly edits: Edits,
@@ -43,6 +49,12 @@ export class LocalEdits {
   ) {}
 
   apply(transform: Transform): void {
+    // Text is not deleted to make way for a later step that cannot follow.
+    const later = transform.steps.slice(1).filter((step) => step instanceof ReplaceStep);
+    checkRoom(
+      this.message,
+      later.reduce((sum, { slice }) => sum + slice.size, 0),
+    );
     transform.steps.forEach((step, i) => {
       const before = transform.docs[i] ?? transform.before;
       const after = transform.docs[i + 1] ?? transform.doc;
@@ -76,7 +88,7 @@ export class LocalEdits {
   private splice(from: number, to: number, fresh: readonly Item[]): void {
     const { edits, message, projection } = this;
     const spans = spansOf(fresh.filter((token) => !unwritable.has(token)));
-    const inserted = spans.length > 0 ? edits.insert(message, projection.leftOf(from), spans) : [];
+    const inserted = spans.length > 0 ? edits.insert(message, this.leftOf(from), spans) : [];
     const removed = projection.slice(from, to).filter((item) => !isPhantom(item));
     if (removed.length > 0) edits.delete(message, removed);
     let next = 0;
@@ -84,6 +96,11 @@ export class LocalEdits {
       unwritable.has(token) ? token : (inserted[next++] ?? token),
     );
     projection.splice(from, to, shown);
+  }
+
+  /** At the very start, text goes after a first-line marker that the view does not show yet. */
+  private leftOf(index: number): Item | undefined {
+    return this.projection.leftOf(index) ?? this.message.items.slice(0, 1).find(isFirstMarker);
   }
 
   private reformat(index: number, old: readonly Item[], fresh: readonly Item[]): void {
@@ -108,10 +125,13 @@ export class LocalEdits {
   private markerOfLineAt(index: number): Item | undefined {
     const found = this.projection.leftOf(index + 1, (item) => item.char === LINE_MARKER);
     if (found) return found;
-    const marker = { text: LINE_MARKER, attributes: NO_ATTRIBUTES };
-    const inserted = this.edits.insert(this.message, undefined, [marker]);
-    this.projection.splice(0, 1, inserted);
-    return inserted[0];
+    const { edits, message, projection } = this;
+    const known = firstLineMarker(message);
+    // Any other marker at the start is the second line's, which this edit has just left there.
+    const attributes = known?.isFirstMarker ? known.attributes : NO_ATTRIBUTES;
+    const marker = addLeadingMarker(edits, message, attributes);
+    if (marker) projection.splice(0, 1, [marker]);
+    return marker;
   }
 }
 

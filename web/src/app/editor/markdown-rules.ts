@@ -1,9 +1,9 @@
 // Markdown-style typing. Backspace straight after a rule takes it back.
 import { InputRule, inputRules } from "prosemirror-inputrules";
-import type { EditorState } from "prosemirror-state";
+import type { Command, EditorState, Transaction } from "prosemirror-state";
 import { setLine } from "./commands";
-import { isSafeLink, linkFromInput } from "./links";
-import { type LineAttrs, lineAttrs, schema, type TextStyle } from "./schema";
+import { addressIn, linkFromInput } from "./links";
+import { type LineAttrs, lineAttrs, PLAIN_LINE, schema, type TextStyle } from "./schema";
 
 type Handler = (
   state: EditorState,
@@ -41,7 +41,8 @@ function styleRule(pattern: RegExp, style: TextStyle): InputRule {
       .resolve(start)
       .parent.textBetween(0, state.doc.resolve(start).parentOffset);
     const inBackticks = style !== "code" && before.split("`").length % 2 === 0;
-    if (to > end || inBackticks) return null;
+    const inAddress = /:\/\/\S*$/.test(before.slice(before.lastIndexOf(" ") + 1));
+    if (to > end || inBackticks || inAddress) return null;
     const type = schema.marks[style];
     const tr = state.tr.addMark(from, to, type.create()).delete(to, end).delete(start, from);
     return tr.removeStoredMark(type);
@@ -53,20 +54,59 @@ const namedLink = rule(
   (state, [, text = "", target = ""], start, end) => {
     const href = linkFromInput(target);
     const to = start + 1 + text.length;
-    if (!href || to > end) return null;
+    const isUnfinished = target.split("(").length > target.split(")").length;
+    if (!href || to > end || isUnfinished) return null;
     const tr = state.tr.addMark(start + 1, to, schema.marks.link.create({ href }));
     return tr.delete(to, end).delete(start, start + 1);
   },
 );
 
-const bareLink = rule(
-  /\b(https?:\/\/\S*[^\s.,;:!?)])[.,;:!?)]* $/,
-  (state, [all, href = ""], start, end) => {
-    if (!isSafeLink(href) || start + all.length !== end + 1) return null;
-    const link = schema.marks.link.create({ href });
-    return state.tr.insertText(" ", end).addMark(start, start + href.length, link);
-  },
-);
+/** The word is read from the line, because a rule sees only the last 500 characters. */
+const bareLink = rule(/(?<=\S) $/, (state, _match, start, end) => {
+  const { parent, parentOffset } = state.doc.resolve(start);
+  const word = parent.textBetween(0, parentOffset, null, " ").split(/\s/).at(-1) ?? "";
+  const address = addressIn(word);
+  if (!address) return null;
+  const from = start - word.length + address.start;
+  const to = from + address.href.length;
+  if (state.doc.rangeHasMark(from, to, schema.marks.link)) return null;
+  const link = schema.marks.link.create({ href: address.href });
+  return state.tr.insertText(" ", start, end).addMark(from, to, link);
+});
+
+const FENCE = "```";
+
+/** A word after a fence may name a language. A space, or another fence, shows that it is code. */
+const codeAfterFence = rule(/^```([^`\s]+)( |```)$/, (state, [, code = "", last], start, end) => {
+  const $start = state.doc.resolve(start);
+  const codeEnd = start + FENCE.length + code.length;
+  if ($start.parentOffset > 0 || codeEnd > end) return null;
+  const tr = state.tr.insertText(last === " " ? last : "", codeEnd, end);
+  return setLine(tr.delete(start, start + FENCE.length), $start.before(), { line: "code" });
+});
+
+const closingFence = new InputRule(/^```$/, (state, _match, start, end) => {
+  const $start = state.doc.resolve(start);
+  const isAlone = $start.parentOffset === 0 && end === $start.end();
+  if (!isAlone || lineAttrs($start.parent).line !== "code") return null;
+  return setLine(state.tr.delete(start, end), $start.before(), PLAIN_LINE).setMeta(FENCE, true);
+});
+
+/** Enter after a fence ends the fence, and adds no line. */
+export const endFence: Command = (state, dispatch) => {
+  const { empty, $from } = state.selection;
+  const lastRule = markdownRules.getState(state) as { transform: Transaction } | null | undefined;
+  if (lastRule?.transform.getMeta(FENCE)) {
+    dispatch?.(state.tr.setSelection(state.selection));
+    return true;
+  }
+  const opens =
+    empty && $from.pos === $from.end() && /^```[\w+#.-]*$/.test($from.parent.textContent);
+  if (!opens || lineAttrs($from.parent).line === "code") return false;
+  const tr = state.tr.delete($from.start(), $from.pos);
+  dispatch?.(setLine(tr, $from.before(), { line: "code", checked: false, start: null }));
+  return true;
+};
 
 export const markdownRules = inputRules({
   rules: [
@@ -78,7 +118,9 @@ export const markdownRules = inputRules({
     lineRule(/^\[ ?\] $/, { line: "check", checked: false }),
     lineRule(/^\[x\] $/, { line: "check", checked: true }),
     lineRule(/^> $/, { line: "quote" }),
-    lineRule(/^```$/, { line: "code" }),
+    lineRule(/^``` $/, { line: "code" }),
+    codeAfterFence,
+    closingFence,
     styleRule(/(?<![\w*])(\*\*)([^*\s](?:[^*]*[^*\s])?)\*\*$/, "bold"),
     styleRule(/(?<![\w*])(\*)([^*\s](?:[^*]*[^*\s])?)\*$/, "italic"),
     styleRule(/(?<=^|[\s(])(_)([^_\s](?:[^_]*[^_\s])?)_$/, "italic"),

@@ -10,12 +10,14 @@ import {
   samePlace,
   UndoHistory,
 } from "../../client";
-import { clipboard } from "./clipboard";
+import { copying } from "./copying";
 import type { Action } from "./formats";
 import { actionKeys, editingKeys } from "./keys";
 import { type LineRange, linesInUse, replaceLines } from "./line-ranges";
+import { followAddressText } from "./link-commands";
 import { LocalEdits } from "./local-edits";
 import { markdownRules } from "./markdown-rules";
+import { pasting } from "./pasting";
 import { pointer } from "./pointer";
 import { Projection } from "./projection";
 import { chooseCursors, cursorDecorations } from "./remote-cursors";
@@ -30,12 +32,17 @@ const KEYSTROKE_ITEMS = 2;
 const LARGE_MESSAGE_ITEMS = 10_000;
 const QUIET_MS = 700;
 
+/** ProseMirror reads a composition's last change from the page within this long of its end. */
+const COMPOSITION_END_MS = 30;
+
 /** Outlives editors, which come and go as the list scrolls. */
 const histories = new WeakMap<Message, UndoHistory>();
 
 /** What an editor needs of the conversation around it. */
 export interface EditorHost {
   readonly showAuthors: boolean;
+  /** Whoever is using the editor. */
+  readonly author: string;
   canEdit(): boolean;
   nameOf(address: string): string;
   /** Returns whether the change was made in full. */
@@ -45,6 +52,7 @@ export interface EditorHost {
   used(editor: MessageEditor, edited: boolean): void;
   perform(action: Action, editor: MessageEditor): void;
   openMessage(id: number): void;
+  isReplyTo(message: Message, id: number): boolean;
   /** Refreshes the editors that are stale. */
   refresh(): void;
 }
@@ -78,7 +86,8 @@ export class MessageEditor {
       markdownRules,
       editingKeys,
       actionKeys((action) => this.perform(action)),
-      clipboard,
+      copying,
+      pasting((id) => host.isReplyTo(message, id)),
       pointer((id) => host.openMessage(id)),
     ];
     const doc = schema.nodes.doc.create(null, this.projection.rebuild());
@@ -99,8 +108,14 @@ export class MessageEditor {
           "aria-readonly": String(!host.canEdit()),
         }),
         handleDOMEvents: {
-          focus: () => host.focused(this),
-          compositionend: () => host.used(this, true),
+          focus: () => {
+            this.restoreCaret();
+            host.focused(this);
+          },
+          compositionend: () => {
+            host.used(this, true);
+            setTimeout(() => host.refresh(), COMPOSITION_END_MS);
+          },
           // The browser's own undo, from its menu or a shake, knows nothing of other people.
           beforeinput: (_view, event) => {
             if (!event.inputType.startsWith("history")) return;
@@ -165,6 +180,9 @@ export class MessageEditor {
   refresh(peers: readonly Peer[]): void {
     // The caret may have moved without ProseMirror having heard yet, and must not be put back.
     if (this.view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
+    const { history, host } = this;
+    if (history.needsReconciling(host.author))
+      host.edit(this.message, (edits) => history.reconcile(edits, host.author));
     this.shownCursors = chooseCursors(peers, this.shownCursors);
     clearTimeout(this.quietTimer);
     if (this.needsAllLines || this.message.items.length < LARGE_MESSAGE_ITEMS) {
@@ -204,7 +222,13 @@ export class MessageEditor {
     this.view.destroy();
   }
 
+  /** A dialog that closes gives the focus back without a caret, and keys then go nowhere. */
+  private restoreCaret(): void {
+    if (!this.view.dom.contains(getSelection()?.anchorNode ?? null)) this.view.focus();
+  }
+
   private dispatch(tr: Transaction): void {
+    if (tr.docChanged && !this.view.composing) followAddressText(tr);
     if (tr.docChanged && !this.write(tr)) {
       this.show();
       return;

@@ -27,7 +27,9 @@ export function pointer(openReply: (id: number) => void): Plugin {
 /** The box is drawn in the margin of its list item. */
 function tick(view: EditorView, target: HTMLElement, x: number): boolean {
   const item = target.closest("[data-line=check]")?.firstElementChild;
-  if (!view.editable || !item || x >= item.getBoundingClientRect().left) return false;
+  if (!view.editable || !item) return false;
+  const { left, right } = item.getBoundingClientRect();
+  if (x >= left && x <= right) return false;
   const $start = view.state.doc.resolve(view.posAtDOM(item, 0));
   view.dispatch(
     view.state.tr.setNodeAttribute($start.before(), "checked", !$start.parent.attrs.checked),

@@ -1,5 +1,5 @@
 import type { Node } from "prosemirror-model";
-import { Item, LINE_MARKER, type Message, NO_ATTRIBUTES } from "../../client";
+import { firstLineMarker, Item, LINE_MARKER, type Message, NO_ATTRIBUTES } from "../../client";
 import { lineNode } from "./line-nodes";
 import { lineAttrsFrom } from "./schema";
 
@@ -48,11 +48,14 @@ export class Projection {
 
   /** Brings some lines, or all, up to date with the message. Returns the nodes that replace them. */
   rebuild(from = 0, to = this.lines.length): Node[] {
-    const items = this.liveItemsFor(from, to);
+    const items = this.liveItemsFor(from, to).filter(
+      (item, i) => !item.isFirstMarker || (from === 0 && i === 0),
+    );
     if (items[0]?.char !== LINE_MARKER) items.unshift(phantomMarker());
     const fresh = splitAtMarkers(items).flatMap((line) => this.segments(line));
-    let marker = this.lines.findLast((line, i) => i < from && line.items.slice(0, 1).some(isReal))
-      ?.items[0];
+    let marker =
+      this.lines.findLast((line, i) => i < from && line.items.slice(0, 1).some(isReal))?.items[0] ??
+      firstLineMarker(this.message);
     this.lines = this.lines.slice(0, from).concat(
       fresh.map((line) => new Line(line)),
       this.lines.slice(to),

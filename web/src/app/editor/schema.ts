@@ -25,16 +25,28 @@ export interface LineAttrs {
   readonly line: LineStyle;
   readonly indent: number;
   readonly checked: boolean;
+  /** The number of an item that does not count on from the one before. */
+  readonly start: number | null;
   /** A later segment of a very long line. It has no marker in the message. */
   readonly continues: boolean;
 }
 
-export const PLAIN_LINE: LineAttrs = { line: "", indent: 0, checked: false, continues: false };
+export const PLAIN_LINE: LineAttrs = {
+  line: "",
+  indent: 0,
+  checked: false,
+  start: null,
+  continues: false,
+};
 
 function lineToDom(node: Node): DOMOutputSpec {
-  const { line, indent, checked, continues } = lineAttrs(node);
+  const { line, indent, checked, start, continues } = lineAttrs(node);
+  const restarts = line === "number" && start !== null && !continues;
   const attrs = {
     class: continues ? "line continues" : "line",
+    dir: "auto",
+    style: restarts ? `--start:${start}` : null,
+    "data-start": restarts ? start : null,
     "data-line": line || null,
     "data-indent": indent || null,
     "data-checked": line === "check" ? String(checked) : null,
@@ -68,6 +80,7 @@ export const schema = new Schema({
         line: { default: "" },
         indent: { default: 0 },
         checked: { default: false },
+        start: { default: null },
         continues: { default: false },
       },
       parseDOM: [{ tag: "p" }, { tag: "li" }],
@@ -115,6 +128,19 @@ export function lineAttrs(node: Node): LineAttrs {
   return node.attrs as LineAttrs;
 }
 
+export function isList(line: LineStyle): boolean {
+  return line === "bullet" || line === "number" || line === "check";
+}
+
+export function isHeading(line: LineStyle): boolean {
+  return line.startsWith("h");
+}
+
+/** The attributes of a new line that carries on from one with these. */
+export function lineAfter({ line, indent }: LineAttrs): LineAttrs {
+  return isHeading(line) ? PLAIN_LINE : { ...PLAIN_LINE, line, indent };
+}
+
 export function replyOf(anchor: Node): string {
   return String(anchor.attrs.reply);
 }
@@ -131,15 +157,21 @@ export function lineAttrsFrom(attributes: Attributes): LineAttrs {
     line: LINE_STYLES.find((style) => style === attributes.get("line")) ?? "",
     indent: Number.isInteger(indent) ? Math.min(Math.max(indent, 0), MAX_INDENT) : 0,
     checked: attributes.get("checked") === "1",
+    start: startFrom(attributes.get("start")),
     continues: false,
   };
 }
 
-export function attributesOfLine({ line, indent, checked }: LineAttrs): Attributes {
+export function startFrom(text: string | null | undefined): number | null {
+  return /^\d{1,9}$/.test(text ?? "") ? Number(text) : null;
+}
+
+export function attributesOfLine({ line, indent, checked, start }: LineAttrs): Attributes {
   const attributes = new Map<string, string>();
   if (line) attributes.set("line", line);
   if (indent > 0) attributes.set("indent", String(indent));
   if (checked) attributes.set("checked", "1");
+  if (start !== null) attributes.set("start", String(start));
   return attributes;
 }
 

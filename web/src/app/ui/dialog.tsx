@@ -28,7 +28,12 @@ export function Dialog({ title, children }: { title: string; children: Component
       ref={ref}
       aria-labelledby="dialog-title"
       onCancel={closeDialog}
-      onMouseDown={(event) => event.target === ref.current && closeDialog()}
+      onMouseDown={(event) => {
+        if (event.target !== ref.current) return;
+        // Otherwise the press goes on to take the focus from where the dialog has put it back.
+        event.preventDefault();
+        closeDialog();
+      }}
     >
       <div class="dialog-body">
         <h2 id="dialog-title">{title}</h2>

@@ -1,6 +1,6 @@
 import { type Attributes, NO_ATTRIBUTES, patcher, sameAttributes } from "./attributes";
 import { type Item, itemsOf } from "./item-list";
-import { checkAttributes, checkText, LIMITS, LimitError, stepBytes } from "./limits";
+import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limits";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
 import { randomId, type Role, type Span, type Step } from "./ops";
@@ -76,10 +76,10 @@ export class Edits {
       checkText(span.text);
       checkAttributes(span.attributes);
     }
-    const count = spans.reduce((sum, span) => sum + [...span.text].length, 0);
-    if (message.items.size + count > LIMITS.messageItems) {
-      throw new LimitError("That is more text than one message can hold.");
-    }
+    checkRoom(
+      message,
+      spans.reduce((sum, span) => sum + [...span.text].length, 0),
+    );
     const wasGone = message.gone;
     const items = spans.flatMap(itemsOf);
     for (const item of items) {
@@ -106,7 +106,10 @@ export class Edits {
     const wasGone = message.gone;
     const items = targets.filter((item) => !item.deleted);
     this.addRanges(message, items);
-    for (const item of items) message.items.delete(item);
+    for (const item of items) {
+      message.items.delete(item);
+      item.deletion = "unsaved";
+    }
     this.effects.push({ kind: "delete", items });
     this.document.edited(message, wasGone);
   }

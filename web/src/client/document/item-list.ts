@@ -23,6 +23,11 @@ export class Item {
   deleted = false;
   /** Inserted here, and its entry has not come back from the host. */
   unsaved = false;
+  /**
+   * Of a delete made here: "unsaved" until its entry comes back, and "repeated" for good if the host
+   * ordered someone else's delete of the item first.
+   */
+  deletion: "unsaved" | "repeated" | undefined;
   /** For each key, the number of unsaved formats that hide incoming ones. */
   masks: Map<string, number> | undefined;
   /** Who inserted it. Snapshots do not say. */
@@ -34,6 +39,11 @@ export class Item {
     readonly char: string,
     public attributes: Attributes,
   ) {}
+
+  /** Whether it describes the first line wherever it stands. See first-line.ts. */
+  get isFirstMarker(): boolean {
+    return this.char === LINE_MARKER && this.attributes.get("first") === "1";
+  }
 }
 
 class Chunk {
@@ -76,6 +86,7 @@ export class ItemList {
   size = 0;
   private readonly chunks = [new Chunk([])];
   private readonly allAnchors: Item[] = [];
+  private readonly allFirstMarkers: Item[] = [];
 
   constructor(runs: readonly Run[]) {
     this.insertAfter(undefined, itemsOfRuns(runs));
@@ -84,6 +95,15 @@ export class ItemList {
   /** The live items that anchor inline replies. */
   get anchors(): Item[] {
     return this.allAnchors.filter((item) => !item.deleted);
+  }
+
+  get firstMarkers(): Item[] {
+    return this.allFirstMarkers.filter((item) => !item.deleted && item.isFirstMarker);
+  }
+
+  /** Every item, deleted ones included. */
+  all(): Item[] {
+    return this.chunks.flatMap((chunk) => chunk.items);
   }
 
   /** The live items at visible positions `from` up to `to`. */
@@ -186,7 +206,7 @@ export class ItemList {
       }
       const items = this.savedRange(position, step.count);
       if (items.length < step.count) throw new RangeError("An edit runs past its message's end.");
-      if (step.kind === "delete") for (const item of items) this.delete(item);
+      if (step.kind === "delete") for (const item of items) this.deleteRemotely(item);
       else formatUnmasked(items, step.attributes);
       position += step.count;
     }
@@ -210,8 +230,8 @@ export class ItemList {
     let changed = counts.length > 0;
     for (const [index, { deleted, attributes }] of theirs.entries()) {
       const item = saved[index];
-      if (!item || item.deleted) continue;
-      if (deleted) this.delete(item);
+      if (!item || (item.deleted && !(deleted && item.deletion === "unsaved"))) continue;
+      if (deleted) this.deleteRemotely(item);
       else if (sameAttributes(item.attributes, attributes)) continue;
       else if (item.masks) formatUnmasked([item], difference(item.attributes, attributes));
       else item.attributes = attributes;
@@ -223,7 +243,7 @@ export class ItemList {
   /** The canonical form: as few runs as possible. */
   runs(): Run[] {
     const runs: { deleted: number; text: string; attributes: Attributes }[] = [];
-    for (const item of this.chunks.flatMap((chunk) => chunk.items)) {
+    for (const item of this.all()) {
       let run = runs.at(-1);
       if (
         !run ||
@@ -240,6 +260,11 @@ export class ItemList {
       }
     }
     return runs;
+  }
+
+  private deleteRemotely(item: Item): void {
+    if (item.deletion === "unsaved") item.deletion = "repeated";
+    this.delete(item);
   }
 
   private placeOf(item: Item): { chunk: Chunk; index: number } {
@@ -292,6 +317,7 @@ export class ItemList {
     for (const item of items) {
       if (!item.deleted) this.length++;
       if (item.char === ANCHOR_MARKER) this.allAnchors.push(item);
+      if (item.isFirstMarker) this.allFirstMarkers.push(item);
     }
     if (chunk.items.length + items.length <= 2 * CHUNK_ITEMS) {
       chunk.items.splice(index, 0, ...items);

@@ -1,5 +1,6 @@
 // The host's limits, checked here first so that a person hears at once and keeps their text.
 import type { Attributes } from "./attributes";
+import type { Message } from "./message";
 
 export const LIMITS = {
   /** Deleted items included. */
@@ -15,6 +16,12 @@ const utf8 = new TextEncoder();
 
 export function checkText(text: string): void {
   if (!text.isWellFormed()) throw new LimitError("The text holds half of a surrogate pair.");
+}
+
+export function checkRoom({ items }: Message, newItems: number): void {
+  if (items.size + newItems > LIMITS.messageItems) {
+    throw new LimitError("That is more text than one message can hold.");
+  }
 }
 
 export function checkAttributes(attributes: Attributes): void {

@@ -86,6 +86,8 @@ export class LocalDocument {
         const { items } = this.require(op.message);
         const [step] = op.steps;
         if (step?.kind === "insert") for (const item of marked) items.markSaved(item);
+        if (step?.kind === "delete")
+          for (const item of marked) if (item.deletion === "unsaved") item.deletion = undefined;
         if (step?.kind === "format")
           for (const item of marked) unmask(item, step.attributes.keys());
       } else if (op.kind === "addMessage") {

@@ -1,18 +1,27 @@
 import { type Edits, type Effect, spansOf, stretchesOf } from "./edits";
+import { displacedMarkers, ensureLeadingMarker } from "./first-line";
 import type { Item } from "./item-list";
 import type { Message } from "./message";
 
 const MAX_GROUPS = 200;
 
+const isRepeat = (item: Item) => item.deletion === "repeated";
+
 /**
  * Undo and redo of one writer's own edits to one message. It remembers items, so whatever others
  * have done among them stays as it is.
+ *
+ * When two people delete the same text at once, the delete that the host ordered first is the one
+ * that removed it, and only its undo brings the text back.
  */
 export class UndoHistory {
   private readonly done: Effect[][] = [];
   private readonly undone: Effect[][] = [];
   /** A deleted item never comes back. Undo inserts a copy, which older effects then refer to. */
   private readonly copies = new WeakMap<Item, Item>();
+
+  /** Brought back while their delete was unsaved, so it may yet turn out to be a repeat. */
+  private restoredEarly: Item[] = [];
 
   constructor(private readonly message: Message) {}
 
@@ -42,6 +51,28 @@ export class UndoHistory {
     return this.revert(edits, this.undone, this.done);
   }
 
+  /** Whether this author's edits have crossed someone else's in a way that `reconcile` corrects. */
+  needsReconciling(author: string): boolean {
+    this.restoredEarly = this.restoredEarly.filter((item) => item.deletion);
+    return this.restoredEarly.some(isRepeat) || this.displacedMarkersOf(author).length > 0;
+  }
+
+  /** Takes back text that was not this writer's to restore, and puts the first line's marker first. */
+  reconcile(edits: Edits, author: string): void {
+    const surplus = this.restoredEarly.filter(isRepeat).map((item) => this.latest(item));
+    this.restoredEarly = this.restoredEarly.filter((item) => !isRepeat(item));
+    const displaced = this.displacedMarkersOf(author);
+    const before = this.message.items.size;
+    const leading = displaced.length > 0 ? ensureLeadingMarker(edits, this.message) : undefined;
+    if (leading && this.message.items.size > before)
+      for (const marker of displaced) this.copies.set(marker, leading);
+    edits.delete(this.message, [...surplus, ...displaced]);
+  }
+
+  private displacedMarkersOf(author: string): Item[] {
+    return displacedMarkers(this.message).filter((item) => item.author === author);
+  }
+
   private revert(edits: Edits, from: Effect[][], to: Effect[][]): Item | undefined {
     const start = edits.effects.length;
     for (const effect of from.pop()?.toReversed() ?? []) this.invert(edits, effect);
@@ -59,7 +90,9 @@ export class UndoHistory {
 
   /** Each stretch goes back beside its own tombstones, around what others typed in between. */
   private reinsert(edits: Edits, deleted: readonly Item[]): void {
-    for (const { items } of stretchesOf(this.message, deleted)) {
+    const own = deleted.filter((item) => !isRepeat(item));
+    this.restoredEarly = this.restoredEarly.concat(own.filter((item) => item.deletion));
+    for (const { items } of stretchesOf(this.message, own)) {
       const copies = edits.insert(this.message, items.at(-1), spansOf(items));
       items.forEach((item, i) => this.copies.set(item, copies[i] ?? item));
     }

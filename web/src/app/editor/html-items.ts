@@ -1,0 +1,73 @@
+// The ways in which pages and word processors write an item of a list.
+import { type LineAttrs, MAX_INDENT, PLAIN_LINE, startFrom } from "./schema";
+
+const BOX = "input[type=checkbox], [role=checkbox]";
+
+/** An item's attributes. Its `start` is the number that its source showed. */
+export function itemOf(
+  element: HTMLElement,
+  depth: number,
+  position: number,
+): LineAttrs | undefined {
+  const item = wordItemOf(element) ?? (isItem(element) && htmlItemOf(element, depth, position));
+  return item ? { ...item, indent: Math.min(Math.max(item.indent, 0), MAX_INDENT) } : undefined;
+}
+
+/** Whether this only draws an item's bullet, number or box. */
+export function isItemMark(element: HTMLElement): boolean {
+  return (
+    (isWordMark(element) && element.closest("p, li") !== null) ||
+    element.matches(
+      "[data-lattice] > .tick-box, li[role=checkbox] > img:first-child, li [role=checkbox]:empty",
+    )
+  );
+}
+
+/** The number of each item of a list, as a browser counts. */
+export function numbersOf(list: HTMLElement): Map<Element, number> {
+  const items = [...list.children].filter((child) => child.localName === "li");
+  const step = list.hasAttribute("reversed") ? -1 : 1;
+  let next = startFrom(list.getAttribute("start")) ?? (step < 0 ? items.length : 1);
+  return new Map(
+    items.map((item) => {
+      const number = startFrom(item.getAttribute("value")) ?? next;
+      next = Math.max(number + step, 0);
+      return [item, number];
+    }),
+  );
+}
+
+function isItem(element: HTMLElement): boolean {
+  return element.localName === "li" || (element.role === "checkbox" && element.textContent !== "");
+}
+
+function htmlItemOf(item: HTMLElement, depth: number, number: number): LineAttrs {
+  // Google Docs and Word for the web write nested items flat, and say how deep each is.
+  const level = Number(item.ariaLevel ?? item.dataset.ariaLevel);
+  const indent = Number.isInteger(level) && level > 0 ? level - 1 : depth;
+  const box = [item, ...item.querySelectorAll(BOX)].find(
+    (it) => it.matches(BOX) && (it === item || it.closest("li") === item),
+  );
+  if (box) {
+    const picture = item.querySelector(":scope > img")?.getAttribute("alt");
+    const checked = box.matches("[checked], [aria-checked=true]") || picture === "checked";
+    return { ...PLAIN_LINE, line: "check", indent, checked };
+  }
+  return item.parentElement?.closest("ol, ul, menu")?.localName === "ol"
+    ? { ...PLAIN_LINE, line: "number", indent, start: number }
+    : { ...PLAIN_LINE, line: "bullet", indent };
+}
+
+const isWordMark = (element: Element) =>
+  /mso-list:\s*ignore/i.test(element.getAttribute("style") ?? "");
+
+/** Word writes an item as a paragraph, whose bullet or number is text in a span of its own. */
+function wordItemOf(element: HTMLElement): LineAttrs | undefined {
+  const level = /mso-list:\s*l\d+\s+level(\d+)/i.exec(element.getAttribute("style") ?? "")?.[1];
+  if (!level || element.localName !== "p") return undefined;
+  const mark = [...element.querySelectorAll("span")].find(isWordMark)?.textContent.trim() ?? "";
+  const item = { ...PLAIN_LINE, indent: Number(level) - 1 };
+  return /\d|^\(?\p{L}+[.)]$/u.test(mark)
+    ? { ...item, line: "number", start: startFrom(/(\d+)\D*$/.exec(mark)?.[1]) }
+    : { ...item, line: "bullet" };
+}

@@ -1,0 +1,79 @@
+// What an element's tag and style say about its text.
+import type { Mark } from "prosemirror-model";
+import type { Script } from "./html-scripts";
+import { isSafeLink } from "./links";
+import { schema, type TextStyle } from "./schema";
+
+const TAG_STYLES: Readonly<Record<string, TextStyle>> = {
+  b: "bold",
+  strong: "bold",
+  th: "bold",
+  i: "italic",
+  em: "italic",
+  u: "underline",
+  s: "strike",
+  del: "strike",
+  strike: "strike",
+  code: "code",
+  kbd: "code",
+  tt: "code",
+};
+
+const UNSEEN =
+  "script, style, head, title, meta, template, noscript, input, select, rp, [hidden]," +
+  " dialog:not([open]), details:not([open]) > :not(summary)";
+
+/** The Content-Security-Policy keeps the parser from reading style attributes; this is allowed. */
+export function styleOf(element: HTMLElement): CSSStyleDeclaration {
+  const { style } = document.createElement("span");
+  style.cssText = element.getAttribute("style") ?? "";
+  return style;
+}
+
+/** Whether whoever copied this could not see it. */
+export function isHidden(element: HTMLElement, style: CSSStyleDeclaration): boolean {
+  const isNil = (value: string) => parseFloat(value) === 0;
+  const isSpeck = [style.width, style.height, style.maxHeight].some((it) => /^[01]px$/.test(it));
+  const isClipped =
+    (style.overflow === "hidden" && isSpeck) ||
+    (style.position === "absolute" && [style.left, style.top].some((it) => parseFloat(it) <= -999));
+  // Mail sets a size of 0 on a block to close its gaps, and gives the children their own.
+  const isTiny = isNil(style.fontSize) && !element.querySelector("[style*=font]");
+  return (
+    element.matches(UNSEEN) ||
+    style.display === "none" ||
+    /^(hidden|collapse)$/.test(style.visibility) ||
+    /mso-hide:\s*all/i.test(element.getAttribute("style") ?? "") ||
+    isNil(style.opacity) ||
+    isClipped ||
+    isTiny
+  );
+}
+
+export function scriptOf(
+  { localName }: HTMLElement,
+  { verticalAlign }: CSSStyleDeclaration,
+): Script | undefined {
+  if (localName === "sup" || verticalAlign === "super") return "^";
+  return localName === "sub" || verticalAlign === "sub" ? "_" : undefined;
+}
+
+export function marksOf(
+  element: HTMLElement,
+  style: CSSStyleDeclaration,
+  outer: readonly Mark[],
+): readonly Mark[] {
+  let marks = outer;
+  const add = (name: TextStyle) => (marks = schema.marks[name].create().addToSet(marks));
+  const tagStyle = TAG_STYLES[element.localName];
+  if (tagStyle) add(tagStyle);
+  const { fontWeight, fontStyle, textDecorationLine } = style;
+  if (/^(bold|[6-9]00)/.test(fontWeight)) add("bold");
+  // Google Docs wraps a whole selection in <b style="font-weight: normal">.
+  if (/^(normal|[1-4]00)/.test(fontWeight)) marks = schema.marks.bold.removeFromSet(marks);
+  if (fontStyle === "italic") add("italic");
+  if (textDecorationLine.includes("line-through")) add("strike");
+  if (textDecorationLine.includes("underline") && !element.closest("a")) add("underline");
+  const href = element.localName === "a" ? element.getAttribute("href") : null;
+  return href && isSafeLink(href) ? schema.marks.link.create({ href }).addToSet(marks) : marks;
+}

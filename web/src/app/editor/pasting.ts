@@ -1,0 +1,99 @@
+// Pasting and dropping: what the data means, and what to say about the part that is left out.
+import { type Node, Slice } from "prosemirror-model";
+import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
+import type { EditorView } from "prosemirror-view";
+import { toast } from "../ui/toasts";
+import { readHtml } from "./html-lines";
+import { insertLines } from "./insert-lines";
+import { pasteAddress } from "./link-commands";
+import { isAddress } from "./links";
+import { lineAfter, lineAttrs, replyOf, schema } from "./schema";
+
+const ONLY_TEXT = "A message holds only text, so pictures and files are left out.";
+
+/** `isReply` says whether a message replies to the one being edited. */
+export function pasting(isReply: (id: number) => boolean): Plugin {
+  const insert = (view: EditorView, tr: Transaction, lines: readonly Node[]) => {
+    tr.deleteSelection();
+    insertLines(tr, withOwnAnchors(lines, tr.doc, isReply));
+    view.dispatch(tr.scrollIntoView());
+  };
+  return new Plugin({
+    props: {
+      // The handlers read the data themselves, so ProseMirror need not.
+      transformPastedHTML: () => "",
+      clipboardTextParser: () => Slice.empty,
+
+      handlePaste(view, { clipboardData }, _slice, asText) {
+        if (!clipboardData) return false;
+        const { state } = view;
+        const text = textOf(clipboardData).trim();
+        if (isAddress(text) && !asText && !isInCode(state.tr))
+          return pasteAddress(text)(state, view.dispatch);
+        const lines = linesOf(clipboardData, state.tr, asText);
+        if (lines.length > 0) insert(view, state.tr, lines);
+        return true;
+      },
+
+      handleDrop(view, { dataTransfer, clientX, clientY }, _slice, moved) {
+        const target = view.posAtCoords({ left: clientX, top: clientY });
+        if (!dataTransfer || !target) return false;
+        const { tr } = view.state;
+        if (moved) tr.deleteSelection();
+        tr.setSelection(TextSelection.near(tr.doc.resolve(tr.mapping.map(target.pos))));
+        const lines = linesOf(dataTransfer, tr, false);
+        view.focus();
+        if (lines.length > 0) insert(view, tr, lines);
+        return true;
+      },
+    },
+  });
+}
+
+function textOf(data: DataTransfer): string {
+  return data.getData("text/plain") || data.getData("text/uri-list");
+}
+
+function isInCode({ selection: { $from } }: Transaction): boolean {
+  return lineAttrs($from.parent).line === "code" || !!schema.marks.code.isInSet($from.marks());
+}
+
+/** No lines if there is nothing to insert, and then the selection must stay. */
+function linesOf(data: DataTransfer, tr: Transaction, asText: boolean): Node[] {
+  const text = textOf(data);
+  const inCodeBlock = lineAttrs(tr.selection.$from.parent).line === "code";
+  const html = text && (asText || inCodeBlock) ? "" : data.getData("text/html");
+  const { lines, hasPictures, hasText } = readHtml(html);
+  const leavesOut = hasPictures || (!hasText && (data.files.length > 0 || (html !== "" && !text)));
+  if (leavesOut) toast(ONLY_TEXT);
+  if (hasText) return lines;
+  return (leavesOut ? text.trim() : text) ? linesOfText(text, tr) : [];
+}
+
+/** Keeps empty lines, and lets a code block or a list go on. */
+function linesOfText(text: string, { selection: { $from } }: Transaction): Node[] {
+  const attrs = $from.depth > 0 ? lineAfter(lineAttrs($from.parent)) : null;
+  return text
+    .split(/\r\n?|\n/)
+    .map((line, i) =>
+      schema.nodes.line.create(
+        i > 0 ? attrs : null,
+        line ? schema.text(line, $from.marks()) : null,
+      ),
+    );
+}
+
+/** An inline reply's anchor can move within its message, but is neither doubled nor taken away. */
+function withOwnAnchors(
+  lines: readonly Node[],
+  doc: Node,
+  isReply: (id: number) => boolean,
+): Node[] {
+  const isAnchor = (node: Node) => node.type === schema.nodes.anchor;
+  const anchored = new Set(
+    doc.children.flatMap((line) => line.children.filter(isAnchor)).map(replyOf),
+  );
+  const belongs = (node: Node) =>
+    !isAnchor(node) || (!anchored.has(replyOf(node)) && isReply(Number(replyOf(node))));
+  return lines.map((line) => line.type.create(line.attrs, line.children.filter(belongs)));
+}
