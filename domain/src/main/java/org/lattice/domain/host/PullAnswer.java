@@ -28,7 +28,6 @@ public final class PullAnswer implements Bulk.Job {
   private int range;
   private long after = -1;
   private int sentBytes;
-  private boolean hasLessThanAsker;
 
   private PullAnswer(Office office, Link link, Pull pull) {
     this.office = office;
@@ -88,14 +87,9 @@ public final class PullAnswer implements Bulk.Job {
       return true;
     }
     // Sent as live traffic, because without it the asker can only time out.
-    Runnable end = () -> link.out().addHistories(last);
-    if (hasLessThanAsker) {
-      // The asker will take versions for lost. A commit shows that this is no deposed leader's
-      // view.
-      office.rounds().add(Stored.write(List.of()), end);
-    } else {
-      end.run();
-    }
+    // The asker forgets versions beyond these heads. A commit shows that they are no deposed
+    // leader's.
+    office.rounds().add(Stored.write(List.of()), () -> link.out().addHistories(last));
     return false;
   }
 
@@ -125,7 +119,6 @@ public final class PullAnswer implements Bulk.Job {
 
   private void addHead(Range asked, Book book, long readable) {
     Head.Builder head = last.addHeadsBuilder().setConversation(book.id()).setVersion(readable);
-    hasLessThanAsker |= readable < asked.getAfter();
     if (readable < asked.getAfter() && office.ledger().isRecovering()) {
       last.setRecovering(true);
     } else if (readable == 0) {

@@ -6,9 +6,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.type;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
 import org.lattice.simulation.Story;
@@ -39,5 +45,37 @@ class DeposedHostTest extends Story {
     successor.restart();
 
     assertThat(told.statuses).extracting(Status::getState).doesNotContain(Status.State.STOPPED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void itsAnswerMakesNoFollowerForgetAVersion(long seed) {
+    Federation seeded = Federation.of(seed, A, B);
+    OpenConversation alice = seeded.user(ALICE).create("pad", ">", List.of(BOB));
+    OpenConversation bob = seeded.user(BOB).open(PAD);
+    seeded.runFor(ofSeconds(3));
+    SimulatedDomain host = seeded.domain(A);
+    SimulatedNode deposed = host.leader();
+    host.network().isolate(deposed.number());
+    deposed.process().pause();
+    seeded.runFor(ofSeconds(4));
+
+    // The follower hears of a large paste, but its content is lost on the way.
+    SimulatedNode successor = host.leader();
+    seeded.relay().intercept(parcel -> parcel.frame().length < 100_000);
+    type(alice, new String(new Random(1).ints(200_000, '!', '~').toArray(), 0, 200_000));
+    var follower = seeded.domain(B).leader().domain().inspector();
+    seeded.await(
+        "announced", () -> follower.status().peers().stream().anyMatch(peer -> peer.missing() > 0));
+    successor.kill();
+    seeded.relay().intercept(_ -> true);
+    seeded.runFor(ofMillis(100));
+    deposed.process().resume();
+    seeded.runFor(ofSeconds(1));
+
+    host.network().heal();
+    successor.restart();
+    seeded.runFor(Duration.ofMinutes(5));
+    assertThat(bob.version()).isEqualTo(alice.version()).isEqualTo(2);
   }
 }
