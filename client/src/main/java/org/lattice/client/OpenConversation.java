@@ -97,7 +97,10 @@ public final class OpenConversation {
     return writer.state();
   }
 
-  /** What the server last said about the link to the host. */
+  /**
+   * What the server last said about its copy: whether it is stopped or behind, and who is vouched
+   * for.
+   */
   public Status status() {
     return status;
   }
@@ -323,7 +326,9 @@ public final class OpenConversation {
   }
 
   private void setStatus(Status next) {
-    if (next.getState() != Status.State.LIVE || status.getState() != Status.State.LIVE) {
+    if (next.getState() != Status.State.LIVE
+        || status.getState() != Status.State.LIVE
+        || !next.getVouchedList().equals(status.getVouchedList())) {
       status = next;
       listener.statusChanged(next);
     }

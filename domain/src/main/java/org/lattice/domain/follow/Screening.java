@@ -66,11 +66,12 @@ final class Screening {
   /** An entry is live if it came to a copy that was complete, or is dated about now. */
   private static long judgedMillis(Office office, Signatures.Claim claim, boolean continues) {
     long now = office.loop().wallMillis();
-    long written = claim.writtenMillis(Math.max(now, office.ledger().keyClock().steadyMillis()));
+    long steady = office.ledger().keyClock().steadyMillis();
+    long written = claim.writtenMillis(Math.max(now, steady));
     boolean live =
         continues
             || Math.abs(now - claim.version().entry().timeMillis()) <= Signatures.GRACE_MILLIS;
-    return live ? Math.max(now, written) : written;
+    return live ? Math.max(steady, written) : written;
   }
 
   /** The head that a segment ends in, as its host signed it. */

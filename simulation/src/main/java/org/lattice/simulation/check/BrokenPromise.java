@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 
 /** A server did something that the promises rule out. An error, so that no server catches it. */
 public final class BrokenPromise extends AssertionError {
-  BrokenPromise(String message) {
+  public BrokenPromise(String message) {
     super(message);
   }
 

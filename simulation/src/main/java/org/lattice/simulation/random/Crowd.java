@@ -46,6 +46,7 @@ final class Crowd {
 
   private final World world;
   private final Dice dice;
+  private final Strangers trust;
   private final List<String> addresses = new ArrayList<>();
   private final List<Device> devices = new ArrayList<>();
   private final List<String> conversations = new ArrayList<>();
@@ -57,7 +58,8 @@ final class Crowd {
   private int largePaste;
   private boolean active = true;
 
-  Crowd(World world) {
+  Crowd(World world, Strangers trust) {
+    this.trust = trust;
     this.world = world;
     this.dice = world.dice();
     for (SimulatedDomain domain : world.domains()) {
@@ -86,7 +88,7 @@ final class Crowd {
       String id = domain.name() + "/all";
       conversations.add(id);
       List<String> members =
-          addresses.stream()
+          trust.invitable(id, addresses).stream()
               .filter(address -> !strangers || Names.domainOf(address).equals(domain.name()))
               .toList();
       devices.get(addresses.indexOf("ann@" + domain.name())).create(id, members);
@@ -187,7 +189,8 @@ final class Crowd {
       case MISFIT -> device.user().client().resend(edits.misfit(), device);
       case INVITE -> {
         Role role = dice.oneIn(4) ? dice.pick(List.of(Role.values())) : Role.EDITOR;
-        open.edit(edit -> edit.setParticipant(dice.pick(addresses), role));
+        open.edit(
+            edit -> edit.setParticipant(dice.pick(trust.invitable(open.id(), addresses)), role));
       }
       case REMOVE -> open.edit(edit -> edit.removeParticipant(dice.pick(addresses)));
       case CLOSE -> open.close();
@@ -214,7 +217,8 @@ final class Crowd {
       conversations.add(id);
     }
     if (conversations.contains(id) && !device.has(id)) {
-      device.create(id, addresses.stream().filter(_ -> dice.oneIn(2)).toList());
+      device.create(
+          id, trust.invitable(id, addresses).stream().filter(_ -> dice.oneIn(2)).toList());
     }
   }
 }

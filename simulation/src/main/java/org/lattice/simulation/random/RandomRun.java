@@ -26,6 +26,9 @@ public final class RandomRun {
 
   private final World world;
 
+  /** For trust and clocks, so that they change no other choice of the run. */
+  private final Dice setting;
+
   /**
    * How a run ended.
    *
@@ -45,6 +48,7 @@ public final class RandomRun {
                 lines.accept(
                     "%11.6f %s".formatted(federation.scheduler().nanos() / 1e9, line.get()));
     world = new World(federation, new Checker(federation, trace), dice, new Tally(), trace);
+    setting = new Dice(new SplittableRandom(~seed).split());
   }
 
   public static Outcome of(long seed) {
@@ -89,7 +93,10 @@ public final class RandomRun {
   private void play() {
     Dice dice = world.dice();
     Federation federation = world.federation();
-    Crowd crowd = new Crowd(world);
+    Strangers strangers = new Strangers(federation);
+    strangers.choose(setting, world.tally());
+    WrongClocks clocks = new WrongClocks(world, setting);
+    Crowd crowd = new Crowd(world, strangers);
     crowd.gather();
     Nemesis nemesis = new Nemesis(world);
     int stepsPerFault = dice.scaled(3, 15);
@@ -97,6 +104,7 @@ public final class RandomRun {
     int outageStep = dice.oneIn(SEEDS_PER_LONG_OUTAGE) ? dice.between(0, STEPS - 1) : -1;
     for (int step = 0; step < STEPS; step++) {
       crowd.act();
+      clocks.step();
       federation.runFor(dice.millis(1, longestGapMillis).dividedBy(dice.oneIn(4) ? 20 : 1));
       if (step == outageStep) {
         outage(crowd, nemesis);
@@ -105,6 +113,7 @@ public final class RandomRun {
       }
     }
     crowd.rest();
+    clocks.heal();
     nemesis.heal();
 
     Convergence convergence = new Convergence(federation, world.checker());
@@ -115,6 +124,7 @@ public final class RandomRun {
     convergence.await(crowd::lag);
     crowd.compareDocuments();
     convergence.compareDocuments();
+    clocks.audit();
   }
 
   private void outage(Crowd crowd, Nemesis nemesis) {
