@@ -3,6 +3,7 @@ package org.lattice.cli.trust;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -17,9 +18,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lattice.cli.Lattice;
+import org.lattice.protocol.VouchedKey;
+import org.lattice.protocol.export.ExportPages;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.trust.Keyring;
+import org.lattice.trust.Signer;
 import org.lattice.trust.folder.FileKeyring;
+import org.lattice.trust.proto.TrustProto.Vouching;
 
 /** In a command, "@x" stands for the file x of the test. */
 class VerifyCommandTest {
@@ -56,6 +61,60 @@ class VerifyCommandTest {
     run(0, host + " --root b.test=@b.test/root.pem");
     assertThat(run(1, host)).contains("version 2", "no root is trusted for b.test");
     assertThat(run(1, host + " --root b.test=@a.test/root.pem")).contains("not of b.test");
+  }
+
+  @Test
+  void saysWhoVouchedForARootThatItLacks() throws Exception {
+    exportWithVouching();
+
+    assertThat(run(0, "verify @vouched --root a.test=@a.test/root.pem"))
+        .contains("is intact", "Vouched for   b.test, by a.test: root ");
+    assertThat(run(0, "verify @vouched --keys @a.test")).doesNotContain("Vouched");
+  }
+
+  @Test
+  void theOperatorsOwnWordGoesBeforeAVouching() throws Exception {
+    exportWithVouching();
+    run(0, "keys init c.test --keys @c.test");
+    run(0, "keys init b.test --keys @other");
+    run(0, "trust add a.test @a.test/root.pem --keys @c.test");
+    String verify = "verify @vouched --keys @c.test";
+
+    assertThat(run(1, verify + " --root b.test=@other/root.pem")).contains("not trusted");
+    assertThat(run(1, "verify @vouched --keys @other --root a.test=@a.test/root.pem"))
+        .contains("not trusted");
+
+    run(0, "trust add b.test @b.test/root.pem --keys @c.test");
+    run(0, "trust remove b.test --keys @c.test");
+    assertThat(run(1, verify)).contains("removed that root");
+    assertThat(run(0, "trust list --keys @c.test")).doesNotContain("b.test");
+    run(0, "trust add b.test @b.test/root.pem --keys @c.test");
+    run(0, verify);
+  }
+
+  @Test
+  void aRevocationCanBeImportedWithoutTrustingItsRoot() throws Exception {
+    exportWithVouching();
+    run(0, "keys init c.test --keys @c.test");
+    run(0, "trust add a.test @a.test/root.pem --keys @c.test");
+    run(0, "keys revoke --all-signing --since 2020-01-01T00:00:00Z --keys @b.test");
+    String take = "trust import @b.test/revoked.pem --keys @c.test";
+    assertThat(run(1, take)).contains("--root");
+    run(0, "verify @vouched --keys @c.test");
+
+    assertThat(run(0, take + " --root @b.test/root.pem")).contains("1 revoked");
+
+    assertThat(run(0, take + " --root @b.test/root.pem")).contains("Nothing");
+    assertThat(run(1, "verify @vouched --keys @c.test")).contains("version 2", "revoked");
+  }
+
+  private void exportWithVouching() throws Exception {
+    Signer bobs = requireNonNull(keys.get("b.test")).own();
+    Vouching word = VouchedKey.vouch(FileKeyring.open(dir.resolve("a.test")), bobs);
+    List<ByteString> segments = List.of(history.segment(0, 2).bytes());
+    Files.write(
+        dir.resolve("vouched"),
+        ExportPages.encode(history.id(), history.signerInfos(), List.of(word), segments, 2, true));
   }
 
   @Test
