@@ -43,15 +43,18 @@ class Lattice:
     def changes(self, conversation, after):
         """Yields each version after the given one, once, for as long as the caller asks."""
         attempt = 0
+        resume = {}
         while True:
             try:
-                path = f"conversations/{conversation}/events"
-                with self._open("GET", path, {"Last-Event-ID": str(after)}) as stream:
-                    for event, data in events(stream):
+                path = f"conversations/{conversation}/events?after={after}"
+                with self._open("GET", path, resume) as stream:
+                    for event, event_id, data in events(stream):
                         attempt = 0
                         if event == "change":
                             yield data
-                            after = data["version"]
+                            resume = {"Last-Event-ID": event_id}
+                        elif event == "end" and data["cause"] == "diverged":
+                            raise SystemExit("The server was restored from a backup. Start again.")
                 raise ConnectionError("the stream ended")
             except FAILURES as failure:
                 self._recover(failure, attempt)
@@ -75,13 +78,15 @@ class Lattice:
 
 
 def events(stream):
-    event = None
+    event = event_id = None
     for line in stream:
         field, _, value = line.decode().partition(": ")
         if field == "event":
             event = value.strip()
+        elif field == "id":
+            event_id = value.strip()
         elif field == "data" and value.endswith("\n"):  # A broken connection can cut a line.
-            yield event, json.loads(value)
+            yield event, event_id, json.loads(value)
 
 
 def await_acknowledgement(lattice, conversation, after):

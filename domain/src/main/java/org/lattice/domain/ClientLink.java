@@ -12,4 +12,12 @@ public interface ClientLink {
 
   /** How much the client has not read yet. */
   long queuedBytes();
+
+  /** What the connection holds now counts against this account's share. */
+  default void signedIn(String address) {}
+
+  /** Sets aside room for a large frame, until the next is sent. False if it must wait. */
+  default boolean reserve(long bytes) {
+    return true;
+  }
 }

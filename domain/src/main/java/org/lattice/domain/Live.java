@@ -45,7 +45,7 @@ public final class Live {
         new Ledger(
             settings, scope, parts.aside(), parts.store(), parts.keyring(), parts.log()::settled);
     leadership = new Leadership(settings, parts.on(scope), ledger);
-    views = new Views(scope, ledger, leadership, parts.log());
+    views = new Views(scope, ledger, leadership, parts.log(), settings.budget());
     inboxes = new Inboxes(scope, views.chores(), ledger, leadership::send);
     sessions = new Sessions(settings, scope, views, inboxes);
     balance =

@@ -4,6 +4,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.List;
+import org.lattice.domain.budget.Budget;
 
 /**
  * Who a node is, and how it trades time for work.
@@ -22,21 +23,36 @@ public record Settings(
     long roundNanos,
     long flushNanos,
     long cacheBytes,
-    int crowd) {
+    int crowd,
+    Budget budget) {
 
   public static Settings of(String domain, int node, List<String> nodeUrls) {
-    return new Settings(domain, node, List.copyOf(nodeUrls), 5 * MILLI, 5 * SECOND, 256 << 20, 200);
+    return new Settings(
+        domain,
+        node,
+        List.copyOf(nodeUrls),
+        5 * MILLI,
+        5 * SECOND,
+        Budget.USUAL.cacheBytes(),
+        200,
+        Budget.USUAL);
   }
 
   public Settings withRoundNanos(long nanos) {
-    return new Settings(domain, node, nodeUrls, nanos, flushNanos, cacheBytes, crowd);
+    return new Settings(domain, node, nodeUrls, nanos, flushNanos, cacheBytes, crowd, budget);
   }
 
   public Settings withCache(long bytes, long flushAfterNanos) {
-    return new Settings(domain, node, nodeUrls, roundNanos, flushAfterNanos, bytes, crowd);
+    return new Settings(domain, node, nodeUrls, roundNanos, flushAfterNanos, bytes, crowd, budget);
+  }
+
+  public Settings withBudget(Budget other) {
+    return new Settings(
+        domain, node, nodeUrls, roundNanos, flushNanos, other.cacheBytes(), crowd, other);
   }
 
   public Settings withCrowd(int clients) {
-    return new Settings(domain, node, nodeUrls, roundNanos, flushNanos, cacheBytes, clients);
+    return new Settings(
+        domain, node, nodeUrls, roundNanos, flushNanos, cacheBytes, clients, budget);
   }
 }

@@ -85,6 +85,7 @@ final class FrameReader extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    endpoint.loop().failIfOutOfMemory(thrown);
     Throwable cause = thrown instanceof DecoderException ? thrown.getCause() : thrown;
     if (!(cause instanceof IOException)) {
       log.warn("Closing the connection with {}", connection, thrown);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
@@ -63,6 +64,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
       log.error("Stopping after an internal error", cause);
     } finally {
       Runtime.getRuntime().halt(70);
+    }
+  }
+
+  /**
+   * For a channel's failures. The JVM exits by itself only when the heap runs out, and Netty would
+   * take the end of its buffers for the trouble of one connection.
+   */
+  public void failIfOutOfMemory(Throwable failure) {
+    if (Throwables.getRootCause(failure) instanceof OutOfMemoryError error) {
+      guard(
+          () -> {
+            throw error;
+          });
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Settings;
+import org.lattice.domain.budget.Budget;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.admin.AdminApi;
@@ -110,7 +111,8 @@ public final class Node {
     var urls = config.urls().stream().map(URI::toString).toList();
     domain =
         new Domain(
-            Settings.of(config.domain(), config.index(), urls),
+            Settings.of(config.domain(), config.index(), urls)
+                .withBudget(new Budget(Runtime.getRuntime().maxMemory())),
             new Domain.Parts(
                 loop,
                 data.encoder(),
@@ -136,7 +138,7 @@ public final class Node {
 
   public void start() throws IOException {
     Router router = new Router();
-    HttpServer server = new HttpServer(loop, router);
+    HttpServer server = new HttpServer(loop, router, domain.settings().budget());
     PasswordHasher passwords = new PasswordHasher(loop);
     router
         .add("GET", "/health", _ -> Response.json(new Health(log.status().state())).now())
@@ -173,6 +175,7 @@ public final class Node {
     siblings.start();
     keys.followChanges();
     Headroom.keep(loop);
+    Exhaustion.watch();
     LOG.info(
         "Node {} of {} is listening at {}", config.index(), config.domain(), config.self().url());
   }

@@ -83,7 +83,7 @@ class ClientLimitsTest extends Story {
   }
 
   @Test
-  void outboxesThatAreFullTogetherDeferAtOnceAndLoseNothing() {
+  void anAccountsShareOfTheOutboxDefersAtOnceAndLosesNothing() {
     List<OpenConversation> pads =
         Stream.of("p", "q", "r", "quiet")
             .map(name -> federation.user(ALICE).create(name, ">", List.of(BOB)))
@@ -95,7 +95,7 @@ class ClientLimitsTest extends Story {
     OpenConversation late = onLeader(BOB, wire).open(pads.getFirst().id());
     federation.linkDown(A);
     Told told = new Told();
-    // 22 MiB for each of three conversations, which is within a conversation's own limit.
+    // 22 MiB for each of three conversations, the first of which is within his share.
     for (OpenConversation pad : pads.subList(0, 3)) {
       for (int tab = 0; tab < 2; tab++) {
         federation.user(BOB).client().resend(new Unsaved(pad.id(), deltas(pad, BOB, 44)), told);
@@ -103,12 +103,12 @@ class ClientLimitsTest extends Story {
       federation.runFor(ofSeconds(2));
     }
     // What is already on its way still gets in: up to 4 MiB from each of two tabs.
-    assertThat(outboxBytes()).isBetween(48L * MIB, 56L * MIB);
+    assertThat(outboxBytes()).isBetween(24L * MIB, 32L * MIB);
 
     type(late, "kept");
     federation.await("it is deferred", ofMillis(50), () -> !deferrals.isEmpty());
     assertThat(deferrals.getFirst().getReason())
-        .isEqualTo("the outbox is full until a.test answers");
+        .isEqualTo("your share of the outbox is full until a.test answers");
     type(quiet, "room");
     federation.await("it is held", ofSeconds(1), () -> quiet.saveState() == SaveState.HELD);
     assertThat(late.saveState()).isEqualTo(SaveState.ON_DEVICE);
@@ -118,6 +118,42 @@ class ClientLimitsTest extends Story {
     awaitText(pads.getFirst(), ">kept");
     awaitText(pads.getLast(), ">room");
     federation.await("the outbox is empty", () -> outboxBytes() == 0);
+  }
+
+  @Test
+  void anAccountThatFillsTheOutboxLeavesRoomForOthersAndForOtherHosts() {
+    String bea = "bea@b.test";
+    List<OpenConversation> pads =
+        Stream.of("p", "q", "r", "s", "t", "u")
+            .map(name -> federation.user(ALICE).create(name, ">", List.of(BOB, bea)))
+            .toList();
+    OpenConversation carol = federation.user(CAROL).create("healthy", ">", List.of(BOB, bea));
+    converge();
+    OpenConversation beside = federation.user(bea).open(pads.getFirst().id());
+    Wire wire = new Wire(bea);
+    OpenConversation elsewhere = onLeader(bea, wire).open(carol.id());
+    OpenConversation own = federation.user(BOB).open(carol.id());
+    federation.linkDown(A);
+    Told told = new Told();
+    for (OpenConversation pad : pads) {
+      federation.user(BOB).client().resend(new Unsaved(pad.id(), deltas(pad, BOB, 44)), told);
+      federation.runFor(ofSeconds(2));
+    }
+
+    String paste = "x".repeat(100_000);
+    for (int i = 0; i < 10; i++) {
+      type(elsewhere, paste);
+      federation.runFor(ofMillis(20));
+    }
+    awaitText(carol, ">" + paste.repeat(10), ofSeconds(10));
+    assertThat(wire.deferrals).isEmpty();
+    type(beside, "room");
+    federation.await("it is held", ofSeconds(1), () -> beside.saveState() == SaveState.HELD);
+    type(own, "!");
+    awaitSaved(own);
+
+    federation.heal(A);
+    federation.await("all are saved", () -> told.saved == 6 * 44);
   }
 
   @Test

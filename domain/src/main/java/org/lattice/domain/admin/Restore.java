@@ -25,7 +25,7 @@ public final class Restore {
             return true;
           });
     }
-    store.write(batch.put(Keys.RECOVERY.of(), Keys.NOTHING));
+    store.write(batch.put(Keys.RECOVERY.of(), Keys.NOTHING).put(Keys.RESTORED.of(), Keys.NOTHING));
   }
 
   /** A backup cannot know which of its tokens have been revoked since. */

@@ -40,10 +40,14 @@ public final class Book {
   @Nullable Stop stop;
   final Outbox outbox;
 
+  /** The first version that this domain ordered after a restore, or 0. See {@link Restores}. */
+  long reorderedFrom;
+
   // What the store has of it.
   long storedIndex;
   long storedChangedIndex;
   long storedDocumentVersion;
+  long storedDocumentWeight;
   long documentDueNanos;
 
   /** The hashes of the last few versions before the stored one, newest first. Often none. */
@@ -63,6 +67,9 @@ public final class Book {
   // This node's own.
   @Nullable Conversation document;
 
+  /** What the document weighed when it was last in memory. */
+  long lastDocumentWeight;
+
   /** The leader checked the signatures of the versions after this one, up to the head. */
   long verifiedAfter;
 
@@ -79,12 +86,12 @@ public final class Book {
   long consideredNanos;
   boolean used;
 
-  Book(String id, String ownDomain) {
+  Book(String id, String ownDomain, OutboxShares outboxShares) {
     this.id = id;
     this.host = Names.hostOf(id).intern();
     this.hosted = host.equals(ownDomain);
     this.hash = ByteString.EMPTY;
-    this.outbox = new Outbox(id);
+    this.outbox = new Outbox(id, host, outboxShares);
     this.tail = new Tail(id);
   }
 
@@ -158,6 +165,16 @@ public final class Book {
     return version - (document == null ? storedDocumentVersion : document.version());
   }
 
+  /** About what its document takes, or will take once loaded. 0 if this node never had it. */
+  public long documentWeight() {
+    return document == null ? lastDocumentWeight : document.weight();
+  }
+
+  /** The weight that using its document would bring into memory. */
+  public long unloadedWeight() {
+    return document == null ? lastDocumentWeight : 0;
+  }
+
   /** Whether someone on this node is using it. */
   public boolean pinned() {
     return pins > 0;
@@ -198,6 +215,8 @@ public final class Book {
     storedIndex = row.getAppliedIndex();
     storedChangedIndex = changedIndex;
     storedDocumentVersion = row.getDocumentVersion();
+    lastDocumentWeight = row.getDocumentWeight();
+    reorderedFrom = row.getReorderedFrom();
     verifiedAfter = version;
   }
 
@@ -213,6 +232,8 @@ public final class Book {
             .setRecency(recency)
             .setChecked(checked)
             .setDocumentVersion(storedDocumentVersion)
+            .setDocumentWeight(documentWeight())
+            .setReorderedFrom(reorderedFrom)
             .setMembers(members.bytes())
             .addAllLocals(locals)
             .setHasRefusals(hasRefusals)

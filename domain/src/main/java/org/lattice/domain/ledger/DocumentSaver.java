@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Save;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
@@ -50,9 +51,26 @@ final class DocumentSaver {
   /** Starts to store the book's document, if that saves enough work at the next load. */
   void keep(Book book, boolean busy) {
     Conversation document = book.document;
-    if (document == null || book.saving || !isWorthStoring(document, book)) {
-      return;
+    if (document != null && !book.saving && isWorthStoring(document, book)) {
+      save(book, document, busy);
     }
+  }
+
+  /** A check may be under way, and would never end if each unloading undid its progress. */
+  void keepBeforeUnloading(Book book) {
+    Conversation document = book.document;
+    boolean checking =
+        document != null
+            && document.version() < book.version
+            && document.version() > book.storedDocumentVersion;
+    if (document != null && checking && !book.saving) {
+      save(book, document, false);
+    } else {
+      keep(book, false);
+    }
+  }
+
+  private void save(Book book, Conversation document, boolean busy) {
     Job job = new Job(book, document, !busy);
     // A book cannot leave memory until it is saved, so the loop must not outrun the worker.
     if (waitingWeight > mostWaitingWeight) {
@@ -76,16 +94,19 @@ final class DocumentSaver {
         });
   }
 
-  /** Replaying an entry costs about as much as storing 4 KiB of document. */
+  /** Replaying an entry costs about as much as storing 4 KiB of document, and a paste far more. */
   private static boolean isWorthStoring(Conversation document, Book book) {
-    return document.version() - book.storedDocumentVersion
-        >= Math.max(64, document.weight() / 4096);
+    long versions = document.version() - book.storedDocumentVersion;
+    long growth = document.weight() - book.storedDocumentWeight;
+    return versions >= Math.max(64, document.weight() / 4096)
+        || (versions > 0 && growth >= Math.max(Loads.LARGE_BYTES, document.weight() / 8));
   }
 
   private final class Job {
     private final Book book;
     private final Conversation document;
     private final long version;
+    private final long weight;
     private final byte @Nullable [] checkpoint;
     private final Save save;
     private final Store.Batch batch = new Store.Batch();
@@ -94,6 +115,7 @@ final class DocumentSaver {
       this.book = book;
       this.document = document;
       this.version = document.version();
+      this.weight = document.weight();
       this.checkpoint =
           Checkpoints.isDue(document, book.storedDocumentVersion)
               ? Checkpoints.key(document)
@@ -114,6 +136,7 @@ final class DocumentSaver {
       if (book.document == document) {
         save.finish();
         book.storedDocumentVersion = version;
+        book.storedDocumentWeight = weight;
         book.documentDueNanos = nextDueNanos();
         write.accept(book, batch);
       }

@@ -114,6 +114,7 @@ public final class Documents {
     try {
       Conversation document =
           saved == null ? Conversation.empty(book.id()) : Conversation.load(Stored.wrap(saved));
+      book.storedDocumentWeight = document.weight();
       while (book.hosted() && document.version() < book.version) {
         replay(book, document, histories.after(book, document.version()));
       }

@@ -61,6 +61,8 @@ public enum Keys {
   KEY_CLOCK('z'),
   /** No parts: RecencyRow. */
   RECENCY('Z'),
+  /** No parts, if the domain has ever been restored from a backup: nothing. */
+  RESTORED('R'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

@@ -96,6 +96,7 @@ public final class Ledger {
   /** Starts from a store that is complete up to a log index. */
   public void open(long index) {
     appliedIndex = index;
+    library.restores().open();
     library.applied(index, List.of());
 
     for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.Settings;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.proto.LedgerProto.BookRow;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Scope;
@@ -54,9 +55,18 @@ public final class Library {
   private final LinkedHashSet<Book> dirty = new LinkedHashSet<>();
 
   private final Map<ByteString, Members> memberLists = new LruMap<>(SHARED_MEMBER_LISTS);
+
+  /** Those with a large document that nobody has open, longest unused first. */
+  private final LinkedHashSet<Book> large = new LinkedHashSet<>();
+
+  private final OutboxShares outboxShares;
+  private final Restores restores;
   private final Alarm tidy;
   private final DocumentSaver saver;
+
+  /** Of the books that nobody has open. The others count against those who have them open. */
   private long weight;
+
   private long dirtyBytes;
   private long appliedIndex;
 
@@ -72,6 +82,8 @@ public final class Library {
     this.store = store;
     this.histories = histories;
     this.settled = settled;
+    this.outboxShares = new OutboxShares(settings.budget());
+    this.restores = new Restores(store);
     this.tidy = new Alarm(loop, this::tidy);
     this.saver = new DocumentSaver(loop, aside, settings.cacheBytes() / 8, this::write);
   }
@@ -90,6 +102,25 @@ public final class Library {
       book.used = true;
     }
     return book;
+  }
+
+  public OutboxShares outboxShares() {
+    return outboxShares;
+  }
+
+  public Restores restores() {
+    return restores;
+  }
+
+  /** Keeps a book and its document in memory. */
+  public void pin(Book book) {
+    book.pin();
+    weigh(book);
+  }
+
+  public void unpin(Book book) {
+    book.unpin();
+    weigh(book);
   }
 
   /** The book, if it is in memory. */
@@ -139,7 +170,12 @@ public final class Library {
 
   /** Counts a book again after its document changed. */
   void weigh(Book book) {
-    long now = book.weight();
+    long now = book.pinned() ? 0 : book.weight();
+    if (now >= Loads.LARGE_BYTES && book.document != null) {
+      large.addLast(book);
+    } else if (book.countedWeight >= Loads.LARGE_BYTES) {
+      large.remove(book);
+    }
     weight += now - book.countedWeight;
     book.countedWeight = now;
     if (weight > settings.cacheBytes()) {
@@ -162,6 +198,7 @@ public final class Library {
   }
 
   void append(Book book, Segment segment) {
+    restores.extending(book);
     dirtyBytes -= book.tailBytes;
     histories.append(book, segment);
     dirtyBytes += book.tailBytes;
@@ -178,6 +215,7 @@ public final class Library {
         book.tail.compact();
       }
     }
+    unloadLarge();
     // Keeps step with the log when it brings more than the timer clears.
     for (int i = 2 * changed.size(); i > 0 && tooDirty(); i--) {
       flushOldest();
@@ -203,7 +241,7 @@ public final class Library {
   }
 
   private Book load(String id) {
-    Book book = new Book(id, settings.domain());
+    Book book = new Book(id, settings.domain(), outboxShares);
     book.documentDueNanos = saver.nextDueNanos();
     byte[] stored = store.get(Keys.BOOK.of(id));
     if (stored != null) {
@@ -256,6 +294,7 @@ public final class Library {
       flushOldest();
       budget--;
     }
+    unloadLarge();
     boolean evicting = evict();
     settled.accept(settledIndex());
     if (budget == 0 || evicting) {
@@ -264,6 +303,27 @@ public final class Library {
       tidy.after(untilDue(dirty.getFirst()));
     } else if (!rotation.isEmpty()) {
       tidy.after(IDLE_NANOS);
+    }
+  }
+
+  /**
+   * Large documents go first, even those of books that must stay, so that they push out nobody's
+   * small ones and cannot arrive faster than they leave. The one in use stays, whatever its size.
+   */
+  private void unloadLarge() {
+    if (weight <= settings.cacheBytes() || large.size() < 2) {
+      return;
+    }
+    for (Book book : List.copyOf(large).subList(0, large.size() - 1)) {
+      if (weight <= settings.cacheBytes()) {
+        return;
+      }
+      saver.keepBeforeUnloading(book);
+      if (!book.saving) {
+        book.lastDocumentWeight = book.documentWeight();
+        book.document = null;
+        weigh(book);
+      }
     }
   }
 
@@ -290,6 +350,7 @@ public final class Library {
         rotation.add(book);
       } else {
         books.remove(book.id());
+        large.remove(book);
         weight -= book.countedWeight;
       }
     }

@@ -26,6 +26,8 @@ import org.lattice.platform.Store;
  */
 public final class Outbox {
   private final String conversation;
+  private final String host;
+  private final OutboxShares shares;
   private final Map<WriterId, Lane> lanes = new LinkedHashMap<>();
   private final List<byte[]> answeredRows = new ArrayList<>();
 
@@ -41,8 +43,10 @@ public final class Outbox {
     long storedNumber;
   }
 
-  Outbox(String conversation) {
+  Outbox(String conversation, String host, OutboxShares shares) {
     this.conversation = conversation;
+    this.host = host;
+    this.shares = shares;
   }
 
   public boolean isEmpty() {
@@ -79,17 +83,32 @@ public final class Outbox {
     return lane == null ? null : lane.deltas.get(number);
   }
 
+  /** Whether the author's deltas here weigh less than this. */
+  boolean holdsLess(String author, long weight) {
+    long left = weight;
+    for (var lane : lanes.entrySet()) {
+      if (lane.getKey().author().equals(author)) {
+        for (Delta delta : lane.getValue().deltas.values()) {
+          left -= OutboxShares.weight(delta);
+          if (left <= 0) {
+            return false;
+          }
+        }
+      }
+    }
+    return left > 0;
+  }
+
   void add(Delta delta) {
     lanes.computeIfAbsent(delta.writer(), _ -> new Lane()).deltas.put(delta.number(), delta);
     bytes += delta.bytes().size();
+    shares.added(host, delta);
   }
 
   /** Returns a delta that has left, as its writer's first. */
   void putBack(Delta delta) {
-    Lane lane = lanes.computeIfAbsent(delta.writer(), _ -> new Lane());
-    lane.deltas.put(delta.number(), delta);
-    lane.storedNumber = 0;
-    bytes += delta.bytes().size();
+    lanes.computeIfAbsent(delta.writer(), _ -> new Lane()).storedNumber = 0;
+    add(delta);
   }
 
   /**
@@ -165,6 +184,7 @@ public final class Outbox {
       Delta delta = deltas.removeFirst();
       removed.add(delta);
       bytes -= delta.bytes().size();
+      shares.removed(host, delta);
       if (delta.number() <= lane.storedNumber) {
         answeredRows.add(key(delta));
       }

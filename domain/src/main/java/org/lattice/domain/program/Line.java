@@ -2,12 +2,10 @@ package org.lattice.domain.program;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
 import org.lattice.domain.Domain;
-import org.lattice.domain.ledger.Stored;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
@@ -21,25 +19,27 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
  * A client's connection without a socket. Programs go through one, so they get the same checks,
  * limits and answers as editors do, and lose it when their token is revoked.
  */
-final class Line implements ClientLink {
+public final class Line implements ClientLink {
 
   private final Loop loop;
   private final Listener listener;
-  private final LongSupplier unreadBytes;
   private final ArrayDeque<ByteString> frames = new ArrayDeque<>();
   private long frameBytes;
   private @Nullable Connection connection;
 
   /** Called in a turn of its own for each frame. The last that the server sends has a Goodbye. */
-  interface Listener {
-    void receive(ServerFrame frame);
+  public interface Listener {
+    /** Takes a ServerFrame. */
+    void receive(ByteString frame);
+
+    /** The server holds back history while this is large, and gives up if it keeps growing. */
+    long unreadBytes();
   }
 
   /** The loop must outlive the store, or the Goodbye that its replacement causes would be lost. */
-  Line(Loop loop, Listener listener, LongSupplier unreadBytes) {
+  Line(Loop loop, Listener listener) {
     this.loop = loop;
     this.listener = listener;
-    this.unreadBytes = unreadBytes;
   }
 
   void open(Domain domain, String token) {
@@ -83,14 +83,14 @@ final class Line implements ClientLink {
 
   @Override
   public long queuedBytes() {
-    return frameBytes + unreadBytes.getAsLong();
+    return frameBytes + listener.unreadBytes();
   }
 
   private void deliver() {
     ByteString frame = frames.remove();
     frameBytes -= frame.size();
     if (connection != null) {
-      listener.receive(Stored.parse(ServerFrame.parser(), frame.toByteArray()));
+      listener.receive(frame);
     }
   }
 }

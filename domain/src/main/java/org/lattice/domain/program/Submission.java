@@ -2,11 +2,13 @@ package org.lattice.domain.program;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.lattice.document.Delta;
 import org.lattice.domain.Domain;
 import org.lattice.domain.UnavailableException;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
@@ -30,7 +32,7 @@ final class Submission implements Line.Listener {
   /** Once held, the delta waits for the host until {@code waitMillis} from now. */
   Submission(Loop loop, long waitMillis) {
     this.loop = loop;
-    this.line = new Line(loop, this, () -> 0);
+    this.line = new Line(loop, this);
     this.deadline = new Alarm(loop, () -> stopWaiting(unanswered()));
     this.waitUntilNanos = loop.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
   }
@@ -54,7 +56,13 @@ final class Submission implements Line.Listener {
   }
 
   @Override
-  public void receive(ServerFrame frame) {
+  public long unreadBytes() {
+    return 0;
+  }
+
+  @Override
+  public void receive(ByteString bytes) {
+    ServerFrame frame = Stored.parse(ServerFrame.parser(), bytes.toByteArray());
     for (ServerMessage message : frame.getMessagesList()) {
       switch (message.getKindCase()) {
         case SAVED ->

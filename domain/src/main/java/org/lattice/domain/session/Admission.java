@@ -122,12 +122,20 @@ final class Admission {
 
   private void admit(Viewer viewer) {
     Conversation document = view.document();
+    if (viewer.state == State.WAITING && wantsLostVersion(viewer)) {
+      if (views.ledger().isRecovering()) {
+        admitLater.within(SNAPSHOT_PAUSE_NANOS);
+      } else {
+        viewer.close(Closed.Cause.DIVERGED);
+      }
+      return;
+    }
     if (viewer.state == State.SYNCING || document == null || document.version() < viewer.needs) {
       return;
     }
     boolean creating = viewer.open.getCreate() && book.hosted() && document.version() == 0;
     if (creating || document.role(viewer.session.address()) != null) {
-      if (viewer.resumes() || viewer.session.takesSnapshots()) {
+      if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
         waiting.remove(viewer);
         start(viewer, document);
       } else {
@@ -143,6 +151,13 @@ final class Admission {
     }
   }
 
+  /** A restored host lacks it, and would give its number to another entry. */
+  private boolean wantsLostVersion(Viewer viewer) {
+    return book.hosted()
+        && viewer.open.getVersion() > book.version()
+        && views.ledger().library().restores().any();
+  }
+
   private void start(Viewer viewer, Conversation document) {
     if (!viewer.resumes()) {
       Snapshot.Builder snapshot =
@@ -150,10 +165,8 @@ final class Admission {
               .setConversation(book.id())
               .setVersion(document.version())
               .setHash(document.hash())
-              .setContent(document.content())
               .setAuthorships(document.authorships());
-      viewer.session.sendSnapshot(
-          Messages.encode(ServerMessage.newBuilder().setSnapshot(snapshot)));
+      viewer.session.sendSnapshot(Messages.encode(snapshot.build(), document.content()));
       viewer.state = State.LIVE;
       return;
     }
@@ -165,7 +178,7 @@ final class Admission {
     sendResumed(viewer);
     if (viewer.open.getWriter() != 0
         && Leap.pays(document, version)
-        && viewer.session.takesSnapshots()) {
+        && viewer.session.takesSnapshot(document)) {
       leap(viewer, document);
       return;
     }
@@ -184,11 +197,10 @@ final class Admission {
             .setAfter(viewer.open.getVersion())
             .setVersion(document.version())
             .setHash(document.hash())
-            .setContent(document.content())
             .setAuthorships(document.authorships())
             .setNumber(document.lastNumber(writer))
             .addAllUnseen(Leap.unseen(document, writer, viewer.open.getVersion()));
-    viewer.session.sendSnapshot(Messages.encode(ServerMessage.newBuilder().setLeap(leap)));
+    viewer.session.sendSnapshot(Messages.encode(leap.build(), document.content()));
     viewer.state = State.LIVE;
   }
 

@@ -180,6 +180,14 @@ final class Lane {
     }
   }
 
+  /** Hands every delta back. */
+  void defer(String reason) {
+    if (!pending.isEmpty()) {
+      defer(pending.firstKey(), reason);
+    }
+    close();
+  }
+
   /** Drops the deltas from this number on, for the client to send again. */
   void defer(long number, String reason) {
     var dropped = pending.tailMap(number, true);
@@ -218,8 +226,12 @@ final class Lane {
       defer(pending.firstKey(), "this server does not hold the conversation");
       return;
     }
-    if (!book.hosted() && !views.quotas().outboxHasRoom(book)) {
-      defer(from + 1, "the outbox is full until " + book.host() + " answers");
+    String full =
+        book.hosted()
+            ? null
+            : views.outboxShares().refusal(book, pending.higherEntry(from).getValue());
+    if (full != null) {
+      defer(from + 1, full);
       return;
     }
     int bytes = 0;

@@ -15,8 +15,10 @@ import java.util.List;
 import org.lattice.document.Entry;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto.Leap;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Snapshot;
 import org.lattice.protocol.proto.ClientProto.Update;
 
 /**
@@ -28,6 +30,36 @@ public final class Messages {
 
   static ByteString encode(ServerMessage.Builder message) {
     return ServerFrame.newBuilder().addMessages(message).build().toByteString();
+  }
+
+  static ByteString encode(Snapshot snapshot, ByteString content) {
+    return withContent(
+        ServerMessage.SNAPSHOT_FIELD_NUMBER,
+        snapshot.toByteString(),
+        Snapshot.CONTENT_FIELD_NUMBER,
+        content);
+  }
+
+  static ByteString encode(Leap leap, ByteString content) {
+    return withContent(
+        ServerMessage.LEAP_FIELD_NUMBER, leap.toByteString(), Leap.CONTENT_FIELD_NUMBER, content);
+  }
+
+  /** The content is not copied, so all who open a document at one version share it. */
+  private static ByteString withContent(
+      int kind, ByteString fields, int field, ByteString content) {
+    return asField(
+        ServerFrame.MESSAGES_FIELD_NUMBER, asField(kind, fields.concat(asField(field, content))));
+  }
+
+  private static ByteString asField(int field, ByteString value) {
+    byte[] start = new byte[fieldBytes(value.size()) - value.size()];
+    try {
+      startField(CodedOutputStream.newInstance(start), field, value.size());
+    } catch (IOException e) {
+      throw new UncheckedIOException("a field's size was miscounted", e);
+    }
+    return UnsafeByteOperations.unsafeWrap(start).concat(value);
   }
 
   /** Written by hand, since each change is mostly a copy of its entry's bytes. */

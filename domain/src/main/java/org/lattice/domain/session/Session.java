@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
@@ -57,6 +58,7 @@ final class Session implements Connection, Inboxes.Watcher {
   private boolean greeted;
   private boolean closed;
   private String address = "";
+  private AccountUse account = new AccountUse();
   private ByteString tokenKey = ByteString.EMPTY;
 
   /** Messages that followed Hello while its token was being looked up. */
@@ -74,6 +76,10 @@ final class Session implements Connection, Inboxes.Watcher {
 
   String address() {
     return address;
+  }
+
+  AccountUse account() {
+    return account;
   }
 
   ByteString tokenKey() {
@@ -113,8 +119,10 @@ final class Session implements Connection, Inboxes.Watcher {
     send(ServerMessage.newBuilder().setInboxChanged(conversation));
   }
 
-  void welcome(String signedInAs, ByteString key) {
+  void welcome(String signedInAs, ByteString key, AccountUse use) {
     address = signedInAs;
+    account = use;
+    link.signedIn(address);
     tokenKey = key;
     List<ClientMessage> waiting = early;
     early = null;
@@ -150,8 +158,8 @@ final class Session implements Connection, Inboxes.Watcher {
   }
 
   /** Otherwise a client that opens large documents and reads none could fill the heap. */
-  boolean takesSnapshots() {
-    return unreadBytes() <= MOST_UNREAD_BYTES;
+  boolean takesSnapshot(Conversation document) {
+    return unreadBytes() <= MOST_UNREAD_BYTES && link.reserve(document.content().size());
   }
 
   /** A document may be larger than what a client is otherwise allowed to leave unread. */
@@ -263,6 +271,10 @@ final class Session implements Connection, Inboxes.Watcher {
       sendClosed(conversation, Closed.Cause.TOO_MANY);
     } else if (mayStart()) {
       View view = sessions.views().of(conversation);
+      if (view.holders().refusal(address) != null) {
+        sendClosed(conversation, Closed.Cause.TOO_MANY);
+        return;
+      }
       Viewer viewer = new Viewer(this, view, open);
       viewers.put(conversation, viewer);
       view.add(viewer);

@@ -3,8 +3,10 @@ package org.lattice.domain.session;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
@@ -25,6 +27,9 @@ public final class Sessions implements Ledger.Listener {
   /** A client that has just come, or has just been asked to move, is left in peace. */
   private static final long SETTLED_NANOS = 5 * SECOND;
 
+  /** A quarter of a node's connections. Streams and waiting writes count too. */
+  private static final int MOST_PER_ACCOUNT = 5000;
+
   private final Settings settings;
   private final Loop loop;
   private final Views views;
@@ -34,6 +39,8 @@ public final class Sessions implements Ledger.Listener {
 
   /** Longest undisturbed first. */
   private final LinkedHashSet<Session> all = new LinkedHashSet<>();
+
+  private final Map<String, AccountUse> accounts = new HashMap<>();
 
   private boolean serving;
 
@@ -107,6 +114,9 @@ public final class Sessions implements Ledger.Listener {
 
   void remove(Session session) {
     all.remove(session);
+    if (--session.account().sessions == 0) {
+      accounts.remove(session.address());
+    }
     heartbeats.remove(session);
   }
 
@@ -147,6 +157,12 @@ public final class Sessions implements Ledger.Listener {
       return false;
     }
     String address = name + "@" + settings.domain();
+    AccountUse account = accounts.computeIfAbsent(address, _ -> new AccountUse());
+    if (account.sessions >= MOST_PER_ACCOUNT) {
+      session.goodbye(Goodbye.Cause.UNAVAILABLE, "you have too many connections to this node");
+      return true;
+    }
+    account.sessions++;
     Welcome.Builder welcome =
         Welcome.newBuilder()
             .setAddress(address)
@@ -154,7 +170,7 @@ public final class Sessions implements Ledger.Listener {
             .setAnswerMs(Heartbeats.ANSWER_MILLIS)
             .addAllNodes(settings.nodeUrls());
     session.send(ServerMessage.newBuilder().setWelcome(welcome));
-    session.welcome(address, key);
+    session.welcome(address, key, account);
     return true;
   }
 }

@@ -40,7 +40,6 @@ final class Submissions {
   }
 
   void submit(Session session, Delta delta) {
-    view.load();
     int own = 0;
     for (Lane lane : lanes.getOrDefault(delta.writer(), List.of())) {
       if (lane.session == session) {
@@ -55,11 +54,24 @@ final class Submissions {
     lanes.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(lane);
     session.lanes.add(lane);
     retry.within(RETRY_NANOS);
-    if (own < MOST_LANES_PER_WRITER) {
+    String refusal =
+        own < MOST_LANES_PER_WRITER
+            ? view.holders().refusal(session.address())
+            : "a writer's deltas must come in order";
+    view.holders().add(session.address());
+    if (refusal == null) {
+      view.load();
       lane.add(delta);
     } else {
-      lane.defer(delta.number(), "a writer's deltas must come in order");
+      lane.defer(delta.number(), refusal);
     }
+  }
+
+  /** Hands back all of an account's deltas. */
+  void defer(String account, String reason) {
+    all().stream()
+        .filter(lane -> lane.session.address().equals(account))
+        .forEach(lane -> lane.defer(reason));
   }
 
   /** These versions have just been shown. */
@@ -104,6 +116,7 @@ final class Submissions {
       lanes.remove(lane.writer);
     }
     due.remove(lane);
+    view.holders().remove(lane.session.address());
   }
 
   private void retry() {

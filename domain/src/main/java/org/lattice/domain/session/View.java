@@ -1,5 +1,6 @@
 package org.lattice.domain.session;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
@@ -33,6 +35,7 @@ final class View implements Room.Audience {
   private static final int PROMPT_VERSIONS = 256;
 
   private static final long LINGER_NANOS = SECOND;
+  private static final long LOAD_PAUSE_NANOS = 100 * MILLI;
 
   private final Views views;
   private final Ledger ledger;
@@ -40,6 +43,7 @@ final class View implements Room.Audience {
   private final Submissions submissions;
   private final Admission admission;
   private final Set<Viewer> viewers = new LinkedHashSet<>(4);
+  private final Holders holders;
   private final Alarm housekeeping;
 
   /** -1 until the document is loaded. */
@@ -57,9 +61,10 @@ final class View implements Room.Audience {
     this.book = book;
     this.submissions = new Submissions(views, this);
     this.admission = new Admission(views, this);
+    this.holders = new Holders(views.openDocuments(), book, this::turnAway);
     this.housekeeping = new Alarm(views.loop(), this::keepHouse);
     this.status = views.status(book);
-    book.pin();
+    ledger.library().pin(book);
     housekeeping.after(LINGER_NANOS);
   }
 
@@ -76,6 +81,10 @@ final class View implements Room.Audience {
 
   Submissions submissions() {
     return submissions;
+  }
+
+  Holders holders() {
+    return holders;
   }
 
   long shown() {
@@ -115,6 +124,7 @@ final class View implements Room.Audience {
 
   void add(Viewer viewer) {
     viewers.add(viewer);
+    holders.add(viewer.session.address());
     if (status.getState() != Status.State.LIVE || status.getVouchedCount() > 0) {
       viewer.session.send(ServerMessage.newBuilder().setStatus(status));
     }
@@ -123,6 +133,7 @@ final class View implements Room.Audience {
 
   void remove(Viewer viewer) {
     viewers.remove(viewer);
+    holders.remove(viewer.session.address());
     admission.remove(viewer);
     if (room != null) {
       room.left(viewer);
@@ -143,7 +154,7 @@ final class View implements Room.Audience {
     if (working) {
       return;
     }
-    if (book.unchecked() > PROMPT_VERSIONS) {
+    if (book.unchecked() > PROMPT_VERSIONS || isLargeAndUnloaded()) {
       work();
       return;
     }
@@ -171,16 +182,35 @@ final class View implements Room.Audience {
 
   private void work() {
     working = true;
-    views
-        .chores()
-        .add(
-            () -> {
-              working = book.pinned() && check();
-              if (book.pinned()) {
-                show();
-              }
-              return working;
-            });
+    views.chores().add(this::step);
+  }
+
+  private boolean step() {
+    if (!book.pinned() || (shown < 0 && holders.isEmpty() && isLargeAndUnloaded())) {
+      working = false;
+      return false;
+    }
+    if (!holders.isEmpty() && !holders.mayLoad(views.loads())) {
+      views.loop().schedule(LOAD_PAUSE_NANOS, this::work);
+      return false;
+    }
+    working = check();
+    show();
+    return working;
+  }
+
+  private boolean isLargeAndUnloaded() {
+    return book.unloadedWeight() >= Loads.LARGE_BYTES;
+  }
+
+  /** The account has too much open. It loses nothing, and may come back. */
+  private void turnAway(String account, String reason) {
+    for (Viewer viewer : List.copyOf(viewers)) {
+      if (viewer.session.address().equals(account)) {
+        viewer.close(Closed.Cause.TOO_MANY);
+      }
+    }
+    submissions.defer(account, reason);
   }
 
   /** Checks one more segment. Returns whether more remain. */
@@ -203,6 +233,7 @@ final class View implements Room.Audience {
     if (document.version() < shown) {
       return;
     }
+    holders.reweigh();
     boolean first = shown < 0;
     if (first || (admission.waiting() == viewers.size() && submissions.isEmpty())) {
       shown = document.version();
@@ -284,7 +315,7 @@ final class View implements Room.Audience {
   }
 
   private void retire() {
-    book.unpin();
+    ledger.library().unpin(book);
     views.remove(this);
     if (!book.hosted() && shown > book.checked() && document() != null) {
       // No later check by another node may now cut what was shown here.

@@ -9,10 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.WriterId;
+import org.lattice.domain.budget.Budget;
+import org.lattice.domain.budget.Loads;
+import org.lattice.domain.budget.Pool;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.OutboxShares;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Vouchings;
 import org.lattice.domain.presence.CursorQueue;
@@ -45,6 +50,8 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final ReplicatedLog log;
   private final Chores chores;
   private final Quotas quotas;
+  private final Pool openDocuments;
+  private final Loads loads;
   private final CursorQueue cursors;
   private final Map<String, View> views = new LinkedHashMap<>();
 
@@ -52,13 +59,15 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private Set<String> unreachable = Set.of();
   private Map<String, Long> targets = Map.of();
 
-  public Views(Scope loop, Ledger ledger, Leadership leadership, ReplicatedLog log) {
+  public Views(Scope loop, Ledger ledger, Leadership leadership, ReplicatedLog log, Budget budget) {
     this.loop = loop;
     this.ledger = ledger;
     this.leadership = leadership;
     this.log = log;
     this.chores = new Chores(loop, CHORE_SHARE);
-    this.quotas = new Quotas(loop, ledger);
+    this.quotas = new Quotas(loop, budget.deltas());
+    this.openDocuments = new Pool(loop, budget.openDocuments(), "open conversations");
+    this.loads = new Loads(loop);
     this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
   }
 
@@ -74,6 +83,22 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   /** For work that someone is waiting for. */
   public Chores chores() {
     return chores;
+  }
+
+  public Loads loads() {
+    return loads;
+  }
+
+  /** Why the account cannot open the conversation now, or null if it can. */
+  public @Nullable String refusal(String account, String conversation) {
+    Book book = ledger.library().get(conversation);
+    if (!book.locals().contains(account)) {
+      return null; // An outsider is told only that it is not there.
+    }
+    View view = views.get(conversation);
+    return view != null
+        ? view.holders().refusal(account)
+        : openDocuments.refusal(account, book.documentWeight());
   }
 
   @Override
@@ -197,6 +222,14 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   CursorQueue sharedCursors() {
     return cursors;
+  }
+
+  Pool openDocuments() {
+    return openDocuments;
+  }
+
+  OutboxShares outboxShares() {
+    return ledger.library().outboxShares();
   }
 
   Quotas quotas() {

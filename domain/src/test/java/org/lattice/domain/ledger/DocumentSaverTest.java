@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Conversation;
 import org.lattice.domain.Settings;
+import org.lattice.domain.budget.Budget;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Store;
@@ -86,7 +87,7 @@ class DocumentSaverTest {
   void whileTooMuchWaitsForTheWorkerTheLoopEncodesByItself() throws Exception {
     type(100);
     DocumentSaver saver = new DocumentSaver(loop, (_, _, _) -> {}, 0, (_, b) -> store.write(b));
-    Book other = new Book("b.test/other", "a.test");
+    Book other = new Book("b.test/other", "a.test", new OutboxShares(Budget.USUAL));
     other.document = history.document();
     saver.keep(other, false);
     saver.keep(book(), false);

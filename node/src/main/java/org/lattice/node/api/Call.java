@@ -9,6 +9,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Reads;
+import org.lattice.domain.schedule.Chores;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -19,7 +20,14 @@ import org.lattice.platform.Loop;
 /** A request, and the account whose token it bears. */
 record Call(Server server, Request request, Accounts.Account account) {
   /** What every call may use. */
-  record Server(Loop loop, Domain domain, SignIn signIn, Worker renderer) {}
+  record Server(
+      Loop loop,
+      Domain domain,
+      SignIn signIn,
+      Worker renderer,
+      Worker streamRenderer,
+      Chores streams,
+      CallQueue queue) {}
 
   Domain domain() {
     return server.domain();

@@ -2,41 +2,51 @@ package org.lattice.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.EventId;
+import org.lattice.domain.program.Line;
 import org.lattice.domain.program.Subscription;
-import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
-import org.lattice.node.http.Worker;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.protocol.proto.ClientProto.Update;
 
-/** Turns a subscription's frames into server-sent events. An event's id is its version. */
-final class EventStream implements Subscription.Subscriber {
+/**
+ * Turns a subscription's frames into server-sent events. Frames wait as they came, shared with the
+ * conversation's other readers, and each is rendered only when this reader can take it.
+ */
+final class EventStream implements Line.Listener {
   /** A frame with more, as when a reader catches up, is rendered off the loop. */
   private static final int FEW_CHANGES = 100;
 
-  /** About how much larger a frame gets as JSON. */
-  private static final int GROWTH = 4;
+  /** A larger frame waits its turn among the node's streams. */
+  private static final int SMALL_FRAME_BYTES = 4 << 10;
+
+  private static final int FRAME_OVERHEAD_BYTES = 64;
 
   private final ResponseStream out;
-  private final Worker renderer;
+  private final Call.Server server;
+  private final Subscription subscription;
   private final boolean ofInbox;
 
   // One frame is rendered at a time, so only one thread at a time touches these two.
   private final StringBuilder events = new StringBuilder();
   private boolean ended;
 
-  /** The first is being rendered. */
-  private final ArrayDeque<ServerFrame> frames = new ArrayDeque<>();
-
+  private final ArrayDeque<ByteString> frames = new ArrayDeque<>();
   private long frameBytes;
-  private long unreadBytes;
+
+  /** A frame is being rendered, or the reader has yet to take the last. */
+  private boolean busy;
+
+  private boolean shed;
 
   private record Ready(@Nullable Long version) {}
 
@@ -44,21 +54,24 @@ final class EventStream implements Subscription.Subscriber {
 
   private record Changed(String conversation) {}
 
-  private record End(String cause) {}
+  private record End(String cause, @Nullable String reason) {}
 
-  private EventStream(ResponseStream out, Worker renderer, boolean ofInbox) {
+  private EventStream(
+      ResponseStream out, Call.Server server, Subscription subscription, boolean ofInbox) {
     this.out = out;
-    this.renderer = renderer;
+    this.server = server;
+    this.subscription = subscription;
     this.ofInbox = ofInbox;
   }
 
+  /** The header wins, since a client that reconnects sends it to the URL that it began with. */
   static CompletableFuture<Response> ofConversation(Call call) {
-    return Subscription.toConversation(
-            call.domain(),
-            call.address(),
-            call.request().bearer(),
-            call.conversation(),
-            after(call))
+    var follower =
+        new Subscription.Follower(call.address(), call.request().bearer(), call.conversation());
+    String last = call.request().header("Last-Event-ID");
+    return (last == null
+            ? Subscription.after(call.domain(), follower, call.version("after"))
+            : Subscription.resume(call.domain(), follower, EventId.parse(last)))
         .thenApply(subscription -> respond(call, subscription, false));
   }
 
@@ -67,26 +80,72 @@ final class EventStream implements Subscription.Subscriber {
   }
 
   @Override
-  public void receive(ServerFrame frame) {
-    frames.add(frame);
-    frameBytes += frame.getSerializedSize();
-    if (frames.size() == 1) {
-      drain();
+  public void receive(ByteString frame) {
+    if (!shed) {
+      frames.add(frame);
+      count(frame.size() + FRAME_OVERHEAD_BYTES);
+      if (!busy) {
+        next();
+      }
     }
   }
 
   @Override
   public long unreadBytes() {
-    return unreadBytes + GROWTH * frameBytes;
+    return out.queuedBytes() + frameBytes;
   }
 
-  private void drain() {
-    while (!frames.isEmpty() && !ended) {
-      ServerFrame frame = frames.getFirst();
-      if (changesIn(frame) > FEW_CHANGES) {
-        var _ = renderer.run(() -> render(frame)).whenComplete(this::rendered);
-        return;
-      }
+  private void start() {
+    Runnable hangUp = subscription.start(server.loop(), this);
+    out.whenClosed(
+        () -> {
+          hangUp.run();
+          dropFrames();
+        });
+    out.whenShed(
+        reason -> {
+          hangUp.run();
+          dropFrames();
+          out.write(
+              event("end", new End(Bodies.name(Goodbye.Cause.TOO_SLOW), reason)).getBytes(UTF_8));
+          out.end();
+        });
+  }
+
+  private void dropFrames() {
+    shed = true;
+    frames.clear();
+    count(-frameBytes);
+  }
+
+  private void count(long bytes) {
+    frameBytes += bytes;
+    out.setBacklog(frameBytes);
+  }
+
+  private void next() {
+    busy = !frames.isEmpty();
+    if (busy && frames.getFirst().size() <= SMALL_FRAME_BYTES) {
+      renderFirst();
+    } else if (busy) {
+      server
+          .streams()
+          .add(
+              () -> {
+                renderFirst();
+                return false;
+              });
+    }
+  }
+
+  private void renderFirst() {
+    if (shed) {
+      return;
+    }
+    ServerFrame frame = Stored.parse(ServerFrame.parser(), frames.getFirst().toByteArray());
+    if (changesIn(frame) > FEW_CHANGES) {
+      var _ = server.streamRenderer().run(() -> render(frame)).whenComplete(this::rendered);
+    } else {
       write(render(frame));
     }
   }
@@ -98,10 +157,9 @@ final class EventStream implements Subscription.Subscriber {
   private void rendered(byte[] bytes, @Nullable Throwable failure) {
     if (failure != null) {
       out.abort(); // The reader reconnects, and misses nothing.
-      return;
+    } else if (!shed) {
+      write(bytes);
     }
-    write(bytes);
-    drain();
   }
 
   private byte[] render(ServerFrame frame) {
@@ -113,12 +171,13 @@ final class EventStream implements Subscription.Subscriber {
   }
 
   private void write(byte[] bytes) {
-    frameBytes -= frames.removeFirst().getSerializedSize();
+    count(-frames.removeFirst().size() - FRAME_OVERHEAD_BYTES);
     out.write(bytes);
-    unreadBytes += bytes.length;
-    out.whenWritable(() -> unreadBytes = 0);
     if (ended) {
+      dropFrames();
       out.end();
+    } else {
+      out.whenWritable(this::next);
     }
   }
 
@@ -131,59 +190,56 @@ final class EventStream implements Subscription.Subscriber {
       }
       case RESUMED -> {
         long version = message.getResumed().getVersion();
-        add(version, "ready", new Ready(version));
+        add(subscription.startId(), "ready", new Ready(version));
       }
-      case UPDATE ->
-          ChangeBody.all(message.getUpdate())
-              .forEach(change -> add(change.version(), "change", change));
+      case UPDATE -> add(message.getUpdate());
       case STATUS -> {
         Status status = message.getStatus();
         String reason = status.getReason().isEmpty() ? null : status.getReason();
         add("status", new State(Bodies.name(status.getState()), reason));
       }
       case INBOX_CHANGED -> add("changed", new Changed(message.getInboxChanged()));
-      case CLOSED -> end(message.getClosed().getCause());
-      case GOODBYE -> end(message.getGoodbye().getCause());
+      case CLOSED -> end(message.getClosed().getCause(), null);
+      case GOODBYE -> {
+        Goodbye goodbye = message.getGoodbye();
+        boolean plain = goodbye.getCause() == Goodbye.Cause.UNAUTHORIZED;
+        end(goodbye.getCause(), plain ? null : goodbye.getReason());
+      }
       default -> {}
     }
   }
 
-  private void add(long id, String event, Object data) {
+  private void add(Update update) {
+    for (ChangeBody change : ChangeBody.all(update)) {
+      add(
+          subscription.idOf(change.version(), update.getVersion(), update.getHash()),
+          "change",
+          change);
+    }
+  }
+
+  private void add(EventId id, String event, Object data) {
     events.append("id: ").append(id).append('\n');
     add(event, data);
   }
 
   private void add(String event, Object data) {
-    events.append("event: ").append(event);
-    events.append("\ndata: ").append(Bodies.JSON.writeValueAsString(data)).append("\n\n");
+    events.append(event(event, data));
   }
 
-  private void end(Enum<?> cause) {
-    add("end", new End(Bodies.name(cause)));
+  private static String event(String name, Object data) {
+    return "event: " + name + "\ndata: " + Bodies.JSON.writeValueAsString(data) + "\n\n";
+  }
+
+  private void end(Enum<?> cause, @Nullable String reason) {
+    add("end", new End(Bodies.name(cause), reason));
     ended = true;
   }
 
   private static Response respond(Call call, Subscription subscription, boolean ofInbox) {
+    Call.Server server = call.server();
     return Response.stream(
-            "text/event-stream",
-            out ->
-                out.whenClosed(
-                    subscription.start(
-                        call.server().loop(),
-                        new EventStream(out, call.server().renderer(), ofInbox))))
+            "text/event-stream", out -> new EventStream(out, server, subscription, ofInbox).start())
         .header("X-Accel-Buffering", "no");
-  }
-
-  /** The header wins, since a client that reconnects sends it to the URL that it began with. */
-  private static OptionalLong after(Call call) {
-    String last = call.request().header("Last-Event-ID");
-    if (last == null) {
-      return call.version("after");
-    }
-    Long version = Longs.tryParse(last);
-    if (version == null) {
-      throw HttpException.badRequest("Last-Event-ID must be a version.");
-    }
-    return OptionalLong.of(version);
   }
 }

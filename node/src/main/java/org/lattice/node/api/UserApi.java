@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.lattice.domain.Domain;
 import org.lattice.domain.program.DeniedException;
+import org.lattice.domain.schedule.Chores;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -21,8 +22,13 @@ import org.lattice.platform.Loop;
 public final class UserApi {
   static final URL DESCRIPTION = Resources.getResource(UserApi.class, "openapi.yaml");
 
-  private static final String CONVERSATION = "/v1/conversations/{host}/{name}";
+  static final String CONVERSATION = "/v1/conversations/{host}/{name}";
   private static final int MOST_WAITING_TO_RENDER = 64;
+
+  private static final int MOST_STREAMS_WAITING = 64;
+
+  /** Of the loop, for rendering large events. */
+  private static final double STREAM_SHARE = 0.3;
 
   /** Runs once the token has been checked. */
   interface Handler {
@@ -39,7 +45,14 @@ public final class UserApi {
 
   public static void addTo(Router router, Loop loop, Domain domain, SignIn signIn) {
     Call.Server server =
-        new Call.Server(loop, domain, signIn, new Worker(loop, "render", MOST_WAITING_TO_RENDER));
+        new Call.Server(
+            loop,
+            domain,
+            signIn,
+            new Worker(loop, "render", MOST_WAITING_TO_RENDER),
+            new Worker(loop, "events", MOST_STREAMS_WAITING),
+            new Chores(loop, STREAM_SHARE),
+            new CallQueue(loop, domain.settings().budget()));
     router.add("GET", "/v1/openapi.yaml", _ -> description().now());
     for (Route route : routes()) {
       router.add(route.method(), route.path(), request -> serve(server, route, request));
@@ -77,7 +90,7 @@ public final class UserApi {
     return server
         .signIn()
         .authenticate(request)
-        .thenCompose(account -> route.handler().handle(new Call(server, request, account)))
+        .thenCompose(account -> inTurn(new Call(server, request, account), route))
         .exceptionally(
             failure -> {
               Throwable cause =
@@ -87,6 +100,17 @@ public final class UserApi {
                       Bodies.status(denied.code()), denied.code(), denied.getMessage())
                   : new CompletionException(cause);
             });
+  }
+
+  private static CompletableFuture<Response> inTurn(Call call, Route route) {
+    return call.server()
+        .queue()
+        .run(
+            call.address(),
+            call.request().bodyBytes(),
+            () -> Costs.of(call, route),
+            () -> route.handler().handle(call))
+        .thenApply(response -> response.forAccount(call.address()));
   }
 
   private static Response description() {

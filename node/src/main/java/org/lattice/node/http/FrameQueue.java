@@ -20,7 +20,6 @@ final class FrameQueue {
   static final int CLIENT_HEADER_BYTES = 6;
 
   private static final int FINAL = 0x80;
-  private static final int PIECE_BYTES = 64 << 10;
 
   private record Frame(int opcode, ByteString payload) {}
 
@@ -30,16 +29,29 @@ final class FrameQueue {
   /** How much of the first frame's payload has been taken, or -1 if not even its header. */
   private int taken = -1;
 
-  /** Returns the frame's size on the wire. */
-  int add(int opcode, ByteString payload) {
-    int size = headerBytes(payload.size()) + payload.size();
+  void add(int opcode, ByteString payload) {
     frames.add(new Frame(opcode, payload));
-    bytes += size;
-    return size;
+    bytes += (long) headerBytes(payload.size()) + payload.size();
   }
 
   long bytes() {
     return bytes;
+  }
+
+  /** Drops every frame but one that has been begun. */
+  void dropWaiting() {
+    Frame begun = taken < 0 ? null : frames.peek();
+    frames.clear();
+    bytes = 0;
+    if (begun != null) {
+      frames.add(begun);
+      bytes = (long) begun.payload().size() - taken;
+    }
+  }
+
+  /** As {@link #bytes}, with what has left of a frame that is still in memory. */
+  long heldBytes() {
+    return bytes + Math.max(0, taken);
   }
 
   void clear() {
@@ -49,7 +61,7 @@ final class FrameQueue {
   }
 
   ByteBuf take(ByteBufAllocator allocator) {
-    int capacity = (int) Math.min(bytes, PIECE_BYTES);
+    int capacity = (int) Math.min(bytes, ConnectionMemory.PIECE_BYTES);
     ByteBuf out = allocator.directBuffer(capacity, capacity);
     for (Frame frame = frames.peek(); frame != null; frame = frames.peek()) {
       int length = frame.payload().size();

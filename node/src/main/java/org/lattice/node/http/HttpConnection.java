@@ -9,20 +9,25 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -37,6 +42,13 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long NEXT_REQUEST_NANOS = SECONDS.toNanos(75);
+
+  /** A larger answer is counted, and sent in pieces. */
+  private static final int SMALL_BODY_BYTES = 4 << 10;
+
+  /** Closing while a client still sends would reset the connection, and lose it the answer. */
+  private static final long REFUSED_INPUT_NANOS = SECONDS.toNanos(10);
+
   private static final WebSocketDecoderConfig FRAMES =
       WebSocketDecoderConfig.newBuilder()
           .maxFramePayloadLength(WebSocket.MAX_MESSAGE_BYTES)
@@ -49,6 +61,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private final Channel channel;
   private final Traffic traffic;
   private final InputMeter meter;
+  private final ConnectionMemory memory;
 
   private Loop.@Nullable Timer deadline;
   private @Nullable ResponseStream stream;
@@ -56,17 +69,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean lastRequest;
 
   HttpConnection(
-      NettyLoop loop, Router router, Channel channel, Traffic traffic, InputMeter meter) {
+      NettyLoop loop,
+      Router router,
+      Channel channel,
+      Traffic traffic,
+      InputMeter meter,
+      ConnectionMemory memory) {
     super(FullHttpRequest.class);
     this.loop = loop;
     this.router = router;
     this.channel = channel;
     this.traffic = traffic;
     this.meter = meter;
+    this.memory = memory;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    memory.onShed(this::shed);
     awaitRequest();
   }
 
@@ -84,8 +104,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    loop.failIfOutOfMemory(cause);
     LOG.debug("Closing the connection from {}: {}", channel.remoteAddress(), cause.getClass());
     close();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof RequestAggregator.TooLarge tooLarge) {
+      refuseInput(
+          tooLarge.head(),
+          new HttpException(413, "too_large", "A request's body is at most 4 MiB."));
+    } else {
+      context.fireUserEventTriggered(event);
+    }
   }
 
   @Override
@@ -108,7 +140,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         () -> {
           var _ =
               route(message)
-                  .exceptionally(HttpConnection::explain)
+                  .exceptionally(this::explain)
                   .thenAccept(response -> loop.guard(() -> respond(head, response)));
         });
   }
@@ -133,7 +165,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
   }
 
-  private static Response explain(Throwable failure) {
+  private Response explain(Throwable failure) {
+    loop.failIfOutOfMemory(failure);
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     HttpException answer =
         switch (cause) {
@@ -149,33 +182,89 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return answer.toResponse();
   }
 
+  private void shed(String reason) {
+    if (stream != null) {
+      stream.shed(reason);
+    } else if (meter.isMidMessage()) {
+      channel.pipeline().remove(RequestAggregator.class); // Frees what it had gathered.
+      var unknown = new DefaultFullHttpRequest(HTTP_1_1, HttpMethod.POST, "/v1/");
+      refuseInput(unknown, HttpException.unavailable(reason));
+    } else {
+      close();
+    }
+  }
+
+  /** Answers a request that has not all arrived, and takes no other. */
+  private void refuseInput(HttpRequest request, HttpException problem) {
+    meter.discardTheRest();
+    lastRequest = true;
+    if (answering) {
+      return;
+    }
+    answering = true;
+    clearDeadline();
+    deadline = loop.schedule(REFUSED_INPUT_NANOS, this::close);
+    Response response = problem.toResponse();
+    channel
+        .writeAndFlush(whole(request, response, ((Response.Whole) response.body).bytes()))
+        .addListener(_ -> endOutput());
+  }
+
+  private void endOutput() {
+    var _ = ((DuplexChannel) channel).shutdownOutput();
+  }
+
   private void respond(FullHttpRequest request, Response response) {
     if (!channel.isActive()) {
       return;
     }
-    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
+    if (response.account != null) {
+      memory.chargeTo(response.account);
+    }
     switch (response.body) {
+      case Response.Whole whole when whole.bytes().length <= SMALL_BODY_BYTES ->
+          channel.writeAndFlush(whole(request, response, whole.bytes())).addListener(this::sent);
       case Response.Whole whole -> {
-        var message =
-            new DefaultFullHttpResponse(HTTP_1_1, status, Unpooled.wrappedBuffer(whole.bytes()));
-        HttpUtil.setContentLength(message, whole.bytes().length);
-        setHeaders(request, response, message);
-        channel.writeAndFlush(message).addListener(_ -> awaitRequest());
+        response.headers.setInt(HttpHeaderNames.CONTENT_LENGTH, whole.bytes().length);
+        ResponseStream body = startBody(request, response);
+        body.write(whole.bytes());
+        body.end();
       }
       case Response.Streamed streamed -> {
         lastRequest = true;
-        var message = new DefaultHttpResponse(HTTP_1_1, status);
-        HttpUtil.setTransferEncodingChunked(message, true);
-        setHeaders(request, response, message);
-        var _ = channel.writeAndFlush(message);
-        stream = new ResponseStream(loop, channel);
-        streamed.writer().accept(stream);
+        if (!request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+          response.headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        streamed.writer().accept(startBody(request, response));
       }
       case Response.Upgrade upgrade -> upgrade(request, upgrade);
     }
   }
 
-  private void setHeaders(FullHttpRequest request, Response response, HttpResponse message) {
+  private HttpResponse whole(HttpRequest request, Response response, byte[] body) {
+    var status = HttpResponseStatus.valueOf(response.status);
+    var message = new DefaultFullHttpResponse(HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    HttpUtil.setContentLength(message, body.length);
+    setHeaders(request, response, message);
+    return message;
+  }
+
+  private ResponseStream startBody(HttpRequest request, Response response) {
+    var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(response.status));
+    setHeaders(request, response, message);
+    var _ = channel.writeAndFlush(message, channel.voidPromise());
+    stream = new ResponseStream(loop, channel, memory, this::awaitRequest);
+    return stream;
+  }
+
+  private void sent(Future<?> write) {
+    if (!write.isSuccess()) {
+      loop.failIfOutOfMemory(write.cause());
+    }
+    awaitRequest();
+  }
+
+  private void setHeaders(HttpRequest request, Response response, HttpResponse message) {
     HttpHeaders headers = message.headers();
     headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store");
     headers.set("X-Content-Type-Options", "nosniff");
@@ -202,10 +291,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     ChannelPipeline pipeline = channel.pipeline();
     pipeline.replace(this, null, new WebSocketFrameAggregator(WebSocket.MAX_MESSAGE_BYTES));
-    new WebSocket(loop, channel, traffic, meter).start(upgrade.accept());
+    new WebSocket(loop, channel, traffic, meter, memory).start(upgrade.accept());
   }
 
   private void awaitRequest() {
+    stream = null;
+    memory.setOutput(0);
+    memory.chargeToSource();
     if (lastRequest) {
       close();
     } else if (channel.isOpen()) {

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -15,6 +14,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.budget.Budget;
+import org.lattice.domain.budget.Pool;
 import org.lattice.network.Addresses;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.Transport;
@@ -27,16 +28,20 @@ public final class HttpServer {
   /** A client that takes no bytes for this long, heartbeats included, is gone. */
   private static final int UNACKNOWLEDGED_MILLIS = 60_000;
 
+  /** Otherwise the kernel takes megabytes for each client that does not read, outside any share. */
+  private static final long KERNEL_UNSENT_BYTES = 64 << 10;
+
   private static final int DEFER_ACCEPT_SECONDS = 3;
 
   private final NettyLoop loop;
   private final Router router;
-  private final Traffic traffic = new Traffic();
+  private final Traffic traffic;
   private volatile boolean starting;
 
-  public HttpServer(NettyLoop loop, Router router) {
+  public HttpServer(NettyLoop loop, Router router, Budget budget) {
     this.loop = loop;
     this.router = router;
+    this.traffic = new Traffic(new Pool(loop, budget.connections(), "connections"));
   }
 
   public Traffic traffic() {
@@ -70,6 +75,7 @@ public final class HttpServer {
             // The crowd then waits in the kernel, and not here for its first bytes.
             .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
+            .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
             // One read a turn: a client that floods us gets no more attention than one that types.
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
@@ -110,14 +116,19 @@ public final class HttpServer {
     if (tls != null) {
       channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), handshakes));
     }
-    InputMeter meter = new InputMeter(loop, traffic);
+    var memory = new ConnectionMemory(traffic, sourceOf(channel));
+    channel.closeFuture().addListener(_ -> memory.close());
+    InputMeter meter = new InputMeter(loop, memory);
     channel
         .pipeline()
         .addLast(
             meter,
             new HttpServerCodec(),
-            // It answers a failed Expect by itself, however many answers already wait unread.
-            new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true),
-            new HttpConnection(loop, router, channel, traffic, meter));
+            new RequestAggregator(),
+            new HttpConnection(loop, router, channel, traffic, meter, memory));
+  }
+
+  private static String sourceOf(Channel channel) {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress();
   }
 }

@@ -13,27 +13,26 @@ import org.lattice.platform.Loop;
  * anyone may open thousands of connections and leave one unfinished on each.
  */
 final class InputMeter extends ChannelInboundHandlerAdapter {
-  private static final long TOTAL_BYTES = 48 << 20;
-
-  /** Keystrokes still pass when the total is used up. */
+  /** Keystrokes are not counted, so they always pass. */
   private static final long ALWAYS_ALLOWED_BYTES = 4 << 10;
 
   private static final long LARGE_MESSAGE_NANOS = SECONDS.toNanos(120);
 
   private final Loop loop;
-  private final Traffic traffic;
+  private final ConnectionMemory memory;
   private long unfinishedBytes;
+  private boolean discarding;
   private Loop.@Nullable Timer deadline;
 
-  InputMeter(Loop loop, Traffic traffic) {
+  InputMeter(Loop loop, ConnectionMemory memory) {
     this.loop = loop;
-    this.traffic = traffic;
+    this.memory = memory;
   }
 
   /** A whole request or frame has been taken out of the decoders. */
   void finished() {
-    traffic.unfinishedInputBytes -= unfinishedBytes;
     unfinishedBytes = 0;
+    memory.setInput(0);
     if (deadline != null) {
       deadline.cancel();
       deadline = null;
@@ -42,25 +41,33 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
 
   /** A control frame has been taken out, perhaps from between the parts of a message. */
   void discount(int bytes) {
-    long taken = Math.min(bytes, unfinishedBytes);
-    unfinishedBytes -= taken;
-    traffic.unfinishedInputBytes -= taken;
+    unfinishedBytes -= Math.min(bytes, unfinishedBytes);
+  }
+
+  /** Nothing more reaches the decoders. */
+  void discardTheRest() {
+    discarding = true;
+    finished();
+  }
+
+  boolean isMidMessage() {
+    return unfinishedBytes > ALWAYS_ALLOWED_BYTES;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    int bytes = ((ByteBuf) message).readableBytes();
-    unfinishedBytes += bytes;
-    traffic.unfinishedInputBytes += bytes;
-    context.fireChannelRead(message);
-    if (unfinishedBytes <= ALWAYS_ALLOWED_BYTES) {
+    ByteBuf bytes = (ByteBuf) message;
+    if (discarding) {
+      bytes.release();
       return;
     }
-    if (traffic.unfinishedInputBytes > TOTAL_BYTES) {
-      traffic.connectionsShed++;
-      close(context);
-    } else if (deadline == null) {
-      deadline = loop.schedule(LARGE_MESSAGE_NANOS, () -> close(context));
+    unfinishedBytes += bytes.readableBytes();
+    context.fireChannelRead(message);
+    if (isMidMessage()) {
+      memory.setInput(unfinishedBytes);
+      if (deadline == null) {
+        deadline = loop.schedule(LARGE_MESSAGE_NANOS, () -> close(context));
+      }
     }
   }
 

@@ -5,6 +5,8 @@ import com.google.common.base.CaseFormat;
 import com.google.protobuf.ByteString;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -13,6 +15,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
@@ -42,6 +45,30 @@ public final class Json {
     for (Class<?> type : types) {
       MAPPER.readerFor(type).readValue(MAPPER.writerFor(type).writeValueAsBytes(null));
     }
+  }
+
+  /** A parser for which 2.0 is an integer, and 1.9 is an error rather than 1. */
+  static JsonParser exactParser(byte[] json) {
+    return new JsonParserDelegate(MAPPER.createParser(json)) {
+      @Override
+      public int getValueAsInt() {
+        requireWhole();
+        return super.getValueAsInt();
+      }
+
+      @Override
+      public long getValueAsLong() {
+        requireWhole();
+        return super.getValueAsLong();
+      }
+
+      private void requireWhole() {
+        if (hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+            && getDecimalValue().stripTrailingZeros().scale() > 0) {
+          throw MismatchedInputException.from(this, Long.class, "not a whole number");
+        }
+      }
+    };
   }
 
   static String nameOf(String javaName) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.InputCoercionException;
@@ -46,7 +47,8 @@ public final class Request {
     this.body = body;
     this.source = source;
     try {
-      QueryStringDecoder target = new QueryStringDecoder(head.uri());
+      QueryStringDecoder target =
+          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(head.uri());
       this.path = target.path();
       this.query = target.parameters();
     } catch (IllegalArgumentException e) {
@@ -56,6 +58,10 @@ public final class Request {
 
   public String method() {
     return head.method().name();
+  }
+
+  public int bodyBytes() {
+    return body.length;
   }
 
   public String path() {
@@ -127,13 +133,13 @@ public final class Request {
 
   /** The body as a record or an array. Only components marked Nullable may be left out. */
   public <T> T json(Class<T> type) {
-    try {
+    try (JsonParser parser = Json.exactParser(body)) {
       T value =
           Json.MAPPER
               .readerFor(type)
               .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readValue(body);
+              .readValue(parser);
       requirePresent(value, "The body");
       return value;
     } catch (JacksonException e) {

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to one request. */
 public final class Response {
@@ -21,6 +22,7 @@ public final class Response {
   final int status;
   final Body body;
   final HttpHeaders headers = new DefaultHttpHeaders();
+  @Nullable String account;
 
   private Response(int status, Body body) {
     this.status = status;
@@ -56,6 +58,12 @@ public final class Response {
 
   public Response header(CharSequence name, String value) {
     headers.set(name, value);
+    return this;
+  }
+
+  /** Until it has been read, the response counts against this account's share of memory. */
+  public Response forAccount(String address) {
+    account = address;
     return this;
   }
 

@@ -1,32 +1,76 @@
 package org.lattice.node.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.lattice.node.http.ConnectionMemory.PIECE_BYTES;
+
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.NettyLoop;
+import org.lattice.platform.Loop;
 
-/** A response's body, written a piece at a time at the pace of its reader. Used on the loop. */
+/**
+ * A response's body. It waits on the heap, counted against its reader's share, and goes to the
+ * socket a piece at a time. Used on the loop.
+ */
 public final class ResponseStream {
+  /** For a reader that was shed, to read why. */
+  private static final long LAST_WORDS_NANOS = SECONDS.toNanos(60);
+
   private final NettyLoop loop;
   private final Channel channel;
-  private @Nullable Runnable whenWritable;
+  private final ConnectionMemory memory;
+  private final Runnable sent;
+  private final ArrayDeque<byte[]> queue = new ArrayDeque<>(2);
 
-  ResponseStream(NettyLoop loop, Channel channel) {
+  /** How much of the first array has been sent. It takes its memory until all has. */
+  private int offset;
+
+  private long queuedBytes;
+  private long backlogBytes;
+  private @Nullable Runnable whenWritable;
+  private @Nullable Consumer<String> whenShed;
+  private boolean sendDue;
+  private boolean ending;
+  private boolean ended;
+
+  /** {@code sent} runs once the whole body has left. */
+  ResponseStream(NettyLoop loop, Channel channel, ConnectionMemory memory, Runnable sent) {
     this.loop = loop;
     this.channel = channel;
+    this.memory = memory;
+    this.sent = sent;
   }
 
-  /** Wait for {@link #whenWritable} before writing more, or memory has no bound. */
+  /** A writer that does not wait for {@link #whenWritable} is shed once it is over its share. */
   public void write(byte[] bytes) {
-    var _ = channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)));
+    if (channel.isActive()) {
+      queue.add(bytes);
+      queuedBytes += bytes.length;
+      sendUnlessDue();
+    }
+  }
+
+  /** Counts what the writer itself keeps for this reader. */
+  public void setBacklog(long bytes) {
+    backlogBytes = bytes;
+    count();
+  }
+
+  /** Written, and not yet taken by the socket. */
+  public long queuedBytes() {
+    return queuedBytes - offset;
   }
 
   /** Runs a task in a later turn, once the reader has caught up. Never, if it has gone. */
   public void whenWritable(Runnable task) {
     whenWritable = task;
-    writabilityChanged();
+    sendUnlessDue();
   }
 
   /** Runs a task once the body has ended, or the reader has gone. */
@@ -34,20 +78,97 @@ public final class ResponseStream {
     channel.closeFuture().addListener(_ -> loop.execute(task));
   }
 
-  public void end() {
-    channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(_ -> abort());
+  /** Gives the writer one chance to drop its backlog, pass the reason on and end. */
+  public void whenShed(Consumer<String> lastWords) {
+    whenShed = lastWords;
   }
 
-  /** Breaks off, in a way that the reader cannot take for the end. */
+  public void end() {
+    ending = true;
+    sendUnlessDue();
+  }
+
+  /** Breaks off with a reset, which not even an HTTP/1.0 reader can take for the end. */
   public void abort() {
-    var _ = channel.close();
+    queue.clear();
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      var _ = channel.close();
+    }
+    memory.close();
+  }
+
+  void shed(String reason) {
+    Consumer<String> lastWords = whenShed;
+    whenShed = null;
+    if (lastWords == null || ending) {
+      abort();
+    } else {
+      lastWords.accept(reason);
+      Loop.Timer deadline = loop.schedule(LAST_WORDS_NANOS, this::abort);
+      whenClosed(deadline::cancel);
+    }
   }
 
   void writabilityChanged() {
-    Runnable task = whenWritable;
-    if (task != null && channel.isWritable()) {
-      whenWritable = null;
-      loop.execute(task);
+    if (channel.isWritable()) {
+      sendLater();
     }
+  }
+
+  private void sendUnlessDue() {
+    if (sendDue) {
+      count();
+    } else {
+      send();
+    }
+  }
+
+  private void sendLater() {
+    if (!sendDue) {
+      sendDue = true;
+      loop.execute(
+          () -> {
+            sendDue = false;
+            send();
+          });
+    }
+  }
+
+  /** Writes one piece. The rest waits for later turns, so that one download stalls nobody. */
+  private void send() {
+    if (ended) {
+      return;
+    }
+    if (!queue.isEmpty() && channel.isWritable()) {
+      sendPiece();
+    }
+    count();
+    if (!queue.isEmpty()) {
+      writabilityChanged();
+    } else if (ending) {
+      ended = true;
+      channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(_ -> sent.run());
+    } else if (whenWritable != null && channel.isWritable()) {
+      loop.execute(whenWritable);
+      whenWritable = null;
+    }
+  }
+
+  private void sendPiece() {
+    byte[] first = queue.getFirst();
+    int length = Math.min(PIECE_BYTES, first.length - offset);
+    var piece = new DefaultHttpContent(Unpooled.wrappedBuffer(first, offset, length));
+    offset += length;
+    if (offset == first.length) {
+      queue.removeFirst();
+      queuedBytes -= first.length;
+      offset = 0;
+    }
+    var _ = channel.writeAndFlush(piece, channel.voidPromise());
+  }
+
+  private void count() {
+    memory.setOutput(queuedBytes + backlogBytes + (channel.isWritable() ? 0 : PIECE_BYTES));
   }
 }

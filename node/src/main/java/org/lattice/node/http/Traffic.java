@@ -1,15 +1,21 @@
 package org.lattice.node.http;
 
+import org.lattice.domain.budget.Pool;
+
 /** What all of a server's connections together hold now, and have done so far. */
 public final class Traffic {
+  final Pool memory;
   int connections;
   int webSockets;
-  long unfinishedInputBytes;
   long queuedOutputBytes;
   long requests;
   long framesReceived;
   long framesSent;
   long connectionsShed;
+
+  Traffic(Pool memory) {
+    this.memory = memory;
+  }
 
   public int connections() {
     return connections;

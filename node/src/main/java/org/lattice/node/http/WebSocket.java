@@ -38,8 +38,8 @@ public final class WebSocket {
   /** A client this far behind is not read from, so that it cannot ask for yet more. */
   private static final long STOP_READING_BYTES = 4 << 20;
 
-  /** Once all queues together hold this much, the clients that are not reading are dropped. */
-  private static final long TOTAL_QUEUED_BYTES = 128 << 20;
+  /** Up to this much may be one update that a crowd shares, so it counts only once it is stuck. */
+  private static final long PASSING_BYTES = 2 << 20;
 
   /** Never called from inside a call to the socket. What it throws stops the node. */
   public interface Listener {
@@ -52,6 +52,7 @@ public final class WebSocket {
   private final Channel channel;
   private final Traffic traffic;
   private final InputMeter meter;
+  private final ConnectionMemory memory;
   private final FrameQueue queue = new FrameQueue();
   private final Runnable flush = this::flush;
 
@@ -63,20 +64,28 @@ public final class WebSocket {
   private boolean flushDue;
   private boolean closing;
 
-  WebSocket(NettyLoop loop, Channel channel, Traffic traffic, InputMeter meter) {
+  WebSocket(
+      NettyLoop loop, Channel channel, Traffic traffic, InputMeter meter, ConnectionMemory memory) {
     this.loop = loop;
     this.channel = channel;
     this.traffic = traffic;
     this.meter = meter;
+    this.memory = memory;
   }
 
   public void send(ByteString message) {
-    if (traffic.queuedOutputBytes > TOTAL_QUEUED_BYTES && !channel.isWritable() && !closing) {
-      traffic.connectionsShed++;
-      abort();
-    }
     traffic.framesSent++;
     enqueue(FrameQueue.BINARY, message);
+  }
+
+  /** From now on, what it holds counts against this account's share of memory. */
+  public void chargeTo(String account) {
+    memory.chargeTo(account);
+  }
+
+  /** Takes room for a message until the next is sent, unless that is over a share. */
+  public boolean reserve(long bytes) {
+    return bytes <= ConnectionMemory.PIECE_BYTES || memory.reserve(bytes);
   }
 
   /** Bytes waiting for the client to read. */
@@ -91,14 +100,33 @@ public final class WebSocket {
 
   void start(Function<WebSocket, Listener> accept) {
     traffic.webSockets++;
+    memory.onShed(this::shed);
     setDeadline(FIRST_MESSAGE_NANOS);
     channel.pipeline().addLast(new Reader(accept.apply(this)));
   }
 
+  /** Says why, if that frees the memory: the decoders keep an unfinished message until the end. */
+  private void shed(String reason) {
+    if (closing) {
+      abort();
+      return;
+    }
+    queue.dropWaiting();
+    close(WebSocketCloseStatus.TRY_AGAIN_LATER, reason);
+    flush();
+    if (meter.isMidMessage()) {
+      abort();
+    }
+  }
+
   private void close(WebSocketCloseStatus status) {
+    close(status, "");
+  }
+
+  private void close(WebSocketCloseStatus status, String reason) {
     if (!closing) {
       byte[] code = {(byte) (status.code() >> 8), (byte) status.code()};
-      enqueue(FrameQueue.CLOSE, ByteString.copyFrom(code));
+      enqueue(FrameQueue.CLOSE, ByteString.copyFrom(code).concat(ByteString.copyFromUtf8(reason)));
       closing = true;
       setDeadline(CLOSING_NANOS);
     }
@@ -106,7 +134,7 @@ public final class WebSocket {
 
   private void abort() {
     closing = true;
-    traffic.queuedOutputBytes -= queue.bytes();
+    memory.close();
     queue.clear();
     var _ = channel.close();
   }
@@ -125,7 +153,7 @@ public final class WebSocket {
 
   private void enqueue(int opcode, ByteString payload) {
     if (!closing) {
-      traffic.queuedOutputBytes += queue.add(opcode, payload);
+      queue.add(opcode, payload);
       scheduleFlush();
     }
   }
@@ -146,13 +174,18 @@ public final class WebSocket {
     flushDue = false;
     if (queue.bytes() > 0 && channel.isWritable()) {
       ByteBuf piece = queue.take(channel.alloc());
-      traffic.queuedOutputBytes -= piece.readableBytes();
       var _ = channel.writeAndFlush(piece, channel.voidPromise());
       if (queue.bytes() > 0) {
         loop.execute(this::scheduleFlush);
       } else if (closing) {
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
       }
+    }
+    long held = queue.heldBytes();
+    if (channel.isWritable()) {
+      memory.setOutput(held > PASSING_BYTES ? held : 0);
+    } else {
+      memory.setOutput(held + ConnectionMemory.PIECE_BYTES);
     }
     boolean read = queue.bytes() < STOP_READING_BYTES;
     if (read != channel.config().isAutoRead()) {
@@ -195,7 +228,7 @@ public final class WebSocket {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-      if (channel.isWritable() && (queue.bytes() > 0 || unansweredPing != null)) {
+      if (channel.isWritable()) {
         loop.execute(WebSocket.this::scheduleFlush);
       }
     }
@@ -210,6 +243,7 @@ public final class WebSocket {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      loop.failIfOutOfMemory(cause);
       switch (cause) {
         case CorruptedWebSocketFrameException corrupt -> close(corrupt.closeStatus());
         case TooLongFrameException _ -> close(WebSocketCloseStatus.MESSAGE_TOO_BIG);

@@ -39,6 +39,16 @@ public final class ClientSocket {
     }
 
     @Override
+    public void signedIn(String address) {
+      socket.chargeTo(address);
+    }
+
+    @Override
+    public boolean reserve(long bytes) {
+      return socket.reserve(bytes);
+    }
+
+    @Override
     public long queuedBytes() {
       return socket.queuedBytes();
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.domain.budget.Budget;
 import org.lattice.network.NettyLoop;
 
 @Timeout(60)
@@ -34,8 +37,8 @@ class HttpServerTest {
   private final Router router = new Router();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final int port =
-      new HttpServer(loop, router).listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+  private final HttpServer server = new HttpServer(loop, router, Budget.USUAL);
+  private final int port = server.listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
 
   HttpServerTest() throws IOException {}
 
@@ -94,6 +97,84 @@ class HttpServerTest {
     assertThat(raw("POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: 99999999\r\n\r\n"))
         .startsWith("HTTP/1.1 413");
     assertThat(fatal).isNotDone();
+  }
+
+  @Test
+  void explainsABodyThatIsTooLargeHoweverItIsSent() throws Exception {
+    byte[] body = new byte[2 * HttpServer.MAX_BODY_BYTES];
+    for (HttpRequest.Builder request :
+        List.of(
+            to("/").POST(BodyPublishers.ofByteArray(body)),
+            to("/").POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body))))) {
+      HttpResponse<String> response = send(request);
+      assertThat(response.statusCode() + " " + response.body())
+          .startsWith("413 {\"error\":\"too_large\"");
+    }
+    assertThat(raw("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999\r\n\r\n"))
+        .startsWith("HTTP/1.1 413")
+        .contains("too_large");
+  }
+
+  @Test
+  void aSemicolonIsPartOfAQuerysValue() throws Exception {
+    router.add("GET", "/find", r -> Response.json(r.query("q")).now());
+    assertThat(send(to("/find?q=a;b")).body()).isEqualTo("\"a;b\"");
+  }
+
+  @Test
+  void aFractionIsNotAnInteger() throws Exception {
+    record Edit(int position, @Nullable Long version) {}
+    router.add("POST", "/echo", r -> Response.json(r.json(Edit.class)).now());
+    assertThat(post("/echo", "{\"position\":1.9}")).contains("400", "field position is malformed");
+    assertThat(post("/echo", "{\"position\":1,\"version\":2.5}")).contains("400", "field version");
+    assertThat(post("/echo", "{\"position\":1e99999999999}")).startsWith("400");
+    assertThat(post("/echo", "{\"position\":1e30}")).startsWith("400");
+    assertThat(post("/echo", "{\"position\":2.0}")).isEqualTo("200 {\"position\":2}");
+  }
+
+  @Test
+  void streamsToAnOldClientWithoutChunks() throws Exception {
+    router.add("GET", "/long", _ -> Response.stream("text/plain", out -> pump(out, 1)).now());
+    assertThat(raw("GET /long HTTP/1.0\r\n\r\n"))
+        .doesNotContain("chunked")
+        .endsWith("\r\n\r\n" + "\0".repeat(100_000));
+  }
+
+  @Test
+  void oneAccountsUnreadDownloadsAreShedAndAnothersIsNot() throws Exception {
+    byte[] large = new byte[10 << 20];
+    router.add(
+        "GET",
+        "/{account}",
+        r -> Response.bytes("text/plain", large).forAccount(r.parameter("account")).now());
+    List<Socket> readers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      Socket reader = new Socket(InetAddress.getLoopbackAddress(), port);
+      readers.add(reader);
+      String request =
+          "GET /%s HTTP/1.1\r\nConnection: close\r\n\r\n".formatted(i == 0 ? "slow" : "greedy");
+      reader.getOutputStream().write(request.getBytes(US_ASCII));
+      try {
+        assertThat(reader.getInputStream().read()).isEqualTo('H');
+      } catch (IOException shedAlready) {
+        assertThat(i).isPositive();
+      }
+    }
+    assertThat(loop.call(server.traffic()::queuedOutputBytes)).isLessThan(64L << 20);
+    assertThat(loop.call(server.traffic()::connectionsShed)).isGreaterThan(30);
+    assertThat(readers.getFirst().getInputStream().readAllBytes().length)
+        .isGreaterThan(large.length);
+    for (Socket reader : readers) {
+      reader.close();
+    }
+  }
+
+  @Test
+  void runningOutOfBuffersIsFatal() throws Exception {
+    OutOfMemoryError error = new OutOfMemoryError("Cannot reserve direct buffer memory");
+    router.add("GET", "/full", _ -> CompletableFuture.failedFuture(error));
+    var _ = http.sendAsync(to("/full").build(), BodyHandlers.discarding());
+    assertThat(fatal.get()).isSameAs(error);
   }
 
   @Test
@@ -157,7 +238,7 @@ class HttpServerTest {
   void refusesPlainTextOffLoopback() {
     assertThatThrownBy(
             () ->
-                new HttpServer(loop, router)
+                new HttpServer(loop, router, Budget.USUAL)
                     .listen(InetSocketAddress.createUnresolved("0.0.0.0", 0), null))
         .hasMessageContaining("needs a TLS certificate");
   }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.lattice.domain.budget.Budget;
 import org.lattice.network.NettyLoop;
 
 /** An echoing server against the JDK's client, which shares no code with it. */
@@ -45,7 +46,9 @@ class WebSocketTest {
   private final HttpClient http = HttpClient.newHttpClient();
   private final HttpServer server =
       new HttpServer(
-          loop, new Router().add("GET", "/echo", _ -> Response.webSocket(this::echo).now()));
+          loop,
+          new Router().add("GET", "/echo", _ -> Response.webSocket(this::echo).now()),
+          Budget.USUAL);
   private final int port = server.listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
 
   WebSocketTest() throws IOException {}

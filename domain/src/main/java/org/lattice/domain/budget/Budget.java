@@ -1,0 +1,61 @@
+package org.lattice.domain.budget;
+
+/**
+ * Every use of memory that a client can cause, as a part of the node's heap. The parts come to less
+ * than four fifths of it, and each is divided again so that no account can take it all. See
+ * journal/one-budget-of-bytes.md.
+ */
+public record Budget(long heapBytes) {
+  /** For the heap of node.options. */
+  public static final Budget USUAL = new Budget(1536L << 20);
+
+  /** Connections' buffers are outside the heap, in a space that does not grow with it. */
+  private static final long MOST_CONNECTION_BYTES = 128L << 20;
+
+  /** A use's bytes, and how many of them one owner may have. */
+  public record Part(long totalBytes, long shareBytes) {}
+
+  /** Unread output and unfinished input, on every kind of connection. */
+  public Part connections() {
+    return part(Math.min(heapBytes / 12, MOST_CONNECTION_BYTES), 4);
+  }
+
+  /** HTTP calls that are being answered. */
+  public Part calls() {
+    return part(heapBytes / 12, 4);
+  }
+
+  /** The requests of calls that wait for their turn. */
+  public Part waitingCalls() {
+    return part(heapBytes / 24, 2);
+  }
+
+  /** Conversations that clients have open or are writing to. */
+  public Part openDocuments() {
+    return part(heapBytes / 4, 2);
+  }
+
+  /** Conversations that nobody has open. */
+  public long cacheBytes() {
+    return heapBytes / 6;
+  }
+
+  /** Submitted deltas that have no final answer. */
+  public Part deltas() {
+    return part(heapBytes / 12, 2);
+  }
+
+  /** Deltas held for other hosts, with the share of one account. */
+  public Part outbox() {
+    return part(heapBytes / 16, 3);
+  }
+
+  /** The outbox's share for one host, with the share of one account in that. */
+  public Part outboxOfHost() {
+    return part(outbox().totalBytes() / 2, 2);
+  }
+
+  private static Part part(long bytes, int shares) {
+    return new Part(bytes, bytes / shares);
+  }
+}

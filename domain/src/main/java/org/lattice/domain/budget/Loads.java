@@ -1,0 +1,39 @@
+package org.lattice.domain.budget;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.Map;
+import org.lattice.platform.Loop;
+import org.lattice.platform.LruMap;
+
+/**
+ * Paces how fast each account brings large documents into memory. A load holds the loop, and one
+ * that follows another without a pause would delay everyone's keystrokes.
+ */
+public final class Loads {
+  /** A lighter document loads in about a millisecond. */
+  public static final long LARGE_BYTES = 1 << 20;
+
+  private static final long BYTES_PER_SECOND = 128 << 20;
+  private static final int MOST_ACCOUNTS = 4096;
+
+  private final Loop loop;
+  private final Map<String, Long> nextNanos = new LruMap<>(MOST_ACCOUNTS);
+
+  public Loads(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Whether the account may load a document of this weight now. If so, it is counted. */
+  public boolean take(String account, long weight) {
+    if (weight < LARGE_BYTES) {
+      return true;
+    }
+    long now = loop.nanos();
+    if (nextNanos.getOrDefault(account, now) - now > 0) {
+      return false;
+    }
+    nextNanos.put(account, now + weight * SECOND / BYTES_PER_SECOND);
+    return true;
+  }
+}

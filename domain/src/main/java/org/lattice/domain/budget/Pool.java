@@ -1,0 +1,174 @@
+package org.lattice.domain.budget;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Loop;
+
+/**
+ * One part of the {@link Budget}, and who holds it.
+ *
+ * <p>What can wait asks for a {@link #refusal} first. What grows by itself is counted afterwards:
+ * an owner past its share loses its largest claims, and when the whole is past its size, so does
+ * whoever holds most. A share may be passed by one claim, so the largest legal thing always fits.
+ */
+public final class Pool {
+  /** An owner with less than this fraction of a share may take one claim of any size. */
+  private static final int NEARLY_NOTHING = 8;
+
+  /** A claim that has the pool to itself may be this many times its size. */
+  private static final int LONE_CLAIM_TOTALS = 2;
+
+  private final Loop loop;
+  private final Budget.Part part;
+  private final String overShare;
+  private final String overTotal;
+  private final Map<String, Owner> owners = new LinkedHashMap<>();
+  private long bytes;
+  private boolean shedDue;
+
+  private static final class Owner {
+    final Set<Claim> claims = new LinkedHashSet<>(2);
+    long bytes;
+  }
+
+  /** {@code use} completes "memory for", in the reasons that clients are given. */
+  public Pool(Loop loop, Budget.Part part, String use) {
+    this.loop = loop;
+    this.part = part;
+    this.overShare = "you are over your share of this node's memory for " + use;
+    this.overTotal = "this node's memory for " + use + " is full";
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /**
+   * An empty claim. {@code shed} is told why it must give its bytes up, in a turn of its own. It is
+   * told again if what it then keeps is still too much.
+   */
+  public Claim claim(String owner, Consumer<String> shed) {
+    return new Claim(owner, shed);
+  }
+
+  /** Why the owner cannot have this many more bytes now, or null if it can. */
+  public @Nullable String refusal(String owner, long more) {
+    Owner holder = owners.get(owner);
+    long held = holder == null ? 0 : holder.bytes;
+    if (held + more > part.shareBytes() && held > part.shareBytes() / NEARLY_NOTHING) {
+      return overShare;
+    }
+    if (bytes + more <= part.totalBytes() || bytes == held) {
+      return null;
+    }
+    // Room is made at the cost of one who has much more, so that two never displace each other.
+    boolean displaces = owners.values().stream().anyMatch(other -> other.bytes > 2 * (held + more));
+    return displaces ? null : overTotal;
+  }
+
+  private void shed() {
+    shedDue = false;
+    List<Owner> over = new ArrayList<>(owners.values());
+    over.removeIf(owner -> owner.bytes <= part.shareBytes());
+    over.forEach(this::shedToShare);
+    if (bytes > part.totalBytes()) {
+      shedToTotal();
+    }
+  }
+
+  private void shedToShare(Owner owner) {
+    List<Claim> claims = largestFirst(owner);
+    for (Claim claim : claims) {
+      if (owner.bytes - claim.size <= part.shareBytes()) {
+        return;
+      }
+      claim.shed.accept(overShare);
+    }
+  }
+
+  private void shedToTotal() {
+    record Candidate(Owner owner, long bytes, List<Claim> claims) {}
+    var queue = new PriorityQueue<>(comparingLong(Candidate::bytes).reversed());
+    owners
+        .values()
+        .forEach(owner -> queue.add(new Candidate(owner, owner.bytes, largestFirst(owner))));
+    while (bytes > part.totalBytes() && !queue.isEmpty()) {
+      Candidate most = queue.remove();
+      List<Claim> claims = most.claims();
+      if (claims.getFirst().size == bytes && bytes <= LONE_CLAIM_TOTALS * part.totalBytes()) {
+        return;
+      }
+      claims.getFirst().shed.accept(overTotal);
+      if (claims.size() > 1) {
+        queue.add(
+            new Candidate(most.owner(), most.owner().bytes, claims.subList(1, claims.size())));
+      }
+    }
+  }
+
+  /** Among equals, the newest comes first. */
+  private static List<Claim> largestFirst(Owner owner) {
+    List<Claim> claims = new ArrayList<>(owner.claims);
+    claims.sort(comparingLong(claim -> claim.size));
+    return claims.reversed();
+  }
+
+  /** The bytes that one thing holds. While it holds none, the pool does not know of it. */
+  public final class Claim {
+    private final Consumer<String> shed;
+    private String owner;
+    private long size;
+
+    private Claim(String owner, Consumer<String> shed) {
+      this.owner = owner;
+      this.shed = shed;
+    }
+
+    /** Takes more bytes, unless there is a {@link Pool#refusal}. */
+    public boolean tryAdd(long more) {
+      boolean fits = refusal(owner, more) == null;
+      if (fits) {
+        set(size + more);
+      }
+      return fits;
+    }
+
+    public void set(long now) {
+      long growth = now - size;
+      if (growth == 0) {
+        return;
+      }
+      Owner holder = owners.computeIfAbsent(owner, _ -> new Owner());
+      size = now;
+      holder.bytes += growth;
+      bytes += growth;
+      if (now > 0) {
+        holder.claims.add(this);
+      } else if (holder.claims.remove(this) && holder.claims.isEmpty()) {
+        owners.remove(owner);
+      }
+      if (growth > 0
+          && !shedDue
+          && (holder.bytes > part.shareBytes() || bytes > part.totalBytes())) {
+        shedDue = true;
+        loop.execute(Pool.this::shed);
+      }
+    }
+
+    public void moveTo(String other) {
+      long held = size;
+      set(0);
+      owner = other;
+      set(held);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package org.lattice.domain.ledger;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.domain.budget.Budget;
+
+/**
+ * How much of the domain's outboxes each account and each host has. Held deltas are never dropped,
+ * so whoever is over a share waits. Half as much again is kept for those who have added little.
+ */
+public final class OutboxShares {
+  private static final int DELTA_OVERHEAD_BYTES = 400;
+  private static final int LITTLE_IN_CONVERSATION_BYTES = 16 << 10;
+  private static final int LITTLE_FOR_HOST_BYTES = 256 << 10;
+
+  private record Route(String author, String host) {}
+
+  private final Budget.Part whole;
+  private final Budget.Part ofHost;
+  private final Map<String, Long> byAuthor = new HashMap<>();
+  private final Map<String, Long> byHost = new HashMap<>();
+  private final Map<Route, Long> byRoute = new HashMap<>();
+  private long total;
+
+  OutboxShares(Budget budget) {
+    this.whole = budget.outbox();
+    this.ofHost = budget.outboxOfHost();
+  }
+
+  /** Why the delta cannot join this book's outbox now, or null if there is room. */
+  public @Nullable String refusal(Book book, Delta delta) {
+    if (total < ofHost.shareBytes()) {
+      return null;
+    }
+    String author = delta.writer().author();
+    String host = book.host();
+    long route = byRoute.getOrDefault(new Route(author, host), 0L);
+    boolean newHere = book.outbox.holdsLess(author, LITTLE_IN_CONVERSATION_BYTES - weight(delta));
+    boolean light = route < LITTLE_FOR_HOST_BYTES;
+    if (isFull(route, ofHost.shareBytes(), newHere)) {
+      return "your share of the outbox is full until " + host + " answers";
+    } else if (isFull(byAuthor.getOrDefault(author, 0L), whole.shareBytes(), newHere || light)) {
+      return "your share of the outbox is full of edits that their hosts have not answered";
+    } else if (isFull(byHost.getOrDefault(host, 0L), ofHost.totalBytes(), light)) {
+      return "the outbox is full until " + host + " answers";
+    } else if (isFull(total, whole.totalBytes(), light)) {
+      return "the outbox is full of edits that their hosts have not answered";
+    }
+    return null;
+  }
+
+  void added(String host, Delta delta) {
+    count(host, delta.writer().author(), weight(delta));
+  }
+
+  void removed(String host, Delta delta) {
+    count(host, delta.writer().author(), -weight(delta));
+  }
+
+  /** About the memory that a delta takes while it waits. */
+  public static long weight(Delta delta) {
+    return (long) delta.bytes().size() + DELTA_OVERHEAD_BYTES;
+  }
+
+  private void count(String host, String author, long bytes) {
+    total += bytes;
+    byAuthor.merge(author, bytes, OutboxShares::sumUnlessZero);
+    byHost.merge(host, bytes, OutboxShares::sumUnlessZero);
+    byRoute.merge(new Route(author, host), bytes, OutboxShares::sumUnlessZero);
+  }
+
+  private static @Nullable Long sumUnlessZero(long a, long b) {
+    return a + b == 0 ? null : a + b;
+  }
+
+  private static boolean isFull(long bytes, long limit, boolean favoured) {
+    return bytes >= (favoured ? limit + limit / 2 : limit);
+  }
+}

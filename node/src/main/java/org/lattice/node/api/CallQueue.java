@@ -1,0 +1,117 @@
+package org.lattice.node.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.budget.Budget;
+import org.lattice.domain.budget.Loads;
+import org.lattice.domain.budget.Pool;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Response;
+import org.lattice.platform.Loop;
+
+/**
+ * Starts each account's calls as its share of memory allows. The rest wait behind that account's
+ * own, so that they hold up nobody else's, and get 503 if they wait too long or are too many.
+ */
+final class CallQueue {
+  private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(10);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
+  private static final int REQUEST_BYTES = 8 << 10;
+  private static final String LOADING = "you are reading or writing large conversations too fast";
+
+  /**
+   * What a call takes.
+   *
+   * @param bytes the memory for answering it
+   * @param loadBytes the weight of the document that it would bring into memory
+   */
+  record Cost(long bytes, long loadBytes) {}
+
+  private record Waiting(
+      Supplier<Cost> cost, long sinceNanos, CompletableFuture<Pool.Claim> turn) {}
+
+  private final Loop loop;
+  private final Pool running;
+  private final Pool waiting;
+  private final Loads loads;
+  private final Alarm retry;
+  private final Map<String, ArrayDeque<Waiting>> queues = new LinkedHashMap<>();
+
+  CallQueue(Loop loop, Budget budget) {
+    this.loop = loop;
+    this.running = new Pool(loop, budget.calls(), "calls");
+    this.waiting = new Pool(loop, budget.waitingCalls(), "waiting calls");
+    this.loads = new Loads(loop);
+    this.retry = new Alarm(loop, () -> List.copyOf(queues.keySet()).forEach(this::advance));
+  }
+
+  CompletableFuture<Response> run(
+      String account,
+      int bodyBytes,
+      Supplier<Cost> cost,
+      Supplier<CompletableFuture<Response>> call) {
+    String refusal = waiting.refusal(account, REQUEST_BYTES + bodyBytes);
+    if (refusal != null) {
+      throw HttpException.unavailable(refusal);
+    }
+    var turn = new CompletableFuture<Pool.Claim>();
+    Pool.Claim place =
+        waiting.claim(
+            account, reason -> turn.completeExceptionally(HttpException.unavailable(reason)));
+    Waiting entry = new Waiting(cost, loop.nanos(), turn);
+    place.set(REQUEST_BYTES + bodyBytes);
+    queues.computeIfAbsent(account, _ -> new ArrayDeque<>(2)).add(entry);
+    advance(account);
+    return turn.whenComplete((_, _) -> place.set(0))
+        .thenCompose(
+            claim ->
+                CompletableFuture.completedFuture(call)
+                    .thenCompose(Supplier::get)
+                    .whenComplete((_, _) -> finished(account, claim)));
+  }
+
+  private void finished(String account, Pool.Claim claim) {
+    claim.set(0);
+    if (queues.containsKey(account)) {
+      loop.execute(() -> advance(account));
+    }
+  }
+
+  private void advance(String account) {
+    for (var queue = queues.get(account); queue != null; queue = queues.get(account)) {
+      Waiting first = queue.getFirst();
+      Cost cost = first.cost().get();
+      String refusal = first.turn().isDone() ? null : refusal(account, cost);
+      if (refusal != null && loop.nanos() - first.sinceNanos() < LONGEST_WAIT_NANOS) {
+        retry.within(RETRY_NANOS);
+        return;
+      }
+      queue.removeFirst();
+      if (queue.isEmpty()) {
+        queues.remove(account);
+      }
+      if (refusal != null) {
+        first.turn().completeExceptionally(HttpException.unavailable(refusal));
+      } else if (!first.turn().isDone()) {
+        // A call that has begun cannot be taken back, and soon ends.
+        Pool.Claim claim = running.claim(account, _ -> {});
+        claim.set(cost.bytes());
+        first.turn().complete(claim);
+      }
+    }
+  }
+
+  private @Nullable String refusal(String account, Cost cost) {
+    String refusal = running.refusal(account, cost.bytes());
+    return refusal != null || loads.take(account, cost.loadBytes()) ? refusal : LOADING;
+  }
+}

@@ -1,0 +1,47 @@
+package org.lattice.node.api;
+
+import org.lattice.document.Names;
+import org.lattice.domain.Live;
+import org.lattice.domain.ledger.Book;
+import org.lattice.node.http.Request;
+
+/** Estimates the memory that a call will take, before it begins. */
+final class Costs {
+  private static final int WRITE_BYTES = 16 << 10;
+
+  /** As parsed, as operations, as a delta and in a frame. */
+  private static final int COPIES_OF_BODY = 6;
+
+  /** So one account has no more than a quarter of the renderer's queue. */
+  private static final int READ_BYTES = 2 << 20;
+
+  /** A page of an inbox may go through any number of documents. */
+  private static final int LISTING_BYTES = 8 << 20;
+
+  private Costs() {}
+
+  static CallQueue.Cost of(Call call, UserApi.Route route) {
+    Request request = call.request();
+    boolean reads = route.method().equals("GET");
+    long bytes = reads ? READ_BYTES : WRITE_BYTES + (long) COPIES_OF_BODY * request.bodyBytes();
+    Live live = call.domain().live();
+    if (live == null || !route.path().startsWith(UserApi.CONVERSATION)) {
+      return new CallQueue.Cost(reads && route.query().contains("q") ? LISTING_BYTES : bytes, 0);
+    }
+    String id = request.parameter("host") + "/" + request.parameter("name");
+    if (!Names.isConversation(id)) {
+      return new CallQueue.Cost(bytes, 0);
+    }
+    Book book = live.ledger().library().get(id);
+    if (route.path().endsWith("/events") && live.views().refusal(call.address(), id) != null) {
+      return new CallQueue.Cost(WRITE_BYTES, 0); // It will be refused before anything is loaded.
+    }
+    long load = book.unloadedWeight();
+    // These copy or rebuild the whole document. The others only need it in memory.
+    boolean whole =
+        reads
+            && route.query().contains("version")
+            && (!route.path().endsWith("{id}") || !request.query("version", "").isEmpty());
+    return new CallQueue.Cost(Math.max(bytes, whole ? book.documentWeight() : load), load);
+  }
+}

@@ -1,0 +1,123 @@
+package org.lattice.node.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.lattice.client.Client;
+import org.lattice.client.ClientListener;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.Credentials;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.net.WebSocketTransport;
+import org.lattice.network.NettyLoop;
+import org.lattice.node.launch.LocalDomain;
+
+/** Pairs of people on two domains, one typing ten keys a second while the other watches. */
+final class Bystanders implements AutoCloseable {
+  private static final long KEY_NANOS = MILLISECONDS.toNanos(100);
+
+  private final NettyLoop loop = new NettyLoop("bystanders", NettyLoop::halt);
+  private final List<Pair> pairs = new ArrayList<>();
+  private final List<Long> delays = new ArrayList<>();
+
+  /** From keystroke to the other's screen, in ms. One that has not arrived counts by its age. */
+  record Delays(int keystrokes, long median, long p99, long longest) {}
+
+  /** On each node of the busy domain: a typist whose domain hosts, and a watcher. */
+  Bystanders(LocalDomain busy, LocalDomain other) throws IOException, InterruptedException {
+    for (int node = 0; node < busy.urls().size(); node++) {
+      Program here = Program.signUp(busy, "here" + node).through(busy.urls().get(node));
+      Program there = Program.signUp(other, "there" + node).through(other.urls().get(node));
+      pair(here, there);
+      pair(there, here);
+    }
+  }
+
+  /** Those since the last call. */
+  Delays take() {
+    return loop.call(
+        () -> {
+          pairs.forEach(pair -> pair.typed.forEach(at -> delays.add(loop.nanos() - at)));
+          long[] sorted = delays.stream().mapToLong(nanos -> nanos / 1_000_000).sorted().toArray();
+          delays.clear();
+          int count = sorted.length;
+          return new Delays(count, sorted[count / 2], sorted[count * 99 / 100], sorted[count - 1]);
+        });
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void pair(Program typist, Program watcher) throws IOException, InterruptedException {
+    String body =
+        "{'text':'>','participants':[{'address':'%s','role':'editor'}]}"
+            .formatted(watcher.address());
+    Program.Answer created = typist.call("POST conversations", body).ok();
+    String id = created.at("/conversation");
+    watcher.await("conversations/" + id, 1);
+    Pair pair = new Pair(Long.parseLong(created.at("/message")));
+    open(watcher, id, pair::shown);
+    OpenConversation pad = open(typist, id, _ -> {});
+    loop.execute(
+        () -> {
+          pairs.add(pair);
+          pair.type(pad);
+        });
+  }
+
+  private OpenConversation open(Program user, String id, Consumer<OpenConversation> onUpdate) {
+    var loaded = new CompletableFuture<OpenConversation>();
+    loop.execute(
+        () -> {
+          List<URI> nodes = List.of(user.node());
+          var settings = new Client.Settings(new Credentials(user.address(), user.token()), nodes);
+          Client client =
+              new Client(loop, new WebSocketTransport(loop), settings, ClientListener.NONE);
+          client.connect();
+          client.open(
+              id,
+              new ConversationListener() {
+                @Override
+                public void loaded(OpenConversation conversation) {
+                  loaded.complete(conversation);
+                }
+
+                @Override
+                public void updated(OpenConversation conversation) {
+                  onUpdate.accept(conversation);
+                }
+              });
+        });
+    return loaded.join();
+  }
+
+  private final class Pair {
+    private final long message;
+    private final ArrayDeque<Long> typed = new ArrayDeque<>();
+    private int seen = 1;
+
+    Pair(long message) {
+      this.message = message;
+    }
+
+    void type(OpenConversation pad) {
+      typed.add(loop.nanos());
+      pad.edit(editor -> editor.insert(message, pad.document().length(message), "x"));
+      loop.schedule(KEY_NANOS, () -> type(pad));
+    }
+
+    void shown(OpenConversation pad) {
+      for (; seen < pad.document().length(message); seen++) {
+        delays.add(loop.nanos() - typed.remove());
+      }
+    }
+  }
+}

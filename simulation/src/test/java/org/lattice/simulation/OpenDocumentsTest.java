@@ -1,0 +1,120 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.type;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.ClientListener;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
+import org.lattice.domain.budget.Budget;
+import org.lattice.domain.ledger.Library;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/**
+ * On nodes with a small heap, where an account's share is 6 MiB and a large document weighs 1.4.
+ */
+class OpenDocumentsTest {
+  private static final String GREEDY = "greedy@a.test";
+  private static final Budget BUDGET = new Budget(48 << 20);
+  private static final String PASTE = "x".repeat(240_000);
+
+  private final Federation federation =
+      new Federation(
+          1,
+          new Federation.Options(
+              settings -> settings.withBudget(BUDGET), Federation.Options.PRODUCTION.replica()),
+          List.of("a.test"));
+
+  @Test
+  void anAccountOpensNoMoreThanItsShareAndOthersStillOpenTheirs() {
+    List<String> ids = createLarge(20);
+    RawClient greedy = new RawClient(federation, GREEDY);
+    ids.forEach(id -> open(greedy, id));
+    federation.runFor(ofSeconds(10));
+
+    assertThat(greedy.received(ServerMessage::hasSnapshot)).hasSize(4);
+    assertThat(greedy.received(ServerMessage::hasClosed))
+        .hasSize(16)
+        .allMatch(message -> message.getClosed().getCause() == Closed.Cause.TOO_MANY);
+    assertThat(weightInMemory(ids))
+        .isLessThan(BUDGET.openDocuments().shareBytes() + BUDGET.cacheBytes());
+
+    RawClient other = new RawClient(federation, "other@a.test");
+    open(other, ids.getLast());
+    greedy.request(ClientMessage.newBuilder().setClose(ids.getFirst()));
+    open(greedy, ids.get(10));
+    federation.runFor(ofSeconds(2));
+    assertThat(other.received(ServerMessage::hasSnapshot)).hasSize(1);
+    assertThat(greedy.received(ServerMessage::hasSnapshot)).hasSize(5);
+  }
+
+  @Test
+  void documentsThatGrowPastTheShareWhileOpenAreClosed() {
+    List<OpenConversation> pads = new ArrayList<>();
+    RawClient greedy = new RawClient(federation, GREEDY);
+    for (int i = 0; i < 7; i++) {
+      pads.add(
+          federation
+              .user("author" + i + "@a.test", follower(), ClientListener.NONE)
+              .create("pad" + i, ">", List.of(GREEDY)));
+      open(greedy, pads.getLast().id());
+    }
+    federation.runFor(ofSeconds(1));
+    assertThat(greedy.received(ServerMessage::hasSnapshot)).hasSize(7);
+
+    pads.forEach(this::enlarge);
+    federation.runFor(ofSeconds(1));
+
+    assertThat(greedy.received(ServerMessage::hasClosed))
+        .hasSize(2)
+        .allMatch(message -> message.getClosed().getCause() == Closed.Cause.TOO_MANY);
+  }
+
+  private int follower() {
+    federation.account(GREEDY);
+    return (federation.domain("a.test").leader().number() + 1) % SimulatedDomain.NODES;
+  }
+
+  private List<String> createLarge(int count) {
+    List.of(GREEDY, "other@a.test").forEach(federation::account);
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      OpenConversation pad =
+          federation.user("author@a.test").create("pad" + i, ">", List.of(GREEDY, "other@a.test"));
+      enlarge(pad);
+      ids.add(pad.id());
+      pad.close();
+    }
+    federation.runFor(ofSeconds(5));
+    return ids;
+  }
+
+  private void enlarge(OpenConversation pad) {
+    type(pad, PASTE);
+    type(pad, PASTE);
+    federation.await("it is saved", () -> pad.saveState() == SaveState.SAVED);
+  }
+
+  private long weightInMemory(List<String> ids) {
+    Library library =
+        Objects.requireNonNull(federation.domain("a.test").leader().domain().live())
+            .ledger()
+            .library();
+    return ids.stream()
+        .map(library::get)
+        .mapToLong(book -> book.documentWeight() - book.unloadedWeight())
+        .sum();
+  }
+
+  private static void open(RawClient client, String id) {
+    client.request(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(id)));
+  }
+}
