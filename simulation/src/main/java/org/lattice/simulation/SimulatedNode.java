@@ -19,6 +19,7 @@ public final class SimulatedNode {
   private final Settings settings;
   private SimulatedStorage storage;
   private Life life;
+  private long clockErrorMillis;
 
   private record Life(SimulatedProcess process, Replica replica, Domain domain) {}
 
@@ -58,6 +59,12 @@ public final class SimulatedNode {
     return isServing() && replica().status().leading();
   }
 
+  /** Moves the machine's clock, which outlasts a restart. */
+  public void moveClock(long byMillis) {
+    clockErrorMillis += byMillis;
+    process().jumpWallClock(byMillis);
+  }
+
   public void kill() {
     process().kill();
   }
@@ -93,6 +100,7 @@ public final class SimulatedNode {
   private Life boot() {
     int node = settings.node();
     SimulatedProcess process = federation.scheduler().newProcess(toString());
+    process.jumpWallClock(clockErrorMillis);
     Storage mounted = storage.mount(process);
     Replica replica =
         new Replica(

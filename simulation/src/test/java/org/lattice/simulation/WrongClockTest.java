@@ -131,7 +131,7 @@ class WrongClockTest extends Story {
   }
 
   private void jump(String domain, long byMillis) {
-    federation.domain(domain).nodes().forEach(node -> node.process().jumpWallClock(byMillis));
+    federation.domain(domain).nodes().forEach(node -> node.moveClock(byMillis));
   }
 
   private void post(OpenConversation open, long message) {

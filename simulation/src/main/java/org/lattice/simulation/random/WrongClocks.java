@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.lattice.domain.UnavailableException;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.export.ExportAudit;
@@ -22,6 +24,7 @@ import org.lattice.simulation.check.History;
 final class WrongClocks {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final int MOST_MINUTES = 30 * 365 * 24 * 60;
+  private static final int MOST_TRIES = 120;
   private static final int STEPS_PER_FAULT = 15;
 
   private final World world;
@@ -54,8 +57,8 @@ final class WrongClocks {
     long byMillis = Duration.ofMinutes(dice.oneIn(3) ? -minutes : minutes).toMillis();
     world.trace().add(() -> "FAULT the clocks of " + nodes + " move by " + byMillis + " ms");
     world.tally().add("wrong clocks", 1);
-    nodes.forEach(node -> node.process().jumpWallClock(byMillis));
-    Runnable remedy = () -> nodes.forEach(node -> node.process().jumpWallClock(-byMillis));
+    nodes.forEach(node -> node.moveClock(byMillis));
+    Runnable remedy = () -> nodes.forEach(node -> node.moveClock(-byMillis));
     remedies.add(remedy);
     world.after(
         dice.millis(5, 12_000),
@@ -86,8 +89,7 @@ final class WrongClocks {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     Inspector.Export page = null;
     while (page == null || page.more()) {
-      long after = page == null ? 0 : page.end();
-      page = domain.call(node -> node.inspector().export(id, after));
+      page = export(domain, id, page == null ? 0 : page.end());
       file.writeBytes(
           ExportPages.encode(
               id, page.signers(), page.vouchings(), page.segments(), page.end(), !page.more()));
@@ -102,6 +104,22 @@ final class WrongClocks {
       world.tally().add("roots vouched for in them", audit.vouchedRoots().size());
     } catch (IOException | BadHistoryException e) {
       throw new BrokenPromise(domain.name() + "'s export of " + id + " fails: " + e.getMessage());
+    }
+  }
+
+  /**
+   * A read can uncover a damaged row. The node then repairs itself, and the domain is asked again.
+   */
+  private Inspector.Export export(SimulatedDomain domain, String id, long after) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return domain.call(node -> node.inspector().export(id, after));
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof UnavailableException) || tries == MOST_TRIES) {
+          throw e;
+        }
+        world.federation().runFor(Duration.ofSeconds(1));
+      }
     }
   }
 }
