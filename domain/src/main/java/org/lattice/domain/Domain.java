@@ -17,6 +17,8 @@ import org.lattice.platform.RelayPort;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
+import org.lattice.platform.meter.Counter;
+import org.lattice.platform.meter.Stage;
 import org.lattice.replication.ReplicatedLog;
 import org.lattice.trust.Keyring;
 
@@ -123,6 +125,11 @@ public final class Domain {
   }
 
   private final class Machine implements ReplicatedLog.StateMachine {
+    private final Stage applying = parts.loop().meters().stage("apply_round");
+    private final Counter leaderships =
+        parts.loop().meters().counter("leaderships", "How often this node took the lead.");
+    private long ledTerm = -1;
+
     @Override
     public void open(long index) {
       // Assigned before the store is read, so that it is closed even if that fails. Left running,
@@ -133,11 +140,17 @@ public final class Domain {
 
     @Override
     public void apply(long index, byte[] entry) {
+      long sinceNanos = parts.loop().nanos();
       requireNonNull(live).apply(index, entry);
+      applying.record(parts.loop().nanos() - sinceNanos);
     }
 
     @Override
     public void changed(ReplicatedLog.Status status) {
+      if (status.leading() && status.term() != ledTerm) {
+        ledTerm = status.term();
+        leaderships.add(1);
+      }
       if (live != null) {
         live.changed(status);
       }

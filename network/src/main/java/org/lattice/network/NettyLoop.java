@@ -22,6 +22,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
+import org.lattice.platform.meter.Meters;
+import org.lattice.platform.meter.Stage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final AtomicBoolean tasksAnnounced = new AtomicBoolean();
   private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
   private final Runnable endTurn = this::endTurn;
+  private final Meters meters = new Meters(System::nanoTime);
+  private final Stage turns = meters.stage("loop_turn");
   private volatile boolean stopped;
   private boolean inTurn;
   private long turnStartNanos;
@@ -98,6 +102,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public long busyNanos() {
     return busyNanos;
+  }
+
+  @Override
+  public Meters meters() {
+    return meters;
   }
 
   @Override
@@ -210,6 +219,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
       guard(flush);
     }
     inTurn = false;
-    busyNanos += nanos() - turnStartNanos;
+    long took = nanos() - turnStartNanos;
+    busyNanos += took;
+    turns.record(took);
   }
 }

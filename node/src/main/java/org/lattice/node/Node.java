@@ -119,7 +119,7 @@ public final class Node {
                 data.storage().store(),
                 log,
                 siblings.channel(DOMAIN_CHANNEL),
-                helped ? new CrossThreadPort(loop, relayLoop, relay) : relay,
+                new MeteredPort(loop, helped ? new CrossThreadPort(loop, relayLoop, relay) : relay),
                 keys.keyring(),
                 helped ? spareCore() : null));
   }

@@ -1,6 +1,7 @@
 package org.lattice.platform;
 
 import java.util.random.RandomGenerator;
+import org.lattice.platform.meter.Meters;
 
 /**
  * The one thread that a process's protocol logic runs on, and its only source of time and chance.
@@ -19,6 +20,9 @@ public interface Loop {
   default long busyNanos() {
     return 0;
   }
+
+  /** For use on this thread. */
+  Meters meters();
 
   /** Runs a task after the input that is already being handled. */
   void execute(Runnable task);

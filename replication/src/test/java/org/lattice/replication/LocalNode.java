@@ -17,9 +17,11 @@ import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.local.DataFolder;
+import org.lattice.platform.meter.Meters;
 
 /** A node on real threads, files and RocksDB, which reaches its siblings through a map. */
 final class LocalNode implements Loop, Siblings, AutoCloseable {
+  private final Meters meters = new Meters(System::nanoTime);
   final Replica log;
   final CheckedMachine machine;
 
@@ -78,6 +80,11 @@ final class LocalNode implements Loop, Siblings, AutoCloseable {
     } catch (RuntimeException | Error e) {
       crash.completeExceptionally(e);
     }
+  }
+
+  @Override
+  public Meters meters() {
+    return meters;
   }
 
   @Override

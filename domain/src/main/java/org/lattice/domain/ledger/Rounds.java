@@ -10,6 +10,7 @@ import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Stage;
 import org.lattice.replication.ReplicatedLog;
 
 /**
@@ -54,7 +55,7 @@ public final class Rounds {
 
   private record Proposed(long nanos, List<Runnable> callbacks) {}
 
-  private record Waiting(Command command, @Nullable Runnable applied) {}
+  private record Waiting(Command command, @Nullable Runnable applied, long nanos) {}
 
   /** Holds a backlog, and adds a slice of it to each round. */
   public interface Source {
@@ -119,6 +120,7 @@ public final class Rounds {
   /** The ledger has applied the oldest round. */
   public void applied() {
     Proposed round = unapplied.remove();
+    loop.meters().stage("commit_and_apply").record(loop.nanos() - round.nanos());
     // Much of a round's cost is fixed, so a machine that is busy or slow to commit gets fewer.
     long longest = LONGEST_GAP_FACTOR * leastGapNanos;
     commitNanos += (Math.min(loop.nanos() - round.nanos(), longest) - commitNanos) / 16;
@@ -133,7 +135,7 @@ public final class Rounds {
   }
 
   private void enqueue(Command command, @Nullable Runnable applied) {
-    waiting.add(new Waiting(command, applied));
+    waiting.add(new Waiting(command, applied, loop.nanos()));
     waitingBytes += command.getSerializedSize();
   }
 
@@ -162,10 +164,13 @@ public final class Rounds {
     if (bytes > 0 && log.propose(round.build().toByteArray())) {
       unapplied.add(new Proposed(loop.nanos(), callbacks));
       waitingBytes -= bytes;
+      Stage waits = loop.meters().stage("wait_for_round");
+      long now = loop.nanos();
       for (int i = round.getCommandsCount(); i > 0; i--) {
-        waiting.remove();
+        waits.record(now - waiting.remove().nanos());
       }
     }
+    loop.meters().queue("round_bytes").holds(waitingBytes);
     wanted = more || !waiting.isEmpty();
     if (wanted) {
       request();

@@ -2,6 +2,7 @@ package org.lattice.domain.schedule;
 
 import java.util.random.RandomGenerator;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Meters;
 
 /** A loop whose waiting tasks can all be dropped at once, as when a leadership ends. */
 public final class Scope implements Loop {
@@ -48,6 +49,11 @@ public final class Scope implements Loop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     return loop.schedule(delayNanos, guard(task));
+  }
+
+  @Override
+  public Meters meters() {
+    return loop.meters();
   }
 
   @Override

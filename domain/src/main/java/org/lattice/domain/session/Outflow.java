@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.QueueMeter;
+import org.lattice.platform.meter.Stage;
 
 /**
  * Decides when clients' sockets are written. A write costs the same whatever it carries, so this is
@@ -46,8 +48,8 @@ final class Outflow {
     this.loop = loop;
     this.heartbeats = heartbeats;
     this.load = new Load(loop);
-    this.ordinary = new Line(0);
-    this.crowd = new Line(PACED_WRITE_NANOS);
+    this.ordinary = new Line("client_write", 0);
+    this.crowd = new Line("crowd_write", PACED_WRITE_NANOS);
   }
 
   void writeSoon(Session session) {
@@ -65,6 +67,8 @@ final class Outflow {
   /** Sessions with something to be written, in the order that they got it. */
   final class Line {
     private final long leastNanosPerWrite;
+    private final Stage waits;
+    private final QueueMeter queue;
     private final ArrayDeque<Session> sessions = new ArrayDeque<>();
     private final Alarm turn = new Alarm(loop, this::write);
 
@@ -74,13 +78,20 @@ final class Outflow {
     private long restUntilNanos = loop.nanos();
     private boolean running;
 
-    private Line(long leastNanosPerWrite) {
+    // Places in the line, counted from its start.
+    private long joined;
+    private long left;
+
+    private Line(String name, long leastNanosPerWrite) {
+      waits = loop.meters().stage("wait_for_" + name);
+      queue = loop.meters().queue(name + "s");
       this.leastNanosPerWrite = leastNanosPerWrite;
     }
 
     private void add(Session session) {
       session.line = this;
       sessions.add(session);
+      waits.begin(joined++);
       if (!running) {
         running = true;
         long rest = restUntilNanos - loop.nanos();
@@ -103,12 +114,14 @@ final class Outflow {
       leftInPass -= writes;
       for (int i = 0; i < writes; i++) {
         Session session = sessions.remove();
+        waits.end(left++);
         // Otherwise the other line has taken it over.
         if (session.line == this) {
           session.line = null;
           heartbeats.write(session, now);
         }
       }
+      queue.holds(sessions.size());
       running = !sessions.isEmpty();
       if (leftInPass == 0) {
         pause = Math.max(pause, restUntilNanos - now);

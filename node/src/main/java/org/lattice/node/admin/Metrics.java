@@ -18,7 +18,7 @@ import org.lattice.node.http.Traffic;
 import org.lattice.node.http.Worker;
 import org.lattice.platform.Loop;
 
-/** A node's figures in Prometheus's text format. They cost nothing until they are asked for. */
+/** A node's figures in Prometheus's text format. */
 final class Metrics implements Router.Handler {
   private final Machinery node;
   private final Worker worker;
@@ -36,6 +36,7 @@ final class Metrics implements Router.Handler {
     NodeStatus status = NodeStatus.of(node);
     addDomain(page, status);
     addLoop(page, node.loop());
+    page.text.append(MeterText.of(node.loop().meters()));
     addPeers(page, status.peers());
     addTraffic(page, node.traffic());
     return worker.run(

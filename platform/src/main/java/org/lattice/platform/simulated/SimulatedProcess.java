@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
+import org.lattice.platform.meter.Meters;
 
 /** One life of a process: its loop, and the faults that can befall it. A restart is a new one. */
 public final class SimulatedProcess implements Loop {
@@ -19,6 +20,7 @@ public final class SimulatedProcess implements Loop {
   private final long originNanos;
   private final Queue<Task> overdue = new ArrayDeque<>();
   private final List<Runnable> killListeners = new ArrayList<>();
+  private final Meters meters = new Meters(this::nanos);
   private long wallOffsetMillis;
   private boolean alive = true;
   private boolean paused;
@@ -69,6 +71,11 @@ public final class SimulatedProcess implements Loop {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public Meters meters() {
+    return meters;
   }
 
   public boolean isAlive() {

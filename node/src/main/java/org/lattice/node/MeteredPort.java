@@ -1,0 +1,62 @@
+package org.lattice.node;
+
+import org.lattice.platform.Loop;
+import org.lattice.platform.RelayPort;
+import org.lattice.platform.meter.Counter;
+import org.lattice.platform.meter.Meters;
+import org.lattice.platform.meter.Stage;
+
+/** Counts the frames that pass to and from the relay, and times the handling of those received. */
+final class MeteredPort implements RelayPort {
+  private final RelayPort port;
+  private final Counter framesSent;
+  private final Counter bytesSent;
+  private final Counter framesReceived;
+  private final Counter bytesReceived;
+  private final Stage handling;
+
+  MeteredPort(Loop loop, RelayPort port) {
+    this.port = port;
+    Meters meters = loop.meters();
+    framesSent = meters.counter("relay_frames_sent", "To other domains, copies included.");
+    bytesSent = meters.counter("relay_bytes_sent", "To other domains, copies included.");
+    framesReceived =
+        meters.counter("relay_frames_received", "From other domains, copies included.");
+    bytesReceived = meters.counter("relay_bytes_received", "From other domains, copies included.");
+    handling = meters.stage("take_frame");
+  }
+
+  @Override
+  public void send(String domain, byte[] frame) {
+    framesSent.add(1);
+    bytesSent.add(frame.length);
+    port.send(domain, frame);
+  }
+
+  @Override
+  public void claim(long term, Receiver receiver) {
+    port.claim(
+        term,
+        new Receiver() {
+          @Override
+          public void receive(String domain, byte[] frame) {
+            framesReceived.add(1);
+            bytesReceived.add(frame.length);
+            long key = framesReceived.value();
+            handling.begin(key);
+            receiver.receive(domain, frame);
+            handling.end(key);
+          }
+
+          @Override
+          public void reconnected() {
+            receiver.reconnected();
+          }
+        });
+  }
+
+  @Override
+  public void release() {
+    port.release();
+  }
+}

@@ -1,0 +1,53 @@
+package org.lattice.platform.meter;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * What the logic on one loop counts and times. A meter is made when it is first named, lasts as
+ * long as the loop, and appears in {@code /metrics} and the load tool's report without more ado.
+ * Names are constants in snake case. Nothing decides anything by a meter.
+ */
+public final class Meters {
+  private final LongSupplier clock;
+  private final Map<String, Stage> stages = new LinkedHashMap<>();
+  private final Map<String, QueueMeter> queues = new LinkedHashMap<>();
+  private final Map<String, Counter> counters = new LinkedHashMap<>();
+
+  /** {@code clock} gives nanoseconds. */
+  public Meters(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  public Stage stage(String name) {
+    Stage stage = stages.get(name);
+    if (stage == null) {
+      stage = new Stage(clock);
+      stages.put(name, stage);
+    }
+    return stage;
+  }
+
+  public QueueMeter queue(String name) {
+    return queues.computeIfAbsent(name, _ -> new QueueMeter());
+  }
+
+  /** It is exported as {@code lattice_NAME_total}, with {@code help} as its description. */
+  public Counter counter(String name, String help) {
+    return counters.computeIfAbsent(name, _ -> new Counter(help));
+  }
+
+  public Map<String, Stage> stages() {
+    return Collections.unmodifiableMap(stages);
+  }
+
+  public Map<String, QueueMeter> queues() {
+    return Collections.unmodifiableMap(queues);
+  }
+
+  public Map<String, Counter> counters() {
+    return Collections.unmodifiableMap(counters);
+  }
+}

@@ -1,0 +1,2 @@
+/** Counts and times that logic keeps about itself, for operators and the load tool. */
+package org.lattice.platform.meter;
