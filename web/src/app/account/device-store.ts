@@ -17,6 +17,7 @@ import { Tabs } from "./tabs";
 /** Firefox asks the user about persistence, so that waits until there is something to lose. */
 const UNSAVED_FOR_LONG_MS = 3000;
 const RETRY_MS = 1000;
+const HUNG_MS = 2000;
 
 /**
  * One account's unsaved deltas and refused text on this device. Each delta belongs to the tab that
@@ -56,7 +57,6 @@ export class DeviceStore implements SubmissionStore {
     this.tabs = new Tabs(db.name, (tab) => this.adopt(tab));
     this.tabs.refusalChanges.subscribe(() => void this.loadRefusals().catch(() => undefined));
     const { signal } = this.closing;
-    addEventListener("pagehide", () => queueMicrotask(() => void this.write()), { signal });
     addEventListener("beforeunload", (event) => !this.inUse && event.preventDefault(), { signal });
   }
 
@@ -106,6 +106,22 @@ export class DeviceStore implements SubmissionStore {
     this.unsavedTimer ??= setTimeout(askToPersist, UNSAVED_FOR_LONG_MS);
   }
 
+  /** It gives up on a disk that hangs, which must not keep typing from the server. */
+  written(): Promise<void> {
+    const sinceMs = performance.now();
+    return new Promise((resolve) => {
+      const settle = () => {
+        clearTimeout(timer);
+        unsubscribe();
+        resolve();
+      };
+      const timer = setTimeout(settle, HUNG_MS);
+      const unsubscribe = this.writes.subscribe(() => {
+        if (this.failed || this.unwrittenSinceMs > sinceMs) settle();
+      });
+    });
+  }
+
   saved(writer: number, number: number): void {
     this.drop(writer, number);
     clearTimeout(this.unsavedTimer);
@@ -125,6 +141,11 @@ export class DeviceStore implements SubmissionStore {
     await this.db.delete("refused", writer);
     this.refusals.value = this.refusalsBut(writer);
     this.tabs.reportRefusals();
+  }
+
+  /** The page is going, so this cannot wait for a write that is under way. */
+  writeNow(): void {
+    void this.write();
   }
 
   /** The session has ended. */

@@ -65,6 +65,11 @@ export class Session {
       () => void this.refused.loadFromServer(),
     );
     signal.addEventListener("abort", unsubscribe);
+    const hidden = () => {
+      this.client.completeWriters();
+      store.writeNow();
+    };
+    addEventListener("pagehide", hidden, { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
     addEventListener("beforeunload", (event) => this.typing.atRisk && event.preventDefault(), {
       signal,

@@ -6,6 +6,9 @@ type Post =
   | { readonly kind: "hello" | "refusals" | "adopted"; readonly tab: string }
   | { readonly kind: "state"; readonly tab: string; readonly state: TypingState };
 
+/** A tab that has gone may be reloading, and should get its own typing back, to show it in place. */
+const RELOAD_MS = 2000;
+
 /** Takes over what a tab left behind. Returns whether there was anything. */
 type Adopt = (tab: string) => Promise<boolean>;
 
@@ -48,7 +51,8 @@ export class Tabs {
     });
     this.channel.onmessage = ({ data }) => this.hear(data as Post);
     this.post({ kind: "hello", tab: this.own });
-    for (const tab of [...(await Tabs.living(this.group)), ...earlier]) this.watch(tab);
+    for (const tab of await Tabs.living(this.group)) this.watch(tab);
+    for (const tab of earlier) this.watch(tab, 0);
   }
 
   report(state: TypingState): void {
@@ -78,7 +82,7 @@ export class Tabs {
     if (post.kind === "adopted") this.forget(post.tab);
   }
 
-  private watch(tab: string): void {
+  private watch(tab: string, delayMs = RELOAD_MS): void {
     if (tab === this.own || this.watched.has(tab)) return;
     this.watched.add(tab);
     const takeOver = async () => {
@@ -91,7 +95,12 @@ export class Tabs {
       await this.closed();
     };
     // After a failure the deltas stay on the disk, for the next tab.
-    navigator.locks.request(tab, { signal: this.closing.signal }, takeOver).catch(() => undefined);
+    const { signal } = this.closing;
+    navigator.locks
+      .request(tab, { signal }, () => undefined)
+      .then(() => new Promise((resolve) => setTimeout(resolve, delayMs)))
+      .then(() => navigator.locks.request(tab, { signal }, takeOver))
+      .catch(() => undefined);
   }
 
   private forget(tab: string): void {

@@ -112,7 +112,7 @@ class Reader implements Pasted {
   /** An item keeps its number only where counting would not give it. */
   private beginLine(attrs: LineAttrs): void {
     const { item } = this;
-    const counts = item !== undefined && this.numbering.upcoming(item.indent) === item.start;
+    const counts = item?.start === this.numbering.upcoming(item?.indent ?? 0);
     this.attrs = counts ? { ...item, start: null } : (item ?? attrs);
     this.item = undefined;
     this.numbering.count(this.attrs);

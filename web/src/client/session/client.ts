@@ -82,12 +82,20 @@ export class Client {
 
   /** Stops updates. The conversation's unsaved deltas are still sent. */
   release(conversation: Conversation): void {
-    if (this.conversations.delete(conversation.id)) conversation.close();
+    if (!this.conversations.delete(conversation.id)) return;
+    conversation.completeWriter();
+    conversation.close();
   }
 
   /** Sends an earlier writer's stored deltas, unchanged. Give them in order. */
   resend(submissions: readonly Submission[]): void {
     for (const submission of submissions) this.outbox.resume(submission);
+    for (const conversation of this.conversations.values()) conversation.takeOver();
+  }
+
+  /** Call it when the program may be about to end. The next one can then type after unsaved text. */
+  completeWriters(): void {
+    for (const conversation of this.conversations.values()) conversation.completeWriter();
   }
 
   retryNow(): void {

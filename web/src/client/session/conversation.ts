@@ -8,6 +8,7 @@ import type { Outgoing } from "./connection";
 import { Listeners } from "./listeners";
 import type { Outbox, SaveState } from "./outbox";
 import { type Place, Presence, samePlace } from "./presence";
+import { Takeover } from "./takeover";
 import { typedText } from "./typed-text";
 import { firstHead, type Head, Writer } from "./writer";
 
@@ -46,6 +47,10 @@ export class Conversation {
   /** The last version of the host's that the document holds. */
   head: Head = { version: 0, hash: new Uint8Array() };
   private writer: Writer;
+  /** Set while it waits for the changes that it needs. */
+  private takeover: Takeover | undefined;
+  /** Earlier writers whose deltas did not fit this history. */
+  private readonly unfit = new Set<number>();
   private place: Place | undefined;
   /** A page asks on every frame, and reading a long backlog takes many. */
   private earlier = { key: "", text: "" };
@@ -83,7 +88,7 @@ export class Conversation {
     return this.access === "open" && (role === "editor" || role === "owner");
   }
 
-  /** Unsaved typing of earlier writers. The document does not show it until the host has it. */
+  /** Unsaved typing of earlier writers that this one could not take over from. */
   earlierTyping(): string {
     const earlier = this.parts.outbox.of(this.id).filter((it) => it.writer !== this.writer.id);
     const key = earlier.map((it) => `${it.writer}:${it.submissions.length}`).join();
@@ -123,6 +128,7 @@ export class Conversation {
     if (this.access !== "open" && this.access !== "loading") return;
     const resume = this.access === "open";
     this.host = { state: "live" };
+    this.takeover = undefined;
     this.parts.send({
       case: "open",
       value: {
@@ -134,20 +140,48 @@ export class Conversation {
       },
     });
     this.scheduleCursor(0);
+    this.takeOver();
+  }
+
+  /** Carries on as an earlier writer with unsaved deltas, unless this one has made any. */
+  takeOver(document = this.access === "open" ? this.document : undefined): boolean {
+    if (!document || this.takeover || this.writer.lastNumber > 0) return false;
+    const earlier = this.parts.outbox
+      .of(this.id)
+      .findLast((it) => it.isComplete && !this.unfit.has(it.writer));
+    const [first, ...rest] = earlier?.submissions ?? [];
+    if (!first) return false;
+    this.takeover = new Takeover([first, ...rest], document, this.version);
+    const { version, hash } = this.takeover.base;
+    if (this.takeover.isReady) this.completeTakeover(this.takeover);
+    else
+      this.parts.send({
+        case: "open",
+        value: { conversation: this.id, version: BigInt(version), hash },
+      });
+    return true;
+  }
+
+  completeWriter(): void {
+    this.parts.outbox.complete(this.writer.id);
   }
 
   receiveSnapshot({ version, hash, content, authorships }: wire.Snapshot): void {
     if (this.access !== "loading") return;
-    this.document = LocalDocument.load(content);
-    loadAuthorships(this.document, authorships);
+    const document = LocalDocument.load(content);
+    loadAuthorships(document, authorships);
     this.head = { version: Number(version), hash: hash.slice() };
-    this.access = "open";
-    this.scheduleCursor(0);
+    this.takeover = undefined;
+    if (!this.takeOver(document)) this.show(document);
   }
 
-  receiveUpdate({ version, hash, changes }: wire.Update): void {
+  receiveUpdate(update: wire.Update): void {
+    const { takeover } = this;
+    const { version, hash } = update;
+    const changes = takeover?.gather(update) ?? update.changes;
+    if (takeover?.isReady) this.completeTakeover(takeover);
     const { document } = this;
-    if (!document || this.access !== "open") return;
+    if (!document || this.access !== "open" || this.takeover) return;
     if (Number(version) - changes.length !== this.version) {
       this.reload();
       return;
@@ -166,7 +200,7 @@ export class Conversation {
 
   receiveLeap({ after, version, hash, content, number, unseen, authorships }: wire.Leap): void {
     const { document, writer } = this;
-    if (!document || this.access !== "open") return;
+    if (!document || this.access !== "open" || this.takeover) return;
     if (Number(after) !== this.version) {
       this.reload();
       return;
@@ -183,7 +217,7 @@ export class Conversation {
   }
 
   receiveCursors({ cursors }: wire.Cursors): void {
-    if (!this.document || this.access !== "open") return;
+    if (!this.document || this.access !== "open" || this.takeover) return;
     for (const cursor of cursors) {
       if (cursor.author !== this.parts.address) this.presence.receive(cursor, this.document);
     }
@@ -213,7 +247,8 @@ export class Conversation {
 
   /** The document holds edits that will never be saved, so it starts again from a snapshot. */
   receiveRefusal(writer: number): void {
-    if (writer === this.writer.id && this.access === "open") this.reload();
+    const isShown = writer === this.writer.id && this.access === "open";
+    if (isShown || writer === this.takeover?.writer) this.reload();
   }
 
   close(): void {
@@ -234,7 +269,28 @@ export class Conversation {
     }
   }
 
+  private completeTakeover(takeover: Takeover): void {
+    try {
+      if (this.writer.lastNumber === 0) {
+        this.writer = takeover.complete(this.parts.address);
+        this.parts.outbox.claim(this.writer.id);
+      }
+      this.takeover = undefined;
+      this.show(takeover.document);
+    } catch {
+      this.reload();
+    }
+  }
+
+  private show(document: LocalDocument): void {
+    this.document = document;
+    this.access = "open";
+    this.scheduleCursor(0);
+    this.changes.notify();
+  }
+
   private reload(): void {
+    if (this.takeover) this.unfit.add(this.takeover.writer);
     this.close();
     this.writer = new Writer(this.id, this.parts.address);
     this.access = "loading";
@@ -242,6 +298,7 @@ export class Conversation {
   }
 
   private stop(): void {
+    this.takeover = undefined;
     clearTimeout(this.cursorTimer);
     this.place = undefined;
     this.presence.clear();

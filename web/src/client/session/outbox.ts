@@ -3,6 +3,9 @@ import type { Outgoing } from "./connection";
 import { isDeparture, typedText } from "./typed-text";
 import type { Submission } from "./writer";
 
+/** A writer whose deltas have waited this long without typing is stored as complete. */
+const IDLE_MS = 1000;
+
 /** Where the least advanced edit is: on this device, held by the user's server, or saved. */
 export type SaveState = "device" | "held" | "saved";
 
@@ -30,6 +33,11 @@ export interface SubmissionStore {
   saved(writer: number, number: number): void;
   /** The rest of the writer's deltas will never be saved. */
   refused(refusal: Refusal): void;
+  /**
+   * Settles once all that was added is durable, or has failed. A store that has this is also given
+   * deltas again, to replace them, so that the next client can type after their text.
+   */
+  written?(): Promise<void>;
 }
 
 export interface OutboxParts {
@@ -45,6 +53,11 @@ export interface Backlog {
   readonly writer: number;
   readonly submissions: Submission[];
   heldNumber: number;
+  /** Whether the newest delta is stored as `last`. */
+  isComplete: boolean;
+  /** Set while a delta that follows a `last` one is on its way to the store. Nothing is sent. */
+  awaited?: Submission;
+  idleTimer?: ReturnType<typeof setTimeout>;
   /** Set while the server has asked for a pause. */
   deferral?: { readonly reason: string; readonly timer: ReturnType<typeof setTimeout> };
 }
@@ -80,24 +93,51 @@ export class Outbox {
   }
 
   submit(submission: Submission): void {
-    this.resume(submission);
-    this.parts.store?.add(submission);
+    const { store } = this.parts;
+    const earlier = this.backlogs.get(submission.writer);
+    const mustWait = earlier?.isComplete === true && store?.written !== undefined;
+    if (mustWait) earlier.awaited ??= submission;
+    const backlog = this.resume(submission);
+    store?.add(submission);
+    if (!store?.written) return;
+    if (mustWait) void store.written().then(() => this.stopWaiting(backlog));
+    clearTimeout(backlog.idleTimer);
+    backlog.idleTimer = setTimeout(() => this.complete(backlog.writer), IDLE_MS);
+  }
+
+  /** Records that the writer has sent nothing after the deltas that are here. */
+  complete(writer: number): void {
+    const backlog = this.backlogs.get(writer);
+    const newest = backlog?.submissions.at(-1);
+    if (!backlog || !newest || backlog.isComplete) return;
+    backlog.isComplete = true;
+    if (this.parts.store?.written) this.parts.store.add({ ...newest, last: true });
+  }
+
+  /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
+  claim(writer: number): void {
+    const { store } = this.parts;
+    const submissions = store?.written ? (this.backlogs.get(writer)?.submissions ?? []) : [];
+    for (const it of submissions) store?.add({ ...it, last: it === submissions.at(-1) });
   }
 
   /** Takes over a delta that is already in the store. */
-  resume(submission: Submission): void {
+  resume(submission: Submission): Backlog {
     const { conversation, writer } = submission;
     const backlog = this.backlogs.get(writer) ?? {
       conversation,
       writer,
       submissions: [],
       heldNumber: 0,
+      isComplete: false,
     };
     this.backlogs.set(writer, backlog);
     backlog.submissions.push(submission);
     this.sinceMs.set(submission, performance.now());
-    if (!backlog.deferral) this.send(submission);
+    backlog.isComplete = submission.last === true;
+    if (!backlog.deferral && !backlog.awaited) this.send(submission);
     this.parts.changed(conversation);
+    return backlog;
   }
 
   resendAll(): void {
@@ -144,7 +184,7 @@ export class Outbox {
   }
 
   close(): void {
-    for (const backlog of this.backlogs.values()) clearTimeout(backlog.deferral?.timer);
+    for (const backlog of this.backlogs.values()) stopTimers(backlog);
   }
 
   private giveUp(backlog: Backlog, reason: string): void {
@@ -156,8 +196,15 @@ export class Outbox {
     this.parts.changed(conversation);
   }
 
+  private stopWaiting(backlog: Backlog): void {
+    const { awaited, deferral, writer } = backlog;
+    backlog.awaited = undefined;
+    if (awaited && !deferral && this.backlogs.get(writer) === backlog)
+      this.resend(backlog, awaited.number);
+  }
+
   private forget(backlog: Backlog): void {
-    clearTimeout(backlog.deferral?.timer);
+    stopTimers(backlog);
     this.backlogs.delete(backlog.writer);
   }
 
@@ -165,6 +212,7 @@ export class Outbox {
     clearTimeout(backlog.deferral?.timer);
     backlog.deferral = undefined;
     for (const submission of backlog.submissions) {
+      if (submission === backlog.awaited) break;
       if (submission.number >= fromNumber) this.send(submission);
     }
   }
@@ -172,4 +220,9 @@ export class Outbox {
   private send({ conversation, bytes }: Submission): void {
     this.parts.send({ case: "submit", value: { conversation, delta: bytes } });
   }
+}
+
+function stopTimers({ deferral, idleTimer }: Backlog): void {
+  clearTimeout(deferral?.timer);
+  clearTimeout(idleTimer);
 }

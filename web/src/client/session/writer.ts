@@ -8,6 +8,8 @@ import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb
 
 const LINK_BYTES = 16;
 
+const linkTo = (delta: Uint8Array) => sha256(delta).slice(0, LINK_BYTES);
+
 /** A version and its history hash. */
 export interface Head {
   readonly version: number;
@@ -20,6 +22,8 @@ export interface Submission {
   readonly writer: number;
   readonly number: number;
   readonly bytes: Uint8Array;
+  /** On a writer's newest stored delta: no later one was sent, so another client may carry on. */
+  readonly last?: boolean;
 }
 
 export function firstHead(conversation: string): Head {
@@ -62,6 +66,13 @@ export class Writer {
     });
   }
 
+  /** Carries on after a delta that this writer made earlier. `ops` are given while it is unsaved. */
+  follow({ number, bytes }: Submission, ops: LocalOp[] | undefined): void {
+    this.lastNumber = number;
+    this.previous = linkTo(bytes);
+    if (ops) this.unconfirmed.set(number, ops);
+  }
+
   /** The ops of a delta whose entry has arrived. */
   confirm(number: number): LocalOp[] {
     const ops = this.unconfirmed.get(number);
@@ -87,7 +98,7 @@ export class Writer {
       ops,
     });
     const bytes = toBinary(DeltaSchema, delta);
-    this.previous = sha256(bytes).slice(0, LINK_BYTES);
+    this.previous = linkTo(bytes);
     return { conversation: this.conversation, writer: this.id, number: this.lastNumber, bytes };
   }
 }

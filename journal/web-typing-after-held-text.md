@@ -1,0 +1,39 @@
+# Typing after text that is still held
+
+## The problem
+
+With the host down: type " first", reload, type " second" at the end. The result was " second first". The
+reloaded page was a new writer, whose positions cannot count another writer's unsaved items. Both inserts
+named the same gap, and there the later goes left. [web-unsent-typing.md](web-unsent-typing.md) had ruled
+out carrying on as the old writer, for two reasons that are answered below.
+
+## Options
+
+These were reasoned about; only the choice was built.
+
+- **Draw the held text, and type as a new writer.** The screen would be right until the host answered.
+- **Make the message read-only until the host returns.** That may be hours.
+- **Keep new typing as intentions, and make deltas once the old ones are saved.** It needs a second stored
+  format, and the server could not hold that typing.
+- **Carry on as the old writer.** Chosen.
+
+## A number must not be used twice
+
+A delta is sent before it is on the disk, so a dead page may have sent one more than the store shows.
+Storing every delta first would put the disk in every keystroke's path. Instead the newest stored delta
+may carry `last`, which promises that no later one was sent, and only such a writer is carried on.
+
+The page sets it when it is hidden for good, and, for crashes, once a delta has stayed unsaved for a second
+with no typing. The next keystroke then waits for the disk before it is sent. That happens only while saves
+already take over a second. A crash within a second of typing leaves no promise, and that text waits in a
+notice as before.
+
+## A snapshot has no stamps
+
+The deltas' positions count the items of their base versions. The page resumes from the oldest base, and
+the server sends the changes since, as for any reconnection. Undoing their inserts in reverse says in which
+version each item came. No server changed. On 500 random sessions the rebuilt message equals the one that
+the old page had. When nobody else has typed, which is usual with the host down, nothing is fetched.
+
+Another open tab used to take a closed tab's deltas at once, so a reloaded page never saw them. It now
+waits two seconds.

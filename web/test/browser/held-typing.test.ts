@@ -1,0 +1,92 @@
+import { expect, test } from "vitest";
+import { NO_ATTRIBUTES } from "../../src/client";
+import { crash, newProfile } from "../support/browser";
+import { ALICE, BOB, freeze, homeOf, join, saved, startConversation } from "../support/federation";
+import { linesOn, markup } from "../support/markup";
+import { Person } from "../support/person";
+
+const start = () => startConversation([BOB], (edits) => edits.post("Start."));
+
+async function append(bob: Person, text: string): Promise<void> {
+  await bob.point(0, "Start.");
+  await bob.press("Control+End");
+  await bob.type(text);
+  await bob.hasStatus("Held by your server");
+}
+
+test("held typing stands in its place after each reload, and typing goes on after it", async () => {
+  const conversation = await start();
+  const bob = await Person.arrive(BOB, conversation.id);
+  const wake = freeze(homeOf(ALICE).pids);
+  await append(bob, " first");
+  await bob.page.reload();
+  await bob.sees("Start. first");
+  await append(bob, " second\n[x] third");
+  await bob.press("Control+Enter");
+  await bob.type("Another");
+  await bob.page.reload();
+  await bob.sees("Start. first second\nthird", "Another");
+  await bob.point(0, " first", "select");
+  await bob.press("Backspace");
+  await append(bob, "!");
+  await bob.inspect("held-after-reload");
+
+  wake();
+  await bob.hasStatus("Saved");
+  await expect.poll(() => markup(conversation)).toBe("Start. second{check checked:\n}third!");
+  expect(await linesOn(bob)).toEqual(["Start. second", "check+ third!"]);
+});
+
+test("it stands in its place among edits that the page had not seen", async () => {
+  const conversation = await start();
+  const message = conversation.document?.messages[0] ?? expect.unreachable();
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" first");
+  conversation.edit((edits) =>
+    edits.insert(message, undefined, [{ text: "Alice: ", attributes: NO_ATTRIBUTES }]),
+  );
+  await saved(conversation);
+  const witness = await join(BOB, conversation.id);
+  await expect.poll(() => witness.document?.messages[0]?.text).toBe("Alice: Start.");
+  const wake = freeze(homeOf(ALICE).pids);
+  await bob.page.reload();
+  bob.linked = true;
+  await bob.sees("Alice: Start. first");
+  await append(bob, " second");
+
+  wake();
+  await expect.poll(() => message.text).toBe("Alice: Start. first second");
+});
+
+test("the reloaded tab gets its own typing back, although another tab is open", async () => {
+  const conversation = await start();
+  const bob = await Person.arrive(BOB, conversation.id);
+  await (await bob.newTab()).getByText("Work it out together").waitFor();
+  await bob.page.bringToFront();
+  const wake = freeze(homeOf(ALICE).pids);
+  await append(bob, " first");
+  await bob.page.reload();
+  await bob.sees("Start. first");
+  await append(bob, " second");
+
+  wake();
+  await expect.poll(() => markup(conversation)).toBe("Start. first second");
+});
+
+test("held typing stands in its place after the browser has crashed", async () => {
+  const conversation = await start();
+  const profile = newProfile();
+  const before = await Person.arrive(BOB, conversation.id, { profile });
+  const wake = freeze(homeOf(ALICE).pids);
+  await append(before, " first");
+  await before.reads("alpha.test is unreachable");
+  await crash(before.context);
+
+  const bob = await Person.arrive(BOB, conversation.id, { profile });
+  await bob.sees("Start. first");
+  await append(bob, " second");
+  wake();
+  await expect.poll(() => markup(conversation)).toBe("Start. first second");
+});
