@@ -12,7 +12,10 @@ import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Library;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Open;
@@ -23,6 +26,7 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
  */
 class OpenDocumentsTest {
   private static final String GREEDY = "greedy@a.test";
+  private static final String REMOTE = "remote@b.test";
   private static final Budget BUDGET = new Budget(48 << 20);
   private static final String PASTE = "x".repeat(240_000);
 
@@ -31,7 +35,7 @@ class OpenDocumentsTest {
           1,
           new Federation.Options(
               settings -> settings.withBudget(BUDGET), Federation.Options.PRODUCTION.replica()),
-          List.of("a.test"));
+          List.of("a.test", "b.test"));
 
   @Test
   void anAccountOpensNoMoreThanItsShareAndOthersStillOpenTheirs() {
@@ -78,17 +82,51 @@ class OpenDocumentsTest {
         .allMatch(message -> message.getClosed().getCause() == Closed.Cause.TOO_MANY);
   }
 
+  @Test
+  void heldEditsToManyLargeDocumentsDoNotBringThemAllIntoTheHostsMemoryAtOnce() {
+    List<String> ids = createLarge(60);
+    federation.linkDown("a.test");
+    for (String id : ids) {
+      User remote = federation.user(REMOTE);
+      OpenConversation pad = remote.open(id);
+      type(pad, "!");
+      federation.await("it is held", () -> pad.saveState() == SaveState.HELD);
+      remote.client().disconnect();
+      federation.runFor(ofSeconds(1));
+    }
+    Ledger host = ledgerOf("a.test");
+    long[] most = {0};
+    host.listen(
+        new Ledger.Listener() {
+          @Override
+          public void appended(Book book, Segment segment) {
+            most[0] = Math.max(most[0], weightInMemory(ids));
+          }
+        });
+
+    federation.heal("a.test");
+    federation.await("all are saved", () -> ledgerOf("b.test").outboxBytes() == 0);
+
+    assertThat(most[0]).isBetween(1L, BUDGET.heapBytes());
+  }
+
+  private Ledger ledgerOf(String domain) {
+    return Objects.requireNonNull(federation.domain(domain).leader().domain().live()).ledger();
+  }
+
   private int follower() {
     federation.account(GREEDY);
     return (federation.domain("a.test").leader().number() + 1) % SimulatedDomain.NODES;
   }
 
   private List<String> createLarge(int count) {
-    List.of(GREEDY, "other@a.test").forEach(federation::account);
+    List.of(GREEDY, "other@a.test", REMOTE).forEach(federation::account);
     List<String> ids = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       OpenConversation pad =
-          federation.user("author@a.test").create("pad" + i, ">", List.of(GREEDY, "other@a.test"));
+          federation
+              .user("author@a.test")
+              .create("pad" + i, ">", List.of(GREEDY, "other@a.test", REMOTE));
       enlarge(pad);
       ids.add(pad.id());
       pad.close();
@@ -104,10 +142,7 @@ class OpenDocumentsTest {
   }
 
   private long weightInMemory(List<String> ids) {
-    Library library =
-        Objects.requireNonNull(federation.domain("a.test").leader().domain().live())
-            .ledger()
-            .library();
+    Library library = ledgerOf("a.test").library();
     return ids.stream()
         .map(library::get)
         .mapToLong(book -> book.documentWeight() - book.unloadedWeight())

@@ -7,14 +7,15 @@ import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
 
 /**
- * Paces how fast each account brings large documents into memory. A load holds the loop, and one
- * that follows another without a pause would delay everyone's keystrokes.
+ * Paces how fast each account loads or encodes large documents. Each holds the loop, and one that
+ * follows another without a pause would delay everyone's keystrokes.
  */
 public final class Loads {
   /** A lighter document loads in about a millisecond. */
   public static final long LARGE_BYTES = 1 << 20;
 
   private static final long BYTES_PER_SECOND = 128 << 20;
+  private static final long BURST_NANOS = SECOND / 8;
   private static final int MOST_ACCOUNTS = 4096;
 
   private final Loop loop;
@@ -30,10 +31,11 @@ public final class Loads {
       return true;
     }
     long now = loop.nanos();
-    if (nextNanos.getOrDefault(account, now) - now > 0) {
+    long ahead = Math.max(0, nextNanos.getOrDefault(account, now) - now);
+    if (ahead > BURST_NANOS) {
       return false;
     }
-    nextNanos.put(account, now + weight * SECOND / BYTES_PER_SECOND);
+    nextNanos.put(account, now + ahead + weight * SECOND / BYTES_PER_SECOND);
     return true;
   }
 }

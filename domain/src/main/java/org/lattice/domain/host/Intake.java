@@ -123,7 +123,8 @@ final class Intake implements Rounds.Source {
 
   /** Returns the writer's lane, or null if the delta must wait for now. */
   @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof, boolean bulk) {
-    Lane lane = isOpen() ? lane(new Key(book.id(), delta.writer())) : null;
+    boolean now = isOpen() && office.ledger().library().mayLoad(book, delta.writer().author());
+    Lane lane = now ? lane(new Key(book.id(), delta.writer())) : null;
     if (lane == null) {
       return null;
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
 import org.lattice.domain.Settings;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.proto.LedgerProto.BookRow;
@@ -61,6 +62,7 @@ public final class Library {
 
   private final OutboxShares outboxShares;
   private final Restores restores;
+  private final Loads loads;
   private final Alarm tidy;
   private final DocumentSaver saver;
 
@@ -83,6 +85,7 @@ public final class Library {
     this.histories = histories;
     this.settled = settled;
     this.outboxShares = new OutboxShares(settings.budget());
+    this.loads = new Loads(loop);
     this.restores = new Restores(store);
     this.tidy = new Alarm(loop, this::tidy);
     this.saver = new DocumentSaver(loop, aside, settings.cacheBytes() / 8, this::write);
@@ -110,6 +113,18 @@ public final class Library {
 
   public Restores restores() {
     return restores;
+  }
+
+  /**
+   * Whether the host may take an author's delta now, as far as loading its document goes. Another
+   * domain has one pace, since it can name any number of authors.
+   */
+  public boolean mayLoad(Book book, String author) {
+    if (book.document != null) {
+      return true;
+    }
+    String domain = Names.domainOf(author);
+    return loads.take(domain.equals(settings.domain()) ? author : domain, book.unloadedWeight());
   }
 
   /** Keeps a book and its document in memory. */

@@ -159,7 +159,9 @@ final class Session implements Connection, Inboxes.Watcher {
 
   /** Otherwise a client that opens large documents and reads none could fill the heap. */
   boolean takesSnapshot(Conversation document) {
-    return unreadBytes() <= MOST_UNREAD_BYTES && link.reserve(document.content().size());
+    return unreadBytes() <= MOST_UNREAD_BYTES
+        && sessions.views().snapshots().take(address, document.weight())
+        && link.reserve(document.content().size());
   }
 
   /** A document may be larger than what a client is otherwise allowed to leave unread. */

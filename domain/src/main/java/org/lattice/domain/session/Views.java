@@ -52,6 +52,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final Quotas quotas;
   private final Pool openDocuments;
   private final Loads loads;
+  private final Loads snapshots;
   private final CursorQueue cursors;
   private final Map<String, View> views = new LinkedHashMap<>();
 
@@ -68,6 +69,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     this.quotas = new Quotas(loop, budget.deltas());
     this.openDocuments = new Pool(loop, budget.openDocuments(), "open conversations");
     this.loads = new Loads(loop);
+    this.snapshots = new Loads(loop);
     this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
   }
 
@@ -83,10 +85,6 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   /** For work that someone is waiting for. */
   public Chores chores() {
     return chores;
-  }
-
-  public Loads loads() {
-    return loads;
   }
 
   /** Why the account cannot open the conversation now, or null if it can. */
@@ -222,6 +220,14 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   CursorQueue sharedCursors() {
     return cursors;
+  }
+
+  Loads loads() {
+    return loads;
+  }
+
+  Loads snapshots() {
+    return snapshots;
   }
 
   Pool openDocuments() {

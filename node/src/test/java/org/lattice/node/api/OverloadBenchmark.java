@@ -29,6 +29,10 @@ public final class OverloadBenchmark {
   private static final String MEDIUM_POST =
       "{'text':'%s'}".formatted("All work and no play".repeat(2500));
   private static final int POSTS_PER_LARGE = 50;
+
+  /** At any scale, since a conversation holds little more. */
+  private static final int MEDIUM_POSTS = 200;
+
   private static final int SETTLE_MILLIS = 5000;
 
   private final LocalFederation federation;
@@ -85,14 +89,14 @@ public final class OverloadBenchmark {
               300 * scale,
               8,
               i -> note(unread.get(on(i), "conversations/" + streamed + "/events")));
-          each(200 * scale, 1, _ -> post(greedy, streamed, MEDIUM_POST));
+          each(MEDIUM_POSTS, 1, _ -> post(greedy, streamed, MEDIUM_POST));
         });
     String opened = create(greedy, "opened");
     phase(
         "Unread WebSockets",
         unread -> {
           each(300 * scale, 8, i -> unread.open(on(i), List.of(opened)));
-          each(200 * scale, 1, _ -> post(greedy, opened, MEDIUM_POST));
+          each(MEDIUM_POSTS, 1, _ -> post(greedy, opened, MEDIUM_POST));
         });
     phase("Unfinished bodies", unread -> each(100 * scale, 8, i -> upload(unread, on(i))));
   }
