@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
 
-from checker.delta import Writer, domain_of, parse_delta
+from checker.delta import Writer, domain_of, is_server, parse_delta
 from checker.findings import Findings, Promise
 from checker.history import History
 from checker.outages import Outages
@@ -148,6 +148,7 @@ class Answers:
             self._expect(
                 Promise.AUTHENTIC,
                 version in by_programs
+                or is_server(delta.writer.author)
                 or sent is not None
                 and sent.data == delta.data
                 and sent.first.address == delta.writer.author,

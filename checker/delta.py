@@ -12,6 +12,7 @@ MAX_ATTRIBUTES = 64
 MAX_VALUE_BYTES = 8 * 1024
 
 _ADDRESS = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}@[a-z0-9.-]+")
+_SERVER = re.compile(r"_server@[a-z0-9.-]+")
 _KEY = re.compile(r"[A-Za-z0-9._-]{1,64}")
 
 
@@ -35,6 +36,10 @@ def domain_of(address: str) -> str:
     return address.partition("@")[2]
 
 
+def is_server(author: str) -> bool:
+    return bool(_SERVER.fullmatch(author))
+
+
 def host_of(conversation: str) -> str:
     return conversation.partition("/")[0]
 
@@ -51,7 +56,7 @@ def parse_delta(data: bytes) -> Delta:
         data,
     )
     _require(len(data) <= MAX_DELTA_BYTES, "size")
-    _require(_ADDRESS.fullmatch(delta.writer.author), "author")
+    _require(_ADDRESS.fullmatch(delta.writer.author) or is_server(delta.writer.author), "author")
     _require(_is_id(delta.writer.id) and _is_id(delta.number), "writer or number")
     _require(delta.base_version < 2**53 and len(delta.base_hash) == 32, "base")
     _require(len(delta.previous) == (0 if delta.number == 1 else 16), "link")
@@ -77,6 +82,8 @@ def _is_op(op: Json) -> bool:
         case [("set_participant", {"address": address, "role": role})]:
             return role != "ROLE_UNSPECIFIED" and bool(_ADDRESS.fullmatch(address))
         case [("remove_participant", address)]:
+            return bool(_ADDRESS.fullmatch(address))
+        case [("set_standing", {"address": address, "standing": _})]:
             return bool(_ADDRESS.fullmatch(address))
         case [("set_attribute", attribute)]:
             return _are_attributes([attribute])

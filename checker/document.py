@@ -1,6 +1,6 @@
 """A conversation's document: participants, attributes and messages."""
 
-from checker.delta import Delta, Writer, domain_of
+from checker.delta import Delta, Writer, domain_of, is_server
 from checker.text import Attributes, DoesNotFitError, Stamp, Text, attribute_list, merged
 from checker.wire import Json, encode
 
@@ -14,12 +14,17 @@ class Document:
         self.version = 0
         self.participants: dict[str, str] = {}
         self._host = host
+        self._absent: set[str] = set()
+        self._written: set[str] = set()  # The domains of authors.
         self._attributes: Attributes = ()
         self._messages: dict[int, Json] = {}
         self._texts: dict[int, Text] = {}
 
     def apply(self, delta: Delta, time_ms: int) -> list[Json]:
         """Returns the rebased operations. A RefusedError leaves the document unusable."""
+        if is_server(delta.writer.author):
+            return self._state(domain_of(delta.writer.author), delta.ops)
+        self._written.add(domain_of(delta.writer.author))
         if self._creates(delta):
             self.participants[delta.writer.author] = "OWNER"
         elif delta.writer.author not in self.participants:
@@ -53,6 +58,31 @@ class Document:
     def lacked(self, writer: Writer, after: int, version: int) -> dict[int, list[bool]]:
         return {key: text.lacked(writer, after, version) for key, text in self._texts.items()}
 
+    def _state(self, server: str, ops: list[Json]) -> list[Json]:
+        if self.version == 0 or server not in {self._host, *map(domain_of, self.participants)}:
+            raise RefusedError("not_participant")
+        for op in ops:
+            if "set_standing" not in op:
+                raise RefusedError("forbidden")
+            address, standing = op["set_standing"]["address"], op["set_standing"]["standing"]
+            if standing == "UNDELIVERED":
+                allowed = server == self._host and domain_of(address) not in self._written
+            else:
+                allowed = server == domain_of(address)
+            if not allowed:
+                raise RefusedError("forbidden")
+            if standing == "PRESENT":
+                self._absent.discard(address)
+            elif address in self.participants:
+                self._absent.add(address)
+        self._written.add(server)
+        self.version += 1
+        return ops
+
+    def _is_present(self, role: str) -> bool:
+        people = self.participants.items()
+        return any(held == role and who not in self._absent for who, held in people)
+
     def _creates(self, delta: Delta) -> bool:
         author = delta.writer.author
         creation = {"set_participant": {"address": author, "role": "OWNER"}}
@@ -60,7 +90,12 @@ class Document:
 
     def _allows(self, author: str, op: Json) -> bool:
         """Goes by the role that the delta's earlier operations left."""
+        if "set_standing" in op:
+            return False
         role = self.participants.get(author)
+        if role and op == {"set_participant": {"address": author, "role": "OWNER"}}:
+            outranked = role == "READER" and self._is_present("EDITOR")
+            return role == "OWNER" or not (outranked or self._is_present("OWNER"))
         if role == "OWNER" or (role and op.get("remove_participant") == author):
             return True
         change = op.get("set_participant", {})
@@ -80,6 +115,7 @@ class Document:
         return edit | {"steps": steps}
 
     def _change(self, op: Json, author: str, time_ms: int) -> None:
+        had_owner = self._is_present("OWNER")
         match op:
             case {"add_message": message}:
                 if message["id"] in self._messages:
@@ -97,7 +133,8 @@ class Document:
                 self.participants[address] = role
             case {"remove_participant": address}:
                 self.participants.pop(address, None)
-        if self.participants and "OWNER" not in self.participants.values():
+                self._absent.discard(address)
+        if self.participants and had_owner and not self._is_present("OWNER"):
             raise RefusedError("last_owner")
 
     def _require_message(self, message_id: int) -> None:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import accumulate
 
-from checker.delta import Writer, domain_of
+from checker.delta import Writer, domain_of, parse_delta
 from checker.findings import Findings, Promise
 from checker.history import History
 from checker.recording import CLOCK_SLACK_US, Event
@@ -180,8 +180,22 @@ class Views:
                 true = history.hash_at(asked.version) != asked.bytes_of("hash")
             case cause:
                 true = cause == "TOO_MANY"
+        if not true and event.body.get("cause") in ("REMOVED", "NOT_FOUND"):
+            true = self._is_leaving(event)
         self._expect(Promise.TRUE_NOTICES, true, event, "the history does not bear it out")
         view.version = None
+
+    def _is_leaving(self, event: Event) -> bool:
+        """A server shuts out someone whose departure it holds, before the host has answered."""
+        for each in self._events:
+            sent = each.time_us < event.time_us + CLOCK_SLACK_US
+            if each.kind == "submit" and each.address == event.address and sent:
+                delta = parse_delta(each.bytes_of("delta"))
+                version = self._history.version_of(delta.writer, delta.number)
+                unshown = version is None or version > self._shown[event.client]
+                if unshown and delta.ops[-1] == {"remove_participant": event.address}:
+                    return True
+        return False
 
     def _status(self, event: Event, _: _View) -> None:
         true = event.body.get("state") != "STOPPED" and (

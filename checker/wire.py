@@ -6,6 +6,7 @@ Json = dict[str, Any]
 
 _ENUMS = {
     "role": ("ROLE_UNSPECIFIED", "READER", "EDITOR", "OWNER"),
+    "standing": ("STANDING_UNSPECIFIED", "PRESENT", "UNKNOWN", "DISABLED", "UNDELIVERED"),
     "cause": ("CAUSE_UNSPECIFIED", "NOT_FOUND", "REMOVED", "DIVERGED", "TOO_MANY"),
     "state": ("LIVE", "CATCHING_UP", "HOST_UNREACHABLE", "STOPPED"),
     "farewell": ("UNAVAILABLE", "UNAUTHORIZED", "BAD_REQUEST", "TOO_SLOW"),
@@ -18,7 +19,8 @@ _FIELDS = {
     "ops:*Op",
     "Entry": "delta:bytes rebased:*Op time_ms:int key_time_ms:int",
     "Op": "edit:Edit add_message:AddMessage delete_message:int set_participant:Participant "
-    "remove_participant:text set_attribute:Attribute",
+    "remove_participant:text set_attribute:Attribute set_standing:SetStanding",
+    "SetStanding": "address:text standing:standing",
     "AddMessage": "id:int parent:int",
     "Edit": "message:int steps:*Step",
     "Step": "keep:int insert:Insert delete:int format:Format",

@@ -93,6 +93,8 @@ function describeOp(op: Op): string {
       return `made ${userOf(op.address)} ${op.role === "reader" ? "a" : "an"} ${op.role}`;
     case "removeParticipant":
       return `removed ${userOf(op.address)}`;
+    case "setStanding":
+      return `reported on the account of ${userOf(op.address)}`;
     case "setAttribute":
       return `changed the ${op.key}`;
   }

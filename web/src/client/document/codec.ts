@@ -67,6 +67,8 @@ function encodeKind(op: Op): NonNullable<MessageInitShape<typeof wire.OpSchema>[
       return { case: op.kind, value: { address: op.address, role: encodeRole(op.role) } };
     case "removeParticipant":
       return { case: op.kind, value: op.address };
+    case "setStanding":
+      throw new Error("Only a server sets a standing.");
     case "setAttribute":
       return { case: op.kind, value: { key: op.key, value: op.value } };
   }
@@ -90,6 +92,8 @@ export function decodeOp({ kind }: wire.Op): Op {
       return { kind: kind.case, address: kind.value.address, role: decodeRole(kind.value.role) };
     case "removeParticipant":
       return { kind: kind.case, address: kind.value };
+    case "setStanding":
+      return { kind: kind.case, address: kind.value.address };
     case "setAttribute":
       return { kind: kind.case, key: kind.value.key, value: kind.value.value };
     case undefined:

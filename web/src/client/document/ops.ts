@@ -15,6 +15,8 @@ export type Op =
   | { readonly kind: "deleteMessage"; readonly id: number }
   | { readonly kind: "setParticipant"; readonly address: string; readonly role: Role }
   | { readonly kind: "removeParticipant"; readonly address: string }
+  // A server says whether anyone is behind the address. It changes no content.
+  | { readonly kind: "setStanding"; readonly address: string }
   | { readonly kind: "setAttribute"; readonly key: string; readonly value: string };
 
 /** One version of a history, rebased so that it applies to the version before. */

@@ -176,6 +176,12 @@ final class CanonicalReader {
           new Op.SetAttribute(
               text(DocumentProto.Attribute.KEY_FIELD_NUMBER),
               text(DocumentProto.Attribute.VALUE_FIELD_NUMBER));
+    } else if (has(DocumentProto.Op.SET_STANDING_FIELD_NUMBER)) {
+      outer = enter();
+      op =
+          new Op.SetStanding(
+              text(DocumentProto.SetStanding.ADDRESS_FIELD_NUMBER),
+              Ops.standing(integer(DocumentProto.SetStanding.STANDING_FIELD_NUMBER)));
     } else {
       String removed = text(DocumentProto.Op.REMOVE_PARTICIPANT_FIELD_NUMBER);
       if (removed.isEmpty()) {

@@ -1,6 +1,7 @@
 package org.lattice.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -177,6 +178,26 @@ public final class Conversation extends Document {
   @Override
   public Map<String, Role> participants() {
     return participants.roles();
+  }
+
+  /** The participants whose standing is not {@link Standing#PRESENT}. Not part of the content. */
+  public Map<String, Standing> absent() {
+    return participants.absent();
+  }
+
+  /** Whether no owner is present, so that another participant may become one. */
+  public boolean isOrphaned() {
+    return participants.mayTakeOver(Role.EDITOR);
+  }
+
+  /** Everyone who has a delta in the history, servers included. */
+  public Set<String> authors() {
+    return writers.authors();
+  }
+
+  /** The domains of {@link #authors}. */
+  public Set<String> authorDomains() {
+    return authors().stream().map(Names::domainOf).collect(toSet());
   }
 
   /** The participants' domains, sorted. Immutable, and the same instance until they change. */

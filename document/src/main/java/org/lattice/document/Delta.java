@@ -61,7 +61,9 @@ public final class Delta {
     } else {
       ops = knownOps;
     }
-    Valid.address(writer.author());
+    if (!Names.isServer(writer.author())) {
+      Valid.address(writer.author());
+    }
     Valid.integer("a writer id", writer.id(), 1);
     Valid.integer("a delta number", number, 1);
     Valid.integer("a base version", baseVersion, 0);
@@ -138,6 +140,7 @@ public final class Delta {
   public boolean creates() {
     return number == 1
         && baseVersion == 0
+        && !Names.isServer(writer.author())
         && ops.getFirst().equals(new Op.SetParticipant(writer.author(), Role.OWNER));
   }
 

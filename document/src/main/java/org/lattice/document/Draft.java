@@ -65,7 +65,12 @@ final class Draft {
     if (role != null) {
       return role;
     }
+    if (Statement.admits(conversation, author)) {
+      Statement.check(conversation, delta);
+      return Role.EDITOR;
+    }
     if (conversation.version() == 0
+        && !Names.isServer(author)
         && Names.domainOf(author).equals(Names.hostOf(conversation.id()))
         && delta.ops().getFirst().equals(new Op.SetParticipant(author, Role.OWNER))) {
       return Role.OWNER;
@@ -86,7 +91,7 @@ final class Draft {
       throw new Refusal(Refusal.BAD_BASE, "The delta's base is older than its writer's last one.");
     }
     Budget.check(conversation.version() + 1, Limits.VERSIONS, "versions of a conversation");
-    Budget.check(writer.index + 1L, Limits.WRITERS, "writers in a conversation");
+    WriterLimit.check(conversation, delta, writer);
   }
 
   private List<Op> stageAll(List<Op> ops) throws Refusal {
@@ -105,8 +110,8 @@ final class Draft {
       throw notParticipant();
     }
     if (authorRole == Role.READER
-        && !op.equals(new Op.RemoveParticipant(delta.writer().author()))) {
-      throw new Refusal(Refusal.FORBIDDEN, "You may only read this conversation.");
+        && !(op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant)) {
+      throw onlyReads();
     }
     switch (op) {
       case Op.Edit edit -> {
@@ -116,6 +121,11 @@ final class Draft {
       case Op.DeleteMessage delete -> message(delete.id());
       case Op.SetParticipant set -> stageRole(authorRole, set.address(), set.role());
       case Op.RemoveParticipant remove -> stageRole(authorRole, remove.address(), null);
+      case Op.SetStanding _ -> {
+        if (!Names.isServer(delta.writer().author())) {
+          throw new Refusal(Refusal.FORBIDDEN, "Only a server may set a standing.");
+        }
+      }
       case Op.SetAttribute set -> {
         attributes = attributes.with(Attributes.of(set.key(), set.value()));
         Budget.check(attributes.size(), Limits.ATTRIBUTES, "attributes of a conversation");
@@ -128,7 +138,7 @@ final class Draft {
     if (roles == null) {
       roles = new RoleChanges(conversation.participants);
     }
-    roles.set(actor, address, role);
+    roles.set(delta.writer().author(), actor, address, role);
     authorRole = roles.role(delta.writer().author());
   }
 
@@ -173,6 +183,8 @@ final class Draft {
       Op op = rebased.get(i);
       if (op instanceof Op.AddMessage add) {
         conversation.place(conversation.messageCount(), requireNonNull(find(add.id())));
+      } else if (op instanceof Op.SetStanding set) {
+        conversation.participants.setStanding(set.address(), set.standing());
       } else if (op instanceof Op.DeleteMessage delete) {
         conversation.get(delete.id()).markDeleted();
         conversation.changed(delete.id(), delta.writer().author(), timeMillis);
@@ -216,6 +228,10 @@ final class Draft {
 
   static Refusal noMessage(long id) {
     return new Refusal(Refusal.NO_MESSAGE, "There is no message " + id + ".");
+  }
+
+  static Refusal onlyReads() {
+    return new Refusal(Refusal.FORBIDDEN, "You may only read this conversation.");
   }
 
   private static Refusal notParticipant() {

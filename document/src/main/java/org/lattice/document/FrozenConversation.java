@@ -15,6 +15,7 @@ public final class FrozenConversation {
   private final long version;
   private final ByteString hash;
   private final Map<String, Role> participants;
+  private final Map<String, Standing> absent;
   private final Attributes attributes;
   final List<Message.Frozen> messages;
 
@@ -23,6 +24,7 @@ public final class FrozenConversation {
     version = original.version();
     hash = original.hash();
     participants = ImmutableMap.copyOf(original.participants());
+    absent = ImmutableMap.copyOf(original.absent());
     attributes = original.attributes;
     messages = original.inOrder().stream().map(Message::freeze).toList();
   }
@@ -38,6 +40,11 @@ public final class FrozenConversation {
   /** The history hash at {@link #version}. */
   public ByteString hash() {
     return hash;
+  }
+
+  /** As {@link Conversation#absent}. */
+  public Map<String, Standing> absent() {
+    return absent;
   }
 
   /** Each call indexes the messages anew, so make it on the thread that reads. */

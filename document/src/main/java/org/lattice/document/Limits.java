@@ -29,7 +29,12 @@ public final class Limits {
   public static final int MESSAGES = 200_000;
   public static final int REPLY_DEPTH = 10_000;
   public static final int PARTICIPANTS = 50_000;
-  public static final int WRITERS = 1_000_000;
+
+  /** Past either of these, a new writer may only tidy up. See {@link WriterLimit}. */
+  public static final int WRITERS = 6_000_000;
+
+  public static final int WRITERS_PER_AUTHOR = 4_000_000;
+
   public static final int VERSIONS = 2_000_000_000;
 
   /** The attributes of one step, and of the conversation itself. */

@@ -169,6 +169,7 @@ public final class LocalConversation extends Document {
       case Op.SetParticipant _, Op.RemoveParticipant _, Op.SetAttribute _ -> {
         // Readers lay these over the saved state.
       }
+      case Op.SetStanding _ -> throw new IllegalArgumentException("only a server sets a standing");
     }
     unsaved.add(op);
   }
@@ -295,7 +296,7 @@ public final class LocalConversation extends Document {
   /** Takes in what the host's order means for everything but items. */
   private void save(Op op, String opAuthor, long timeMillis) {
     switch (op) {
-      case Op.Edit _ -> {}
+      case Op.Edit _, Op.SetStanding _ -> {}
       case Op.AddMessage add -> {
         Message message = find(add.id());
         boolean deleted = message != null && message.info.deleted();

@@ -7,6 +7,9 @@ public final class Names {
   private static final int MAX_USER_LENGTH = 64;
   private static final int MAX_CONVERSATION_LENGTH = 128;
 
+  /** No account's name can start so. */
+  private static final String SERVER = "_server@";
+
   private Names() {}
 
   /** Whether this is a lower-case DNS name, such as {@code example.org}. */
@@ -54,6 +57,15 @@ public final class Names {
         && isDomain(text, 0, slash)
         && isWord(text, slash + 1, MAX_CONVERSATION_LENGTH)
         && text.charAt(slash + 1) != '.';
+  }
+
+  /** The author of what a domain itself states in a history. It is never a participant. */
+  public static String serverOf(String domain) {
+    return SERVER + domain;
+  }
+
+  public static boolean isServer(String author) {
+    return author.startsWith(SERVER) && isDomain(author, SERVER.length(), author.length());
   }
 
   /** The domain of a valid address. */

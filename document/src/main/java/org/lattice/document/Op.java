@@ -47,6 +47,13 @@ public sealed interface Op {
     }
   }
 
+  /** States whether anyone is behind a participant's address. Only a server may. */
+  record SetStanding(String address, Standing standing) implements Op {
+    public SetStanding {
+      Valid.address(address);
+    }
+  }
+
   /** Sets an attribute of the conversation. An empty value removes it. */
   record SetAttribute(String key, String value) implements Op {
     public SetAttribute {

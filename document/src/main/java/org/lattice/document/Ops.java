@@ -38,6 +38,11 @@ public final class Ops {
       case Op.DeleteMessage delete -> out.setDeleteMessage(delete.id());
       case Op.SetParticipant set -> out.setSetParticipant(encode(set.address(), set.role()));
       case Op.RemoveParticipant remove -> out.setRemoveParticipant(remove.address());
+      case Op.SetStanding set ->
+          out.setSetStanding(
+              DocumentProto.SetStanding.newBuilder()
+                  .setAddress(set.address())
+                  .setStanding(encode(set.standing())));
       case Op.SetAttribute set -> out.setSetAttribute(encode(set.key(), set.value()));
     }
     return out.build();
@@ -85,6 +90,10 @@ public final class Ops {
     };
   }
 
+  static DocumentProto.Standing encode(Standing standing) {
+    return DocumentProto.Standing.valueOf(standing.name());
+  }
+
   public static Op decode(DocumentProto.Op op) throws MalformedException {
     try {
       return switch (op.getKindCase()) {
@@ -98,6 +107,9 @@ public final class Ops {
         case REMOVE_PARTICIPANT -> new Op.RemoveParticipant(op.getRemoveParticipant());
         case SET_ATTRIBUTE ->
             new Op.SetAttribute(op.getSetAttribute().getKey(), op.getSetAttribute().getValue());
+        case SET_STANDING ->
+            new Op.SetStanding(
+                op.getSetStanding().getAddress(), standing(op.getSetStanding().getStandingValue()));
         case KIND_NOT_SET -> throw new IllegalArgumentException("an operation must have a kind");
       };
     } catch (IllegalArgumentException e) {
@@ -149,6 +161,15 @@ public final class Ops {
       pairs.add(attribute.getValue());
     }
     return Attributes.ofSorted(pairs);
+  }
+
+  static Standing standing(long number) {
+    for (Standing standing : Standing.values()) {
+      if (encode(standing).getNumber() == number) {
+        return standing;
+      }
+    }
+    throw new IllegalArgumentException("a standing must be a known one");
   }
 
   static Role role(long number) {

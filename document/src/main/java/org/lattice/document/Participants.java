@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class Participants {
   private final Map<String, Role> roles = new TreeMap<>();
   private final Map<String, Integer> countByDomain = new TreeMap<>();
+
+  /** The participants whose standing is not {@link Standing#PRESENT}. */
+  private final Map<String, Standing> absent = new TreeMap<>();
+
   private @Nullable ImmutableSet<String> domains;
   private int owners;
   private long revision = 1;
@@ -32,8 +36,39 @@ final class Participants {
     return roles.size();
   }
 
+  /** How many owners are present. */
   int owners() {
     return owners;
+  }
+
+  Map<String, Standing> absent() {
+    return Collections.unmodifiableMap(absent);
+  }
+
+  boolean isAbsent(String address) {
+    return absent.containsKey(address);
+  }
+
+  /** Whether someone with this role may make themselves owner: nobody present outranks them. */
+  boolean mayTakeOver(Role role) {
+    return owners == 0
+        && !roles.isEmpty()
+        && (role != Role.READER
+            || roles.entrySet().stream()
+                .noneMatch(one -> one.getValue() == Role.EDITOR && !isAbsent(one.getKey())));
+  }
+
+  /** Does nothing for someone who is not a participant. */
+  void setStanding(String address, Standing standing) {
+    Role role = roles.get(address);
+    if (role == null) {
+      return;
+    }
+    boolean present = standing == Standing.PRESENT;
+    boolean wasPresent = (present ? absent.remove(address) : absent.put(address, standing)) == null;
+    if (role == Role.OWNER) {
+      owners += (present ? 1 : 0) - (wasPresent ? 1 : 0);
+    }
   }
 
   Set<String> domains() {
@@ -47,7 +82,11 @@ final class Participants {
   void set(String address, @Nullable Role role) {
     revision++;
     Role before = role == null ? roles.remove(address) : roles.put(address, role);
-    owners += (role == Role.OWNER ? 1 : 0) - (before == Role.OWNER ? 1 : 0);
+    if (!isAbsent(address)) {
+      owners += (role == Role.OWNER ? 1 : 0) - (before == Role.OWNER ? 1 : 0);
+    } else if (role == null) {
+      absent.remove(address);
+    }
     if ((before == null) != (role == null)) {
       int domainCount = countByDomain.size();
       countByDomain.merge(

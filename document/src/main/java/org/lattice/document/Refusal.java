@@ -8,6 +8,9 @@ public final class Refusal extends Exception {
   /** The delta would create a conversation that another writer has created. */
   public static final String EXISTS = "exists";
 
+  /** The delta would add an address of the host's domain that has no account. */
+  public static final String UNKNOWN_ACCOUNT = "unknown_account";
+
   /** The author's role does not allow an operation. */
   public static final String FORBIDDEN = "forbidden";
 

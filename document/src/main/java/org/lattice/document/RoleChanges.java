@@ -26,19 +26,27 @@ final class RoleChanges {
     return role == null ? participants.role(address) : role.orElse(null);
   }
 
-  /** Checks and notes a change by someone with the role {@code actor}. A null role removes. */
-  void set(Role actor, String address, @Nullable Role role) throws Refusal {
+  /** Checks and notes a change by an author with the role {@code actor}. A null role removes. */
+  void set(String author, Role actor, String address, @Nullable Role role) throws Refusal {
+    boolean own = address.equals(author);
+    boolean takesOver =
+        own && role == Role.OWNER && actor != Role.OWNER && participants.mayTakeOver(actor);
+    if (actor == Role.READER && !takesOver && !(own && role == null)) {
+      throw Draft.onlyReads();
+    }
     Role before = role(address);
     if (before == role) {
       return;
     }
-    if (actor != Role.OWNER && (before == Role.OWNER || role == Role.OWNER)) {
+    if (actor != Role.OWNER && !takesOver && (before == Role.OWNER || role == Role.OWNER)) {
       throw new Refusal(Refusal.FORBIDDEN, "Only an owner may add, change or remove an owner.");
     }
     count += (role == null ? 0 : 1) - (before == null ? 0 : 1);
-    owners += (role == Role.OWNER ? 1 : 0) - (before == Role.OWNER ? 1 : 0);
-    if (owners == 0 && count > 0) {
-      throw new Refusal(Refusal.LAST_OWNER, "Make someone else an owner first.");
+    if (!participants.isAbsent(address)) {
+      owners += (role == Role.OWNER ? 1 : 0) - (before == Role.OWNER ? 1 : 0);
+      if (before == Role.OWNER && owners == 0 && count > 0) {
+        throw new Refusal(Refusal.LAST_OWNER, "Make someone else an owner first.");
+      }
     }
     Budget.check(count, Limits.PARTICIPANTS, "participants in a conversation");
     changed.put(address, Optional.ofNullable(role));

@@ -40,7 +40,8 @@ final class SavedForm {
           out.writeUInt64NoTag(conversation.keyTimeMillis());
           new AttributeTable().write(out, conversation.attributes);
           writeParticipants(out, conversation.participants());
-          writeWriters(out, conversation.writers.all());
+          writeAbsent(out, conversation.absent());
+          writeWriters(out, conversation.writers);
         });
   }
 
@@ -90,6 +91,7 @@ final class SavedForm {
                   in.readUInt32(), ByteString.copyFrom(in.readByteArray()), in.readUInt64()));
       conversation.attributes = new AttributeTable().read(in);
       readParticipants(in, conversation.participants);
+      readAbsent(in, conversation.participants);
       readWriters(in, conversation.writers);
       for (int i = 0, count = in.readUInt32(); i < count; i++) {
         Message message = readMessage(in);
@@ -125,17 +127,33 @@ final class SavedForm {
     }
   }
 
-  private static void writeWriters(CodedOutputStream out, Map<WriterId, Writers.Writer> writers)
+  private static void writeAbsent(CodedOutputStream out, Map<String, Standing> absent)
       throws IOException {
-    out.writeUInt32NoTag(writers.size());
-    for (Map.Entry<WriterId, Writers.Writer> entry : writers.entrySet()) {
-      out.writeStringNoTag(entry.getKey().author());
-      out.writeUInt64NoTag(entry.getKey().id());
-      out.writeUInt64NoTag(entry.getValue().number);
-      out.writeUInt32NoTag(entry.getValue().base);
-      out.writeByteArrayNoTag(entry.getValue().link);
-      out.writeUInt32NoTag(entry.getValue().version);
+    out.writeUInt32NoTag(absent.size());
+    for (Map.Entry<String, Standing> entry : absent.entrySet()) {
+      out.writeStringNoTag(entry.getKey());
+      out.writeUInt32NoTag(Ops.encode(entry.getValue()).getNumber());
     }
+  }
+
+  private static void readAbsent(CodedInputStream in, Participants participants)
+      throws IOException {
+    for (int left = in.readUInt32(); left > 0; left--) {
+      participants.setStanding(in.readString(), Ops.standing(in.readUInt32()));
+    }
+  }
+
+  private static void writeWriters(CodedOutputStream out, Writers writers) throws IOException {
+    out.writeUInt32NoTag(writers.count());
+    writers.forEach(
+        (id, writer) -> {
+          out.writeStringNoTag(id.author());
+          out.writeUInt64NoTag(id.id());
+          out.writeUInt64NoTag(writer.number);
+          out.writeUInt32NoTag(writer.base);
+          out.writeByteArrayNoTag(writer.link);
+          out.writeUInt32NoTag(writer.version);
+        });
   }
 
   private static void readWriters(CodedInputStream in, Writers writers) throws IOException {

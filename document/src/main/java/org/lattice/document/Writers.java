@@ -1,10 +1,13 @@
 package org.lattice.document;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where each writer of a conversation has got to, and the views of those with a backlog. */
@@ -14,6 +17,9 @@ final class Writers {
 
   /** Closer to the head than this, a walk is short and the base is about to move on. */
   private static final int STALE_VERSIONS = 256;
+
+  /** With this many writers as objects, all are packed. */
+  private static final int MAX_RECENT = 4096;
 
   private static final int WRITER_BYTES = 280;
   private static final int REMEMBERED_BRANCH_BYTES = 144;
@@ -30,8 +36,9 @@ final class Writers {
     private @Nullable Role role;
 
     private long revision;
+    private boolean isRecent;
 
-    private Writer(int index) {
+    Writer(int index) {
       this.index = index;
     }
 
@@ -44,36 +51,105 @@ final class Writers {
     }
   }
 
-  private final Map<WriterId, Writer> byId = LinkedHashMap.newLinkedHashMap(2);
+  /** Takes each writer in turn. */
+  interface Visitor {
+    void visit(WriterId id, Writer writer) throws IOException;
+  }
+
+  private static final class Author {
+    final String address;
+    int writers;
+
+    Author(String address) {
+      this.address = address;
+    }
+  }
+
+  /** Those that have written since the last packing. They are newer than their packed rows. */
+  private final Map<WriterId, Writer> recent = LinkedHashMap.newLinkedHashMap(2);
+
+  private @Nullable PackedWriters packed;
 
   /** By index. */
   private final List<String> authors = new ArrayList<>(2);
+
+  private final Map<String, Author> byAddress = HashMap.newHashMap(2);
 
   /** Least recently used first. */
   private final LinkedHashMap<Writer, View> keptViews = new LinkedHashMap<>();
 
   /** A known writer, or else a new one that counts only once it is {@link #add}ed. */
   Writer get(WriterId id) {
-    Writer known = byId.get(id);
-    return known == null ? new Writer(byId.size()) : known;
+    Writer known = recent.get(id);
+    if (known != null) {
+      return known;
+    }
+    if (packed != null) {
+      int index = packed.find(id);
+      if (index != PackedWriters.NONE) {
+        return packed.get(index);
+      }
+    }
+    return new Writer(authors.size());
   }
 
+  /** Takes a writer that is new, or that {@link #get} unpacked. */
   void add(WriterId id, Writer writer) {
-    byId.put(id, writer);
-    authors.add(id.author());
+    if (recent.size() == MAX_RECENT) {
+      pack();
+    }
+    recent.put(id, writer);
+    writer.isRecent = true;
+    if (writer.index == authors.size()) {
+      Author author = byAddress.computeIfAbsent(id.author(), Author::new);
+      author.writers++;
+      authors.add(author.address);
+    }
   }
 
   String author(int index) {
     return authors.get(index);
   }
 
+  /** Everyone who has a delta in the history. */
+  Set<String> authors() {
+    return Collections.unmodifiableSet(byAddress.keySet());
+  }
+
+  int count() {
+    return authors.size();
+  }
+
+  int countOf(String author) {
+    Author known = byAddress.get(author);
+    return known == null ? 0 : known.writers;
+  }
+
   /** In index order. */
-  Map<WriterId, Writer> all() {
-    return Collections.unmodifiableMap(byId);
+  void forEach(Visitor visitor) throws IOException {
+    int index = 0;
+    for (; packed != null && index < packed.count(); index++) {
+      WriterId id = new WriterId(authors.get(index), packed.id(index));
+      Writer newer = recent.get(id);
+      visitor.visit(id, newer != null ? newer : packed.get(index));
+    }
+    for (Map.Entry<WriterId, Writer> entry : recent.entrySet()) {
+      if (entry.getValue().index >= index) {
+        visitor.visit(entry.getKey(), entry.getValue());
+      }
+    }
+  }
+
+  private void pack() {
+    PackedWriters rows = packed != null ? packed : new PackedWriters(authors);
+    recent.forEach((id, writer) -> rows.put(id.id(), writer));
+    packed = rows;
+    recent.clear();
+    keptViews.clear();
   }
 
   long weight() {
-    long weight = (long) WRITER_BYTES * byId.size();
+    long weight = (long) WRITER_BYTES * recent.size() + (packed == null ? 0 : packed.weight());
     if (!keptViews.isEmpty()) {
       for (View view : keptViews.values()) {
         weight += (long) REMEMBERED_BRANCH_BYTES * view.rememberedBranches();
@@ -103,7 +179,7 @@ final class Writers {
   /** Notes an applied delta, and keeps its view if the writer stays on one base. */
   void advance(Writer writer, Delta delta, Stamp stamp) {
     View view = stamp.view();
-    if (writer.number == 0) {
+    if (!writer.isRecent) {
       add(delta.writer(), writer);
     }
     if (view.base() == writer.base && view.rememberedBranches() > 0) {

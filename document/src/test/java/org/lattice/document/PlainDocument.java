@@ -33,6 +33,7 @@ final class PlainDocument {
         case Op.DeleteMessage delete -> deletedMessages.add(delete.id());
         case Op.SetParticipant set -> participants.put(set.address(), set.role());
         case Op.RemoveParticipant remove -> participants.remove(remove.address());
+        case Op.SetStanding _ -> {}
         case Op.SetAttribute set -> attributes = merge(attributes, Map.of(set.key(), set.value()));
       }
     }

@@ -41,6 +41,7 @@ final class VectorJson {
           object("kind", "setParticipant", "address", set.address(), "role", of(set.role()));
       case Op.RemoveParticipant remove ->
           object("kind", "removeParticipant", "address", remove.address());
+      case Op.SetStanding set -> object("kind", "setStanding", "address", set.address());
       case Op.SetAttribute set ->
           object("kind", "setAttribute", "key", set.key(), "value", set.value());
     };

@@ -21,6 +21,7 @@ import org.lattice.domain.schedule.Scope;
 import org.lattice.domain.session.Balance;
 import org.lattice.domain.session.Sessions;
 import org.lattice.domain.session.Views;
+import org.lattice.domain.standing.Standings;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
 
@@ -36,6 +37,7 @@ public final class Live {
   private final Balance balance;
   private final Inboxes inboxes;
   private final Rewinds rewinds;
+  private final Standings standings;
   private final Map<Object, CompletableFuture<?>> calls = new LinkedHashMap<>();
   private boolean closed;
 
@@ -56,6 +58,7 @@ public final class Live {
             burden -> leadership.tellSiblings(Note.newBuilder().setBurden(burden)));
     rewinds = new Rewinds(this, scope);
     scope.execute(ledger.keyClock()::keepSaving);
+    standings = new Standings(scope, ledger, leadership::send);
     leadership.listen(views);
     if (parts.spareCore() != null) {
       ledger.listen(new Lookahead(ledger, parts.spareCore()));
@@ -63,6 +66,7 @@ public final class Live {
     ledger.listen(views);
     ledger.listen(sessions);
     ledger.listen(inboxes);
+    ledger.listen(standings);
     ledger.listen(new Auditor(scope, ledger, leadership::send));
     ledger.listen(new Acquaintances(scope, parts.store(), parts.keyring()));
   }
@@ -163,6 +167,7 @@ public final class Live {
 
   void changed(ReplicatedLog.Status status) {
     leadership.changed(status);
+    standings.setLeading(status.leading());
     sessions.setServing(status.serving());
     balance.changed(status.serving(), status.leading());
   }

@@ -14,6 +14,8 @@ import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.Step;
 import org.lattice.document.WriterId;
+import org.lattice.domain.text.Folding;
+import org.lattice.domain.text.Spellings;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Replay;
 import org.lattice.protocol.Segment;
@@ -39,6 +41,7 @@ final class Rehearsal implements Runnable {
 
   @Override
   public void run() {
+    var _ = Folding.fold(Spellings.address(AUTHOR));
     try {
       write();
       Segment block = new Segment(ID, Conversation.firstHash(ID), history, null);

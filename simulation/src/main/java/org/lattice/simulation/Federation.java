@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -32,6 +34,7 @@ public final class Federation {
   private final Map<String, SimulatedDomain> domains = new LinkedHashMap<>();
   private final Map<String, Credentials> accounts = new LinkedHashMap<>();
 
+  private final Set<String> enrolled = new HashSet<>();
   private Observer observer = Observer.NONE;
 
   /** How nodes differ from production's. */
@@ -106,17 +109,29 @@ public final class Federation {
   }
 
   public Credentials account(String address) {
-    Credentials credentials = accounts.get(address);
-    if (credentials == null) {
-      String name = address.substring(0, address.indexOf('@'));
-      String token = name + ".a-secret-for-the-simulation";
-      domain(Names.domainOf(address))
-          .call(
-              domain -> domain.accounts().put(List.of(new Accounts.NewAccount(name, null, token))));
-      credentials = new Credentials(address, token);
-      accounts.put(address, credentials);
+    enrol(address);
+    return accounts.computeIfAbsent(address, _ -> new Credentials(address, token(address)));
+  }
+
+  /** Creates the account, as must be done before it is invited, if its domain is simulated. */
+  public void enrol(String address) {
+    SimulatedDomain home = domains.get(Names.domainOf(address));
+    if (home != null && enrolled.add(address)) {
+      var account = new Accounts.NewAccount(name(address), null, token(address));
+      home.call(domain -> domain.accounts().put(List.of(account)));
     }
-    return credentials;
+  }
+
+  public boolean isEnrolled(String address) {
+    return enrolled.contains(address);
+  }
+
+  private static String token(String address) {
+    return name(address) + ".a-secret-for-the-simulation";
+  }
+
+  private static String name(String address) {
+    return address.substring(0, address.indexOf('@'));
   }
 
   public void linkDown(String domain) {

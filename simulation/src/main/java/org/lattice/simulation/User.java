@@ -50,8 +50,9 @@ public final class User {
     return transport;
   }
 
-  /** Starts a conversation with one message, and runs until that is saved. */
+  /** Starts a conversation with one message, and runs until that is saved. Editors get accounts. */
   public OpenConversation create(String name, String text, List<String> editors) {
+    editors.forEach(federation::enrol);
     OpenConversation conversation =
         client.create(
             Names.domainOf(address()) + "/" + name,

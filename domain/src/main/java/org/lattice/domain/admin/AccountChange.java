@@ -2,15 +2,20 @@ package org.lattice.domain.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.Live;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.standing.Sweeps;
 
 /**
  * Writes that take effect only if what was read for them is still so. Otherwise the later of two
@@ -18,6 +23,8 @@ import org.lattice.domain.proto.LedgerProto.Row;
  */
 final class AccountChange {
   private final Command.Builder command = Stored.write(List.of()).toBuilder();
+  private final Set<String> missing = new HashSet<>();
+  private final Set<String> disabledOrEnabled = new LinkedHashSet<>();
   private boolean endsTokens;
 
   byte @Nullable [] read(Live live, byte[] key) {
@@ -29,12 +36,21 @@ final class AccountChange {
   /** An account that does not exist has an empty row. */
   AccountRow readAccount(Live live, String name) {
     byte[] row = read(live, Keys.ACCOUNT.of(name));
-    return row == null ? AccountRow.getDefaultInstance() : Stored.parse(AccountRow.parser(), row);
+    if (row == null) {
+      missing.add(name);
+      return AccountRow.getDefaultInstance();
+    }
+    return Stored.parse(AccountRow.parser(), row);
   }
 
   void write(String name, AccountRow old, AccountRow row) {
     endsTokens |= row.getGeneration() != old.getGeneration();
     write(Stored.put(Keys.ACCOUNT.of(name), row.toByteString()));
+    if (missing.contains(name)) {
+      write(Invitations.created(name));
+    } else if (row.getDisabled() != old.getDisabled()) {
+      disabledOrEnabled.add(name);
+    }
   }
 
   void write(Row row) {
@@ -43,6 +59,9 @@ final class AccountChange {
 
   /** Says whether the writes took effect. By then no node takes a delta over an ended token. */
   CompletableFuture<Boolean> commit(Live live) {
+    for (String name : disabledOrEnabled) {
+      write(Sweeps.of(name + "@" + live.ledger().domain(), live.ledger().appliedIndex()));
+    }
     return live.leadership()
         .attempt(command.build())
         .thenCompose(

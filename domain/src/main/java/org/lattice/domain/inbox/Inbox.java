@@ -18,6 +18,8 @@ import org.lattice.platform.Store;
 
 /** One account's conversations. Bad arguments throw {@link IllegalArgumentException}. */
 public final class Inbox {
+  private static final int MOST_COUNTED = 1000;
+
   private final Domain domain;
   private final String address;
 
@@ -26,9 +28,15 @@ public final class Inbox {
    *
    * @param text words that each must hold; empty for all
    * @param parent the conversation that they must be private replies to
+   * @param unread whether to list only those with unread messages, and new invitations
    * @param after {@link Page#next} of the page before; empty for the first
    */
-  public record Query(String text, @Nullable String parent, String after, int limit) {
+  public record Query(
+      String text, @Nullable String parent, boolean unread, String after, int limit) {
+    public Query(String text, @Nullable String parent, String after, int limit) {
+      this(text, parent, false, after, limit);
+    }
+
     public Query {
       checkArgument(
           parent == null || Names.isConversation(parent), "parent must be host-domain/name");
@@ -39,6 +47,9 @@ public final class Inbox {
   /** A page may be short, even empty. Only one without {@code next} is the last. */
   public record Page(List<Summary> conversations, @Nullable String next) {}
 
+  /** {@code more} says that the counting stopped early. */
+  public record Unread(int conversations, long messages, boolean more) {}
+
   public Inbox(Domain domain, String address) {
     this.domain = domain;
     this.address = address;
@@ -47,6 +58,16 @@ public final class Inbox {
   /** The most recently changed first. */
   public CompletableFuture<Page> list(Query query) {
     return domain.call(live -> live.readInSteps(new Listing(live, address, query)::step));
+  }
+
+  public CompletableFuture<Unread> unread() {
+    return list(new Query("", null, true, "", MOST_COUNTED))
+        .thenApply(
+            page ->
+                new Unread(
+                    page.conversations().size(),
+                    page.conversations().stream().mapToLong(Summary::unread).sum(),
+                    page.next() != null));
   }
 
   /** Marking an earlier version than before changes nothing. */

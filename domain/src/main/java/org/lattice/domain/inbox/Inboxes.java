@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.lattice.document.Op;
+import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -18,6 +20,7 @@ import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /**
  * Keeps the inboxes that are in use on this node in order, and tells their watchers what changed. A
@@ -29,6 +32,7 @@ public final class Inboxes implements Ledger.Listener {
   private static final byte READ_TABLE = Keys.READ.of()[0];
 
   private final Chores chores;
+  private final Access access;
   private final Orders orders;
   private final Primer primer;
   private final Batcher batcher;
@@ -47,6 +51,7 @@ public final class Inboxes implements Ledger.Listener {
 
   public Inboxes(Loop loop, Chores chores, Ledger ledger, Consumer<Command> leader) {
     this.chores = chores;
+    this.access = ledger.access();
     this.orders = new Orders(loop);
     this.primer = new Primer(loop, ledger, orders, leader);
     this.batcher = new Batcher(loop, GAP_NANOS, this::startTelling);
@@ -77,6 +82,24 @@ public final class Inboxes implements Ledger.Listener {
       if (op instanceof Op.RemoveParticipant removal) {
         update(removal.address(), book);
       }
+    }
+  }
+
+  /** A departure takes the conversation off the list before the host has heard of it, */
+  @Override
+  public void held(Book book, WriterId writer) {
+    if (watchers.containsKey(writer.author())
+        && Access.isLeaving(book, writer)
+        && mark(writer.author(), book.id())) {
+      batcher.request();
+    }
+  }
+
+  /** and the host's refusal brings it back. */
+  @Override
+  public void refused(Book book, Refusal refusal) {
+    if (!book.hosted() && mark(refusal.getAuthor(), book.id())) {
+      batcher.request();
     }
   }
 
@@ -117,7 +140,9 @@ public final class Inboxes implements Ledger.Listener {
     if (order != null) {
       order.move(book.id(), Place.of(book, address));
     }
-    mark(address, book.id());
+    if (watchers.containsKey(address) && !access.isBarred(book, address)) {
+      mark(address, book.id());
+    }
   }
 
   private boolean mark(String address, String conversation) {

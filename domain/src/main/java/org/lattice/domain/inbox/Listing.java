@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.PrivateReplies;
 import org.lattice.domain.Live;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Documents;
@@ -30,6 +31,7 @@ final class Listing {
   private final String address;
   private final List<String> words;
   private final int limit;
+  private final boolean onlyUnread;
   private final @Nullable String parent;
   private final long startNanos;
   private final List<Summary> found = new ArrayList<>();
@@ -39,12 +41,14 @@ final class Listing {
   private Place done;
   private @Nullable Place current;
   private @Nullable Search search;
+  private @Nullable String repliesTo;
 
   Listing(Live live, String address, Inbox.Query query) {
     this.live = live;
     this.ledger = live.ledger();
     this.address = address;
     this.words = Search.words(query.text());
+    this.onlyUnread = query.unread();
     this.limit = query.limit();
     this.parent = query.parent();
     this.done = Place.parse(query.after());
@@ -71,7 +75,7 @@ final class Listing {
         result.complete(new Inbox.Page(found, current == null ? null : done.cursor()));
         return;
       }
-      if (Trigrams.exclude(ledger.store(), current, words)) {
+      if (Trigrams.exclude(ledger.store(), current, words) || (onlyUnread && isRead(current))) {
         done = current;
         current = null;
         return;
@@ -96,10 +100,21 @@ final class Listing {
       return true;
     }
     Conversation document = ledger.documents().of(book);
-    if (document.role(address) == null || !answersParent(document)) {
+    if (!ledger.access().admits(book, document, address)) {
       return false;
     }
     if (search == null) {
+      String named =
+          PrivateReplies.conversationIn(document.attributes().get(PrivateReplies.PARENT));
+      Book parentBook = named == null ? null : ledger.library().get(named);
+      if (parentBook != null && check(parentBook)) {
+        return true;
+      }
+      boolean isReply = parentBook != null && isReplyTo(parentBook, document);
+      if (parent != null && !(isReply && parent.equals(named))) {
+        return false;
+      }
+      repliesTo = isReply ? document.attributes().get(PrivateReplies.PARENT) : null;
       search = new Search(words, document);
     }
     if (search.step(document)) {
@@ -107,7 +122,11 @@ final class Listing {
     }
     if (search.matches()) {
       long read = Inbox.readVersion(ledger.store(), address, book.id());
-      found.add(Summary.of(document, book.timeMillis(), address, read, search.snippet()));
+      Summary summary =
+          Summary.of(document, book.timeMillis(), address, read, search.match(), repliesTo);
+      if (!onlyUnread || summary.isUnread()) {
+        found.add(summary);
+      }
     } else {
       search.leaveFilter(ledger.store(), document);
     }
@@ -127,8 +146,13 @@ final class Listing {
     }
   }
 
-  private boolean answersParent(Conversation document) {
-    return parent == null
-        || (document.attributes().getOrDefault("parent", "") + "#").startsWith(parent + "#");
+  private boolean isRead(Place place) {
+    return Inbox.readVersion(ledger.store(), address, place.conversation()) >= place.version();
+  }
+
+  private boolean isReplyTo(Book parentBook, Conversation reply) {
+    Conversation document = ledger.documents().of(parentBook);
+    return ledger.access().admits(parentBook, document, address)
+        && PrivateReplies.belongs(reply, document);
   }
 }

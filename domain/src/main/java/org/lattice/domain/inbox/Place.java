@@ -18,13 +18,15 @@ import org.lattice.domain.proto.LedgerProto.BookRow;
  * @param rank its recency, which no wrong clock spoils
  * @param stamp the start of its history hash
  */
-record Place(long rank, String conversation, long stamp) implements Comparable<Place> {
-  static final Place TOP = new Place(Long.MAX_VALUE, "", 0);
+record Place(long rank, String conversation, long stamp, long version)
+    implements Comparable<Place> {
+  static final Place TOP = new Place(Long.MAX_VALUE, "", 0, 0);
 
   /** Null if the account seems not to take part. Only the checked document can say that it does. */
   static @Nullable Place of(Book book, String address) {
     return book.locals().contains(address)
-        ? new Place(rank(book.recency(), book.timeMillis()), book.id(), stamp(book.hash()))
+        ? new Place(
+            rank(book.recency(), book.timeMillis()), book.id(), stamp(book.hash()), book.version())
         : null;
   }
 
@@ -37,7 +39,11 @@ record Place(long rank, String conversation, long stamp) implements Comparable<P
     byte[] stored = ledger.store().get(Keys.BOOK.of(conversation));
     BookRow row = Stored.parse(BookRow.parser(), stored == null ? Keys.NOTHING : stored);
     return row.getLocalsList().contains(address)
-        ? new Place(rank(row.getRecency(), row.getTimeMs()), conversation, stamp(row.getHash()))
+        ? new Place(
+            rank(row.getRecency(), row.getTimeMs()),
+            conversation,
+            stamp(row.getHash()),
+            row.getVersion())
         : null;
   }
 
@@ -57,7 +63,7 @@ record Place(long rank, String conversation, long stamp) implements Comparable<P
     int colon = cursor.indexOf(':');
     Long rank = colon < 0 ? null : Longs.tryParse(cursor.substring(0, colon));
     checkArgument(rank != null, "after must be the next of an earlier page");
-    return new Place(rank, cursor.substring(colon + 1), 0);
+    return new Place(rank, cursor.substring(colon + 1), 0, 0);
   }
 
   String cursor() {

@@ -1,6 +1,8 @@
 package org.lattice.domain.inbox;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
+import static org.lattice.domain.text.Folding.fold;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -9,11 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.domain.text.Folding;
+import org.lattice.domain.text.Spellings;
 import org.lattice.platform.Store;
 
 /**
  * Looks through one conversation, a little at a time. It matches if each word is somewhere in its
- * title, its participants' addresses or its messages, whatever the case.
+ * title, its participants' addresses or its messages, once both are folded.
  */
 final class Search {
   private static final int MOST_QUERY_LENGTH = 200;
@@ -21,7 +25,7 @@ final class Search {
   private static final int CHARACTERS_PER_MESSAGE = 50;
 
   /** A long message is read in pieces, which overlap so that no word falls between two. */
-  private static final int OVERLAP = 2 * MOST_QUERY_LENGTH;
+  private static final int OVERLAP = 8 * MOST_QUERY_LENGTH;
 
   private final List<String> words;
   private final List<String> missing;
@@ -33,8 +37,10 @@ final class Search {
 
   private int position;
 
-  private @Nullable String snippet;
+  private @Nullable Match match;
   private int snippetWords;
+
+  record Match(long message, String snippet) {}
 
   Search(List<String> words, Conversation document) {
     this.words = words;
@@ -44,6 +50,7 @@ final class Search {
     if (!words.isEmpty()) {
       var _ = find(fold(document.attributes().getOrDefault("title", "")));
       var _ = find(String.join(" ", document.participants().keySet()));
+      var _ = find(fold(unicodeAddresses(document)));
     }
   }
 
@@ -55,7 +62,10 @@ final class Search {
   static List<String> words(String query) {
     checkArgument(
         query.length() <= MOST_QUERY_LENGTH, "q has at most %s characters", MOST_QUERY_LENGTH);
-    return Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(fold(query));
+    Splitter splitter = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+    List<String> words = splitter.splitToList(fold(query));
+    // A query of accents alone finds nothing, where no words would find everything.
+    return words.isEmpty() ? splitter.splitToList(query) : words;
   }
 
   /** Returns whether more remains. */
@@ -64,7 +74,7 @@ final class Search {
     for (int read = 0; read < CHARACTERS_PER_STEP && !isOver(); ) {
       long message = document.messageId(unsearched - 1);
       String text = document.text(message, position, CHARACTERS_PER_STEP + OVERLAP);
-      look(text);
+      look(message, text);
       position += CHARACTERS_PER_STEP;
       if (position + OVERLAP >= document.length(message)) {
         position = 0;
@@ -84,9 +94,9 @@ final class Search {
     return missing.isEmpty();
   }
 
-  /** Of the message with the most of the words. Null if none had any. */
-  @Nullable String snippet() {
-    return snippet;
+  /** The message with the most of the words. Null if none had any. */
+  @Nullable Match match() {
+    return match;
   }
 
   /** A search that did not match has read everything, which spares later ones that. */
@@ -96,16 +106,24 @@ final class Search {
     }
   }
 
+  private static String unicodeAddresses(Conversation document) {
+    return document.participants().keySet().stream()
+        .filter(address -> address.contains("xn--"))
+        .map(Spellings::unicode)
+        .collect(joining(" "));
+  }
+
   private boolean isOver() {
     return unsearched == 0 || missing.isEmpty();
   }
 
-  private void look(String text) {
+  private void look(long message, String text) {
     String folded = fold(text);
     List<String> found = find(folded);
     if (found.size() > snippetWords) {
       snippetWords = found.size();
-      snippet = Snippets.at(text, folded.indexOf(found.getFirst()));
+      int index = Folding.originalIndex(text, folded.indexOf(found.getFirst()));
+      match = new Match(message, Snippets.at(text, index));
     }
   }
 
@@ -114,14 +132,5 @@ final class Search {
     missing.removeAll(found);
     trigrams.add(folded);
     return found;
-  }
-
-  /** Unlike {@link String#toLowerCase}, this keeps every character at its index. */
-  private static String fold(String text) {
-    char[] characters = text.toCharArray();
-    for (int i = 0; i < characters.length; i++) {
-      characters[i] = Character.toLowerCase(Character.toUpperCase(characters[i]));
-    }
-    return new String(characters);
   }
 }

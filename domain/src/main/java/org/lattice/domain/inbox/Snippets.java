@@ -6,7 +6,7 @@ import com.google.common.base.CharMatcher;
 final class Snippets {
   static final int LENGTH = 160;
   private static final int LEAD = 24;
-  private static final CharMatcher BLANK = CharMatcher.whitespace().or(CharMatcher.is('\uFFFC'));
+  private static final CharMatcher BLANK = CharMatcher.whitespace();
 
   private Snippets() {}
 
@@ -21,7 +21,7 @@ final class Snippets {
       end--;
     }
     return (start > 0 ? "…" : "")
-        + BLANK.trimAndCollapseFrom(text.substring(start, end), ' ')
+        + BLANK.trimAndCollapseFrom(text.substring(start, end).replace("\uFFFC", ""), ' ')
         + (end < text.length() ? "…" : "");
   }
 }

@@ -12,6 +12,8 @@ import org.lattice.document.Role;
  * A conversation as one account's inbox shows it.
  *
  * @param unread the messages with text that others typed after {@code readVersion}
+ * @param invited whether the account has neither read it nor written in it
+ * @param match the message that a search found
  * @param participants the first few, by address
  * @param parent what a private reply answers
  */
@@ -22,6 +24,8 @@ public record Summary(
     long version,
     long readVersion,
     int unread,
+    boolean invited,
+    @Nullable Long match,
     long updatedMillis,
     Map<String, Role> participants,
     int participantCount,
@@ -34,9 +38,10 @@ public record Summary(
       long updatedMillis,
       String address,
       long readVersion,
-      @Nullable String match) {
+      Search.@Nullable Match match,
+      @Nullable String parent) {
     Activity activity = Activity.of(document, address, readVersion);
-    String snippet = match;
+    String snippet = match == null ? null : match.snippet();
     if (snippet == null) {
       long latest = activity.latest();
       snippet = latest == 0 ? "" : Snippets.at(document.text(latest, 0, 2 * Snippets.LENGTH), 0);
@@ -48,9 +53,15 @@ public record Summary(
         document.version(),
         readVersion,
         activity.unread(),
+        readVersion == 0 && !document.authors().contains(address),
+        match == null ? null : match.message(),
         updatedMillis,
         ImmutableMap.copyOf(Iterables.limit(document.participants().entrySet(), MOST_PARTICIPANTS)),
         document.participants().size(),
-        document.attributes().get("parent"));
+        parent);
+  }
+
+  boolean isUnread() {
+    return unread > 0 || invited;
   }
 }

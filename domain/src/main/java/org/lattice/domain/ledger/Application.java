@@ -15,7 +15,9 @@ import org.lattice.document.Entry;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.PrivateReplies;
 import org.lattice.document.Refusal;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Append;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -113,10 +115,12 @@ final class Application {
     Entry entry;
     try {
       checkBase(document, delta);
-      entry =
-          order.getKeyTimeMs() == 0
-              ? document.order(delta, order.getTimeMs())
-              : document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
+      if (order.getKeyTimeMs() == 0) {
+        entry = document.order(delta, order.getTimeMs()); // As release 0.1.0, which logged it.
+      } else {
+        checkAccounts(document, delta);
+        entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
+      }
     } catch (Refusal refusal) {
       refuse(delta, refusal, order.getTimeMs());
       return;
@@ -148,6 +152,25 @@ final class Application {
     if (!hash.equals(delta.baseHash())) {
       throw new Refusal(Refusal.BAD_BASE, "the base hash is not that of version " + base);
     }
+  }
+
+  private void checkAccounts(Conversation document, Delta delta) throws Refusal {
+    for (int i = 0; i < delta.ops().size(); i++) {
+      if (delta.ops().get(i) instanceof Op.SetParticipant set
+          && isLocal(set.address())
+          && mayInvite(document, delta)
+          && !ledger.invitations().existedBefore(set.address(), index)) {
+        throw new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no account " + set.address() + ".");
+      }
+    }
+  }
+
+  /** The document refuses anyone else, who so learns nothing about accounts. */
+  private boolean mayInvite(Conversation document, Delta delta) {
+    Role role = document.role(delta.writer().author());
+    return document.version() == 0
+        ? delta.creates() && isLocal(delta.writer().author())
+        : role != null && role != Role.READER;
   }
 
   private void refuse(Delta delta, Refusal cause, long timeMillis) {
@@ -275,7 +298,8 @@ final class Application {
 
   private void updateLocals(Segment segment) {
     Set<String> locals = null;
-    Store.Batch inboxes = new Store.Batch();
+    Store.Batch rows = new Store.Batch();
+    boolean reviews = false;
     for (Version version : segment.versions()) {
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set && isLocal(set.address())) {
@@ -283,27 +307,39 @@ final class Application {
           // Only history that will fail its check can pass the limit.
           if (locals.size() < Limits.PARTICIPANTS) {
             locals.add(set.address());
-            inboxes.put(Keys.INBOX.of(set.address(), book.id()), Keys.NOTHING);
+            ledger.invitations().invite(rows, set.address(), book.id(), index);
           }
         } else if (op instanceof Op.RemoveParticipant remove && isLocal(remove.address())) {
           locals = locals != null ? locals : new TreeSet<>(book.locals);
           locals.remove(remove.address());
-        } else if (op instanceof Op.SetAttribute set && set.key().equals("parent")) {
+        } else if (op instanceof Op.SetParticipant set && isUndeliverable(set.address())) {
+          Invitations.review(rows, set.address(), book.id(), index);
+          reviews = true;
+        } else if (op instanceof Op.SetStanding set && isLocal(set.address())) {
+          // It may have been out of date by the time that the host took it.
+          Invitations.review(rows, set.address(), book.id(), index);
+          reviews = true;
+        } else if (op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT)) {
           noteReply(set.value());
         }
       }
     }
+    if (locals != null || reviews) {
+      ledger.store().write(rows);
+    }
     if (locals != null) {
       book.locals = ImmutableSortedSet.copyOf(locals);
-      ledger.store().write(inboxes);
       ledger.meet(book.host());
     }
   }
 
-  /** A private reply's parent is {@code conversation#message}. */
+  private boolean isUndeliverable(String address) {
+    return book.hosted() && !ledger.trusts(Names.domainOf(address));
+  }
+
   private void noteReply(String parent) {
-    String conversation = parent.split("#", 2)[0];
-    if (Names.isConversation(conversation)) {
+    String conversation = PrivateReplies.conversationIn(parent);
+    if (conversation != null) {
       byte[] key = Keys.REPLY.of(conversation, book.id());
       ledger.store().write(new Store.Batch().put(key, Keys.NOTHING));
     }

@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,9 @@ public final class Book {
 
   /** The domains whose keys it took on the host's word. Null until they are looked up. */
   @Nullable List<String> vouched;
+
+  /** Spares a keystroke the store: see {@link Access#isBarred}. Nobody is barred later. */
+  final Set<String> unbarred = HashSet.newHashSet(1);
 
   int pins;
   long countedWeight;

@@ -15,6 +15,16 @@ import org.lattice.document.WriterId;
  * under 'n'.
  */
 public enum Keys {
+  /** Name: the log index that created the account. */
+  CREATED('A'),
+  /** Log index, conversation, address whose standing there may need stating: nothing. */
+  REVIEW('V'),
+  /** As {@link #REVIEW}, for what nobody is waiting to see. */
+  LATE_REVIEW('W'),
+  /** A number, an address or "" for all: the {@link #INBOX} key to go on from in reviewing it. */
+  SWEEP('T'),
+  /** No parts: nothing. The invitations from release 0.1.0 have been given their sweep. */
+  SWEPT('U'),
   /** Name: AccountRow. */
   ACCOUNT('a'),
   /** Conversation, last version: a Segment. */
@@ -31,7 +41,7 @@ public enum Keys {
   TRIGRAMS('g'),
   /** Conversation: BookRow. */
   BOOK('h'),
-  /** Address, conversation that they were once added to: nothing. */
+  /** Address, conversation that they were once added to: the log index that last did so. */
   INBOX('i'),
   /** Conversation, version counted down, history hash: this node's checked document then. */
   CHECKPOINT('j'),

@@ -36,6 +36,8 @@ public final class Ledger {
   private final Library library;
   private final Documents documents;
   private final Refusals refusals;
+  private final Invitations invitations;
+  private final Access access;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Consumer<Listener>> events = new ArrayList<>();
   private final Trust trust;
@@ -91,6 +93,8 @@ public final class Ledger {
     this.library = new Library(settings, loop, aside, store, histories, settled);
     this.documents = new Documents(store, library, histories, signers.signatures());
     this.refusals = new Refusals(store);
+    this.invitations = new Invitations(store);
+    this.access = new Access(invitations);
   }
 
   /** Starts from a store that is complete up to a log index. */
@@ -111,7 +115,7 @@ public final class Ledger {
     Map<String, Application> applications = new LinkedHashMap<>();
     for (Command command : round.getCommandsList()) {
       if (command.hasRows()) {
-        write(command.getRows().getRowsList());
+        write(command.getRows().getRowsList(), index);
       } else {
         Application application =
             applications.computeIfAbsent(
@@ -232,6 +236,14 @@ public final class Ledger {
     return refusals;
   }
 
+  public Invitations invitations() {
+    return invitations;
+  }
+
+  public Access access() {
+    return access;
+  }
+
   public Signers signers() {
     return signers;
   }
@@ -254,7 +266,7 @@ public final class Ledger {
     }
   }
 
-  private void write(List<Row> rows) {
+  private void write(List<Row> rows, long index) {
     Store.Batch batch = new Store.Batch();
     for (Row row : rows) {
       String reliant = Vouchings.reliant(row);
@@ -262,7 +274,7 @@ public final class Ledger {
         library.get(reliant).vouched = null;
       }
       if (row.hasValue()) {
-        batch.put(row.getKey().toByteArray(), row.getValue().toByteArray());
+        batch.put(row.getKey().toByteArray(), Invitations.dated(row, index));
       } else {
         batch.delete(row.getKey().toByteArray());
       }

@@ -20,10 +20,9 @@ public sealed interface Change {
   List<Op> ops(Conversation document) throws Refusal;
 
   /** Operations that touch no existing text, and so can stand on version 0. */
-  record Plain(List<Op> ops) implements Change {
-    @Override
-    public long base() {
-      return 0;
+  record Plain(long base, List<Op> ops) implements Change {
+    public Plain(List<Op> ops) {
+      this(0, ops);
     }
 
     @Override

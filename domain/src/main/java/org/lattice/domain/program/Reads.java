@@ -71,15 +71,23 @@ public final class Reads {
   /** As {@link #document}, for work that goes on after the document has been read. */
   public <T> CompletableFuture<T> start(
       String conversation, Function<Conversation, CompletableFuture<T>> work) {
-    return startAsAnyone(
-        domain,
-        conversation,
-        document -> {
-          if (document.role(address) == null) {
-            throw DeniedException.notFound(conversation);
-          }
-          return work.apply(document);
-        });
+    return domain.call(
+        live ->
+            startAsAnyone(
+                domain,
+                conversation,
+                document -> {
+                  if (!admits(live, document, address)) {
+                    throw DeniedException.notFound(conversation);
+                  }
+                  return work.apply(document);
+                }));
+  }
+
+  static boolean admits(Live live, Conversation document, String address) {
+    return live.ledger()
+        .access()
+        .admits(live.ledger().library().get(document.id()), document, address);
   }
 
   /** Starts work while the document is at hand, whoever asks. */

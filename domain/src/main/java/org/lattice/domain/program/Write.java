@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
@@ -20,6 +21,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Live;
 import org.lattice.domain.UnavailableException;
+import org.lattice.domain.ledger.Book;
 import org.lattice.platform.Loop;
 
 /**
@@ -64,6 +66,24 @@ public final class Write {
   public CompletableFuture<Outcome> create(String conversation, List<Op> ops) {
     List<Op> all = new ArrayList<>(ops);
     all.addFirst(new Op.SetParticipant(caller.address(), Role.OWNER));
+    return checkReply(conversation, all).thenCompose(_ -> createChecked(conversation, all));
+  }
+
+  public CompletableFuture<Outcome> apply(String conversation, Change change) {
+    return checkReply(conversation, change instanceof Change.Plain plain ? plain.ops() : List.of())
+        .thenCompose(_ -> applyChecked(conversation, unlikeCreation(conversation, change)));
+  }
+
+  /** On version 0, making oneself owner is how a conversation on one's own domain is created. */
+  private Change unlikeCreation(String conversation, Change change) {
+    return change instanceof Change.Plain plain
+            && plain.ops().getFirst().equals(new Op.SetParticipant(caller.address(), Role.OWNER))
+            && Names.hostOf(conversation).equals(Names.domainOf(caller.address()))
+        ? new Change.Plain(1, plain.ops())
+        : change;
+  }
+
+  private CompletableFuture<Outcome> createChecked(String conversation, List<Op> all) {
     return withDocument(
         conversation,
         (live, document) -> {
@@ -82,18 +102,14 @@ public final class Write {
         });
   }
 
-  public CompletableFuture<Outcome> apply(String conversation, Change change) {
+  private CompletableFuture<Outcome> applyChecked(String conversation, Change change) {
     return withDocument(
         conversation,
         (live, document) -> {
-          if (document.role(caller.address()) != null) {
+          if (Reads.admits(live, document, caller.address())) {
             return submit(live, document, change);
           }
-          boolean answered =
-              isSaved(document)
-                  || live.ledger().refusals().of(live.ledger().library().get(conversation), writer)
-                      != null;
-          if (!answered) {
+          if (!isRepeat(live, document)) {
             throw DeniedException.notFound(conversation);
           }
           // One who has left still gets the first answer, but cannot probe the text with edits.
@@ -108,8 +124,39 @@ public final class Write {
         });
   }
 
-  private CompletableFuture<Outcome> withDocument(
-      String conversation, BiFunction<Live, Conversation, CompletableFuture<Outcome>> write) {
+  /** Fails if the operations would bring an outsider into a private reply. */
+  private CompletableFuture<?> checkReply(String conversation, List<Op> ops) {
+    if (!ReplyCheck.mayApply(ops)) {
+      return completedFuture(true);
+    }
+    return withDocument(
+        conversation,
+        (live, document) -> {
+          boolean writes =
+              document.version() == 0 || Reads.admits(live, document, caller.address());
+          ReplyCheck check =
+              writes && !isRepeat(live, document) ? ReplyCheck.of(document, ops) : null;
+          return check == null
+              ? completedFuture(true)
+              : Reads.startAsAnyone(
+                  domain,
+                  check.parent(),
+                  parent -> {
+                    check.run(parent, Reads.admits(live, parent, caller.address()));
+                    return completedFuture(true);
+                  });
+        });
+  }
+
+  private boolean isRepeat(Live live, Conversation document) {
+    Book book = live.ledger().library().get(document.id());
+    return isSaved(document)
+        || book.outbox().lastNumber(writer) > 0
+        || live.ledger().refusals().of(book, writer) != null;
+  }
+
+  private <T> CompletableFuture<T> withDocument(
+      String conversation, BiFunction<Live, Conversation, CompletableFuture<T>> write) {
     return domain.call(
         live -> Reads.startAsAnyone(domain, conversation, document -> write.apply(live, document)));
   }

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.lattice.document.Conversation;
 import org.lattice.document.Leap;
 import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.session.Viewer.State;
@@ -108,6 +109,8 @@ final class Admission {
   private boolean missedNothing(Viewer viewer) {
     return viewer.open.getVersion() == book.version()
         && book.locals().contains(viewer.session.address())
+        && !Access.isLeaving(book, viewer.session.address())
+        && !views.ledger().access().isBarred(book, viewer.session.address())
         && viewer.open.getHash().equals(book.hash());
   }
 
@@ -134,14 +137,17 @@ final class Admission {
       return;
     }
     boolean creating = viewer.open.getCreate() && book.hosted() && document.version() == 0;
-    if (creating || document.role(viewer.session.address()) != null) {
+    if (creating || views.ledger().access().admits(book, document, viewer.session.address())) {
       if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
         waiting.remove(viewer);
         start(viewer, document);
       } else {
         admitLater.within(SNAPSHOT_PAUSE_NANOS);
       }
-    } else if (!book.hosted() && !viewer.hostAsked && !viewer.resumed) {
+    } else if (!book.hosted()
+        && !viewer.hostAsked
+        && !viewer.resumed
+        && !Access.isLeaving(book, viewer.session.address())) {
       viewer.hostAsked = true;
       viewer.state = State.INQUIRING;
       askHost();

@@ -58,6 +58,9 @@ final class Submissions {
         own < MOST_LANES_PER_WRITER
             ? view.holders().refusal(session.address())
             : "a writer's deltas must come in order";
+    if (views.ledger().access().isBarred(view.book(), session.address())) {
+      refusal = "this server does not hold the conversation";
+    }
     view.holders().add(session.address());
     if (refusal == null) {
       view.load();

@@ -26,7 +26,11 @@ public final class Naming {
 
   /** A client's own guest on another domain, or on its own. Guests never sign in. */
   public static String guest(ClientPlan client, int domain) {
-    return "guest" + client.index() + "@" + domain(domain);
+    return guest(client) + "@" + domain(domain);
+  }
+
+  static String guest(ClientPlan client) {
+    return "guest" + client.index();
   }
 
   /** Any part of the run can work out any account's token from the run's secret. */

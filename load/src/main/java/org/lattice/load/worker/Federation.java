@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.Client;
 import org.lattice.client.ClientTransport;
@@ -81,11 +83,15 @@ final class Federation {
     return domains.get(domain).admins();
   }
 
-  void createAccounts(int domain, int count) throws IOException {
+  void createAccounts(int domain, int count, Set<String> guests) throws IOException {
     List<Admin.NewAccount> accounts =
-        IntStream.range(0, count)
-            .mapToObj(
-                k -> new Admin.NewAccount(Naming.account(k), null, Naming.token(secret, domain, k)))
+        Stream.concat(
+                IntStream.range(0, count)
+                    .mapToObj(
+                        k ->
+                            new Admin.NewAccount(
+                                Naming.account(k), null, Naming.token(secret, domain, k))),
+                guests.stream().map(name -> new Admin.NewAccount(name, null, null)))
             .toList();
     onAnyNode(
         domain,

@@ -21,6 +21,7 @@ import org.lattice.load.measure.Latencies;
 import org.lattice.load.measure.ResultFile;
 import org.lattice.load.measure.WorkerResult;
 import org.lattice.load.plan.ClientPlan;
+import org.lattice.load.plan.Guests;
 import org.lattice.load.progress.Part;
 import org.lattice.load.progress.Timeline;
 import org.lattice.load.recording.HistoryRecorder;
@@ -65,13 +66,7 @@ final class Worker implements Part {
   @Override
   public void perform(Step step) throws IOException, InterruptedException {
     switch (step) {
-      case ACCOUNTS ->
-          Parallel.forEach(
-              IntStream.range(0, scenario.domains().count())
-                  .filter(stage.share()::tends)
-                  .boxed()
-                  .toList(),
-              domain -> stage.federation().createAccounts(domain, stage.plan().accounts(domain)));
+      case ACCOUNTS -> createAccounts();
       case CONVERSATIONS -> filling.create();
       case HISTORY ->
           filling.fill(
@@ -130,6 +125,19 @@ final class Worker implements Part {
   @Override
   public void settled(boolean everywhere) {
     converged = everywhere;
+  }
+
+  private void createAccounts() throws IOException, InterruptedException {
+    var guests = Guests.of(stage.plan());
+    Parallel.forEach(
+        IntStream.range(0, scenario.domains().count())
+            .filter(stage.share()::tends)
+            .boxed()
+            .toList(),
+        domain ->
+            stage
+                .federation()
+                .createAccounts(domain, stage.plan().accounts(domain), guests.get(domain)));
   }
 
   private void connect() throws InterruptedException {

@@ -31,6 +31,9 @@ final class Bodies {
 
   record Participant(String address, String role) {}
 
+  /** A participant, with a status if something speaks against the address. */
+  record Listed(String address, String role, @Nullable String status) {}
+
   record Text(String text, @Nullable Map<String, String> attributes) {}
 
   /** Spans are left out of a message that has no formatting. */
@@ -55,6 +58,10 @@ final class Bodies {
     return roles.entrySet().stream()
         .map(entry -> new Participant(entry.getKey(), name(entry.getValue())))
         .toList();
+  }
+
+  static Listed listed(String address, Role role, @Nullable Enum<?> status) {
+    return new Listed(address, name(role), status == null ? null : name(status));
   }
 
   static String name(Enum<?> value) {

@@ -10,6 +10,7 @@ import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -43,7 +44,7 @@ record Call(Server server, Request request, Accounts.Account account) {
 
   /** The one in the path. */
   String conversation() {
-    String id = request.parameter("host") + "/" + request.parameter("name");
+    String id = Spellings.domain(request.parameter("host")) + "/" + request.parameter("name");
     if (!Names.isConversation(id)) {
       throw HttpException.badRequest("A conversation's id is host-domain/name.");
     }

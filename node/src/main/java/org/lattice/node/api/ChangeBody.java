@@ -24,6 +24,8 @@ record ChangeBody(long version, String author, long timeMs, List<Record> ops) {
 
   private record OnParticipant(String type, String address, @Nullable String role) {}
 
+  private record OnStanding(String type, String address, String status) {}
+
   private record OnAttribute(String type, String key, String value) {}
 
   static List<ChangeBody> all(Update update) {
@@ -58,6 +60,11 @@ record ChangeBody(long version, String author, long timeMs, List<Record> ops) {
               op.getSetParticipant().getAddress(),
               Bodies.name(op.getSetParticipant().getRole()));
       case REMOVE_PARTICIPANT -> new OnParticipant(type, op.getRemoveParticipant(), null);
+      case SET_STANDING ->
+          new OnStanding(
+              type,
+              op.getSetStanding().getAddress(),
+              Bodies.name(op.getSetStanding().getStanding()));
       case SET_ATTRIBUTE ->
           new OnAttribute(type, op.getSetAttribute().getKey(), op.getSetAttribute().getValue());
       case KIND_NOT_SET -> throw new IllegalStateException("a checked operation has a kind");

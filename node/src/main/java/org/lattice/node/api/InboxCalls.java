@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.inbox.Inbox;
 import org.lattice.domain.inbox.RefusedTexts;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.text.Spellings;
+import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 
@@ -21,6 +23,8 @@ final class InboxCalls {
       long version,
       long readVersion,
       int unread,
+      boolean invited,
+      @Nullable Long match,
       long updatedMs,
       List<Bodies.Participant> participants,
       int participantCount,
@@ -42,7 +46,8 @@ final class InboxCalls {
     Inbox.Query query =
         new Inbox.Query(
             request.query("q", ""),
-            parent.isEmpty() ? null : parent,
+            parent.isEmpty() ? null : Spellings.conversation(parent),
+            onlyUnread(request),
             request.query("after", ""),
             (int) request.number("limit", 1, MOST_LIMIT, USUAL_LIMIT));
     return new Inbox(call.domain(), call.address())
@@ -53,6 +58,10 @@ final class InboxCalls {
                     new Page(
                         page.conversations().stream().map(InboxCalls::entry).toList(),
                         page.next())));
+  }
+
+  static CompletableFuture<Response> unread(Call call) {
+    return new Inbox(call.domain(), call.address()).unread().thenApply(Bodies::json);
   }
 
   static CompletableFuture<Response> markRead(Call call) {
@@ -73,6 +82,14 @@ final class InboxCalls {
         .thenApply(_ -> Response.empty(204));
   }
 
+  private static boolean onlyUnread(Request request) {
+    return switch (request.query("unread", "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw HttpException.badRequest("unread must be true or false.");
+    };
+  }
+
   private static RefusedPage refused(RefusedTexts.Page page) {
     return new RefusedPage(
         page.texts().stream()
@@ -89,6 +106,8 @@ final class InboxCalls {
         summary.version(),
         summary.readVersion(),
         summary.unread(),
+        summary.invited(),
+        summary.match(),
         summary.updatedMillis(),
         Bodies.participants(summary.participants()),
         summary.participantCount(),

@@ -38,7 +38,7 @@ final class ReadCalls {
       long version,
       String hash,
       Map<String, String> attributes,
-      List<Bodies.Participant> participants,
+      List<Bodies.Listed> participants,
       List<Bodies.Message> messages) {}
 
   private record Single(long version, Bodies.Message message) {}
@@ -66,7 +66,14 @@ final class ReadCalls {
                     snapshot.version(),
                     Bodies.hex(snapshot.hash()),
                     document.attributes(),
-                    Bodies.participants(document.participants()),
+                    document.participants().entrySet().stream()
+                        .map(
+                            one ->
+                                Bodies.listed(
+                                    one.getKey(),
+                                    one.getValue(),
+                                    snapshot.absent().get(one.getKey())))
+                        .toList(),
                     document.messages().stream()
                         .map(info -> Bodies.message(document, info))
                         .toList())));

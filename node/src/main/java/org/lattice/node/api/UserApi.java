@@ -61,7 +61,15 @@ public final class UserApi {
 
   static List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/conversations", InboxCalls::list, "q", "parent", "after", "limit"),
+        new Route(
+            "GET",
+            "/v1/conversations",
+            InboxCalls::list,
+            "q",
+            "parent",
+            "unread",
+            "after",
+            "limit"),
         new Route("POST", "/v1/conversations", WriteCalls::create, "wait"),
         new Route("GET", CONVERSATION, ReadCalls::conversation, "version"),
         new Route("PATCH", CONVERSATION, WriteCalls::setAttributes, "wait"),
@@ -76,6 +84,9 @@ public final class UserApi {
         new Route("GET", CONVERSATION + "/events", EventStream::ofConversation, "after"),
         new Route("GET", CONVERSATION + "/export", ReadCalls::export, "format", "version"),
         new Route("PUT", CONVERSATION + "/read", InboxCalls::markRead),
+        new Route("GET", CONVERSATION + "/participants", PeopleCalls::participants),
+        new Route("GET", "/v1/addresses/{address}", PeopleCalls::lookUp),
+        new Route("GET", "/v1/unread", InboxCalls::unread),
         new Route("GET", "/v1/events", EventStream::ofInbox),
         new Route("GET", "/v1/refused", InboxCalls::refused),
         new Route("DELETE", "/v1/refused/{id}", InboxCalls::discard),

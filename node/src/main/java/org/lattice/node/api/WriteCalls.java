@@ -82,7 +82,11 @@ final class WriteCalls {
     List<Op> ops = new ArrayList<>(attributeOps(new Naming(body.title(), body.attributes())));
     if (body.participants() != null) {
       body.participants()
-          .forEach(one -> ops.add(new Op.SetParticipant(one.address(), Bodies.role(one.role()))));
+          .forEach(
+              one ->
+                  ops.add(
+                      new Op.SetParticipant(
+                          PeopleCalls.address(one.address()), Bodies.role(one.role()))));
     }
     boolean posts = body.text() != null || body.spans() != null;
     if (posts) {
@@ -139,13 +143,13 @@ final class WriteCalls {
   static CompletableFuture<Response> setParticipant(Call call) {
     Op op =
         new Op.SetParticipant(
-            call.request().parameter("address"),
+            PeopleCalls.address(call.request().parameter("address")),
             Bodies.role(call.request().json(Rank.class).role()));
     return apply(call, null, new Change.Plain(List.of(op)));
   }
 
   static CompletableFuture<Response> remove(Call call) {
-    Op op = new Op.RemoveParticipant(call.request().parameter("address"));
+    Op op = new Op.RemoveParticipant(PeopleCalls.address(call.request().parameter("address")));
     return apply(call, null, new Change.Plain(List.of(op)));
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -112,7 +113,7 @@ public final class SignIn {
   /** People type their whole address, and phones capitalise it. */
   private String nameIn(String typed) {
     String text = typed.strip().toLowerCase(Locale.ROOT);
-    String address = text.contains("@") ? text : text + suffix;
+    String address = text.contains("@") ? Spellings.address(typed.strip()) : text + suffix;
     if (!Names.isAddress(address)) {
       throw wrong();
     }

@@ -156,12 +156,16 @@ paths:
       parameters:
         - name: q
           in: query
-          description: Words that must each occur in the title, an address or a message, in any case.
+          description: Words that must each occur in the title, an address or a message, whatever their case and accents.
           schema: { type: string, maxLength: 200 }
         - name: parent
           in: query
           description: Only private replies to this conversation.
           schema: { $ref: "#/components/schemas/ConversationId" }
+        - name: unread
+          in: query
+          description: Only those with unread messages, and new invitations.
+          schema: { type: boolean, default: false }
         - name: after
           in: query
           description: The `next` of the page before.
@@ -228,7 +232,7 @@ paths:
                   version: { $ref: "#/components/schemas/Version" }
                   hash: { $ref: "#/components/schemas/Hash" }
                   attributes: { $ref: "#/components/schemas/Attributes" }
-                  participants: { type: array, items: { $ref: "#/components/schemas/Participant" } }
+                  participants: { type: array, items: { $ref: "#/components/schemas/Listed" } }
                   messages:
                     type: array
                     description: In the order that the host added them.
@@ -345,6 +349,29 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Saved" }
         "202": { $ref: "#/components/responses/Held" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/participants:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: listParticipants
+      summary: List the participants, and say which have nobody behind them
+      responses:
+        "200":
+          description: The participants, by address.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, orphaned, participants]
+                properties:
+                  version: { $ref: "#/components/schemas/Version" }
+                  orphaned:
+                    type: boolean
+                    description: No owner is present, so an editor may make themselves one.
+                  participants: { type: array, items: { $ref: "#/components/schemas/Listed" } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/conversations/{host}/{name}/participants/{address}:
@@ -469,6 +496,43 @@ paths:
                 version: { $ref: "#/components/schemas/Version" }
       responses:
         "204": { description: "Marked, unless a later version was already." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/addresses/{address}:
+    get:
+      operationId: lookUpAddress
+      summary: Check an address before inviting it
+      parameters:
+        - { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
+      responses:
+        "200":
+          description: The address in the one spelling that conversations use.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [address, status]
+                properties:
+                  address: { $ref: "#/components/schemas/Address" }
+                  status: { type: string, enum: [known, unknown, disabled, elsewhere, undelivered] }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/unread:
+    get:
+      operationId: countUnread
+      summary: Count what is unread in your whole inbox
+      responses:
+        "200":
+          description: A new invitation counts as a conversation. With `more`, the counting stopped early.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conversations, messages, more]
+                properties:
+                  conversations: { type: integer }
+                  messages: { type: integer }
+                  more: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/events:
@@ -599,6 +663,16 @@ components:
       type: object
       description: When setting, an empty value removes its key.
       additionalProperties: { type: string }
+    Listed:
+      type: object
+      required: [address, role]
+      properties:
+        address: { $ref: "#/components/schemas/Address" }
+        role: { $ref: "#/components/schemas/Role" }
+        status:
+          type: string
+          enum: [unknown, disabled, undelivered, unreachable]
+          description: Absent while nothing speaks against the address.
     Participant:
       type: object
       required: [address, role]
@@ -647,7 +721,7 @@ components:
         attributes: { $ref: "#/components/schemas/Attributes" }
     InboxEntry:
       type: object
-      required: [id, title, snippet, version, readVersion, unread, updatedMs, participants, participantCount]
+      required: [id, title, snippet, version, readVersion, unread, invited, updatedMs, participants, participantCount]
       properties:
         id: { $ref: "#/components/schemas/ConversationId" }
         title: { type: string }
@@ -655,6 +729,8 @@ components:
         version: { $ref: "#/components/schemas/Version" }
         readVersion: { $ref: "#/components/schemas/Version" }
         unread: { type: integer, description: Messages with text that others typed since then. }
+        invited: { type: boolean, description: You have neither read it nor written in it. }
+        match: { $ref: "#/components/schemas/MessageId" }
         updatedMs: { $ref: "#/components/schemas/Time" }
         participants:
           type: array
@@ -677,11 +753,12 @@ components:
             properties:
               type:
                 type: string
-                enum: [edit, add_message, delete_message, set_participant, remove_participant, set_attribute]
+                enum: [edit, add_message, delete_message, set_participant, remove_participant, set_attribute, set_standing]
               message: { $ref: "#/components/schemas/MessageId" }
               parent: { $ref: "#/components/schemas/MessageId" }
               address: { $ref: "#/components/schemas/Address" }
               role: { $ref: "#/components/schemas/Role" }
+              status: { type: string, enum: [present, unknown, disabled, undelivered] }
               key: { type: string }
               value: { type: string }
               steps:

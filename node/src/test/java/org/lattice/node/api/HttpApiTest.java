@@ -102,6 +102,72 @@ class HttpApiTest {
   }
 
   @Test
+  void makingOneselfOwnerIsNoCreation() throws Exception {
+    Program editor = Program.signUp(a, "editor" + TESTS.get());
+    alice.call("PUT " + pad + "/participants/" + editor.address(), "{'role':'editor'}").ok();
+
+    String promote = "PUT " + pad + "/participants/";
+    assertThat(alice.call(promote + alice.address(), "{'role':'owner'}").status()).isEqualTo(200);
+    assertThat(editor.call(promote + editor.address(), "{'role':'owner'}").status()).isEqualTo(403);
+  }
+
+  @Test
+  void mistypedInvitationsAreRefusedOrShown() throws Exception {
+    String invite = "PUT " + pad + "/participants/";
+    assertThat(bob.call("GET addresses/Alcie@B.test").at("/status")).isEqualTo("unknown");
+    assertThat(bob.call(invite + "alcie@a.test?wait=60", "{'role':'editor'}").at("/error"))
+        .isEqualTo("unknown_account");
+    String late = "late" + TESTS.get();
+    alice.call(invite + late + "@B.TEST.", "{'role':'editor'}").ok();
+    alice.call(invite + "zoe@b%C3%BCcher.test", "{'role':'editor'}").ok();
+    bob.await(pad, 5);
+
+    Answer people = bob.call("GET " + pad + "/participants");
+    assertThat(people.all("address")).endsWith(late + "@b.test", "zoe@xn--bcher-kva.test");
+    assertThat(people.all("status")).containsExactly("unknown", "undelivered");
+    assertThat(bob.call("GET " + pad).all("status")).isEqualTo(people.all("status"));
+    Program newcomer = Program.signUp(b, late);
+    assertThat(newcomer.call("GET " + pad).status()).isEqualTo(404);
+    assertThat(newcomer.call("POST " + pad + "/messages", "{'text':'x'}").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aPrivateReplyTakesNoOutsider() throws Exception {
+    Program outsider = Program.signUp(a, "outsider" + TESTS.get());
+    String reply =
+        "{'attributes':{'parent':'%s#1'},'participants':[{'address':'%s','role':'editor'}]}"
+            .formatted(id, bob.address());
+
+    assertThat(outsider.call("POST conversations", reply).status()).isEqualTo(403);
+    String own = alice.call("POST conversations", reply).ok().at("/conversation");
+    String invite = "PUT conversations/" + own + "/participants/" + outsider.address();
+    assertThat(alice.call(invite, "{'role':'reader'}").status()).isEqualTo(403);
+  }
+
+  @Test
+  void searchAndUnreadCountsGoByWhatPeopleSee() throws Exception {
+    assertThat(bob.call("GET conversations").at("/conversations/0/invited")).isEqualTo("true");
+    String message =
+        alice
+            .call("POST " + pad + "/messages", "{'text':'Cafe\\u0301 in C++'}")
+            .ok()
+            .at("/message");
+    bob.await(pad, 2);
+    bob.call("PUT " + pad + "/read", "{'version':2}").ok();
+    assertThat(bob.call("GET unread").at("/conversations")).isEqualTo("0");
+
+    String anchor = "{'version':2,'edits':[{'position':2,'insert':'\\ufffc'}]}";
+    alice.call("PATCH " + pad + "/messages/" + message, anchor).ok();
+    alice.call("POST " + pad + "/messages", "{'parent':%s,'text':'c'}".formatted(message)).ok();
+    bob.await(pad, 4);
+
+    assertThat(bob.call("GET unread").at("/messages")).isEqualTo("1");
+    for (String query : List.of("caf%C3%A9", "CAFE", "C%2B%2B")) {
+      assertThat(bob.call("GET conversations?q=" + query).all("match")).containsExactly(message);
+    }
+  }
+
+  @Test
   void replacingAndDeletingSpareWhatWasTypedSince() throws Exception {
     alice.call("PATCH " + first, "{'version':1,'edits':[{'position':12,'insert':'!'}]}").ok();
 
@@ -396,7 +462,7 @@ class HttpApiTest {
       {"DELETE " + pad + "/participants/" + alice.address(), "", "409", "owner"},
       {"POST conversations", "{'name':'../x'}", "400", "A name is"},
       {"POST conversations", "{'name':'" + id.substring(7) + "'}", "409", "exists already"},
-      {"GET conversations/A.test/x", "", "400", "host-domain/name"},
+      {"GET conversations/a_b.test/x", "", "400", "host-domain/name"},
       {"GET conversations?after=x", "", "400", "next of an earlier page"},
       {"GET conversations?limit=0", "", "400", "limit must be"},
       {"GET conversations?parent=x", "", "400", "parent must be"},

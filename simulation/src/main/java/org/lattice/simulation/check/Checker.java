@@ -40,7 +40,7 @@ public final class Checker implements Observer {
   }
 
   public History history(String conversation) {
-    return histories.computeIfAbsent(conversation, History::new);
+    return histories.computeIfAbsent(conversation, id -> new History(id, federation::isEnrolled));
   }
 
   public Collection<History> histories() {

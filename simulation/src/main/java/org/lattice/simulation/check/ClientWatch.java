@@ -206,7 +206,10 @@ final class ClientWatch implements ClientListener {
     boolean denied =
         closed.getCause() == Closed.Cause.REMOVED || closed.getCause() == Closed.Cause.NOT_FOUND;
     require(
-        denied && history.wasOutside(address, since),
+        denied
+            && (history.wasOutside(address, since)
+                || history.wasLeaving(address, since)
+                || history.isInvitedTooEarly(address)),
         "%s: %s was wrongly told %s",
         history.id(),
         address,

@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.Version;
@@ -27,6 +29,7 @@ public final class History {
   private static final long PRESENT = Long.MAX_VALUE;
 
   private final String id;
+  private final Predicate<String> hasAccount;
   private final Conversation document;
   private final List<Version> versions = new ArrayList<>();
   private final Map<WriterId, Map<Long, Delta>> submitted = new HashMap<>();
@@ -45,11 +48,14 @@ public final class History {
   /** For each address, the version that last added it. */
   private final Map<String, Long> addedAt = new HashMap<>();
 
+  private final Set<String> invitedTooEarly = new HashSet<>();
+
   // By domain.
   private final Map<String, Long> stored = new HashMap<>();
   private final Map<String, Long> shown = new HashMap<>();
 
-  History(String id) {
+  History(String id, Predicate<String> hasAccount) {
+    this.hasAccount = hasAccount;
     this.id = id;
     this.document = Conversation.empty(id);
   }
@@ -132,7 +138,9 @@ public final class History {
     if (Objects.equals(refusedFrom.put(writer, number), number)) {
       return false;
     }
-    unjustified.put(sent(writer, number), code);
+    if (!Names.isServer(writer.author())) {
+      unjustified.put(sent(writer, number), code);
+    }
     justifyRefusals();
     return true;
   }
@@ -170,6 +178,24 @@ public final class History {
     return !takesPart(address) || addedAt.getOrDefault(address, 0L) > since;
   }
 
+  /** Whether the address was last invited before it had an account. */
+  boolean isInvitedTooEarly(String address) {
+    return invitedTooEarly.contains(address);
+  }
+
+  /** Whether the address has sent its own departure, which the host had not taken by then. */
+  boolean wasLeaving(String address, long since) {
+    Op departure = new Op.RemoveParticipant(address);
+    return submitted.values().stream()
+        .flatMap(deltas -> deltas.values().stream())
+        .filter(delta -> delta.writer().author().equals(address))
+        .filter(delta -> delta.ops().getLast().equals(departure))
+        .anyMatch(
+            delta ->
+                document.lastNumber(delta.writer()) < delta.number()
+                    || document.lastVersion(delta.writer()) > since);
+  }
+
   long shown(String domain) {
     return shown.getOrDefault(domain, 0L);
   }
@@ -194,6 +220,9 @@ public final class History {
 
   private void extend(Version version) {
     Delta delta = version.entry().delta();
+    if (Names.isServer(delta.writer().author())) {
+      submitted(delta); // No client sends it, and the document lets it change no content.
+    }
     require(
         sent(delta.writer(), delta.number()).bytes().equals(delta.bytes()),
         "%s: %s was altered",
@@ -211,6 +240,14 @@ public final class History {
     require(hasBase(delta), "%s: %s was written against another history", id, delta);
     replay(document, version);
     versions.add(version);
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant set) {
+        var _ =
+            hasAccount.test(set.address())
+                ? invitedTooEarly.remove(set.address())
+                : invitedTooEarly.add(set.address());
+      }
+    }
     justifyRefusals();
     Set<String> present = new HashSet<>(document.participants().keySet());
     present.addAll(document.domains());
@@ -241,6 +278,14 @@ public final class History {
   }
 
   private boolean deserves(Delta delta, String code) {
+    if (code.equals(Refusal.UNKNOWN_ACCOUNT)) {
+      return delta.ops().stream()
+          .anyMatch(
+              op ->
+                  op instanceof Op.SetParticipant set
+                      && Names.domainOf(set.address()).equals(Names.hostOf(id))
+                      && !hasAccount.test(set.address()));
+    }
     if (code.equals(Refusal.EXISTS)) {
       return delta.creates() && document.version() > 0;
     }

@@ -45,6 +45,7 @@ class KeyLifetimeTest extends HostileStory {
     type(bob, " new");
     awaitText(alice, ">old new");
 
+    federation.enrol(CAROL);
     alice.edit(edit -> edit.setParticipant(CAROL, Role.EDITOR));
     pause(1);
     assertThat(text(user(CAROL, 0).open(alice.id()))).isEqualTo(">old new");

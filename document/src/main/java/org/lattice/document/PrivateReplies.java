@@ -1,0 +1,33 @@
+package org.lattice.document;
+
+import java.util.Collection;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A private reply is a conversation whose {@code parent} attribute is {@code conversation#message}.
+ * Anyone can set that, and the parent's host never hears of it, so each server judges for itself.
+ */
+public final class PrivateReplies {
+  public static final String PARENT = "parent";
+
+  private PrivateReplies() {}
+
+  /** The conversation that a value of the attribute names, if it names one. */
+  public static @Nullable String conversationIn(@Nullable String parent) {
+    String conversation = parent == null ? "" : parent.split("#", 2)[0];
+    return Names.isConversation(conversation) ? conversation : null;
+  }
+
+  /** Whether all who take part in the reply, or have written in it, take part in the parent. */
+  public static boolean belongs(Conversation reply, Conversation parent) {
+    return outsider(reply.participants().keySet(), parent).isEmpty()
+        && outsider(reply.authors(), parent).isEmpty();
+  }
+
+  public static Optional<String> outsider(Collection<String> addresses, Conversation parent) {
+    return addresses.stream()
+        .filter(address -> parent.role(address) == null && !Names.isServer(address))
+        .findFirst();
+  }
+}

@@ -1,0 +1,85 @@
+package org.lattice.domain.program;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Names;
+import org.lattice.document.Role;
+import org.lattice.document.Standing;
+import org.lattice.domain.Domain;
+import org.lattice.domain.ledger.Ledger;
+
+/** Whether anyone is behind an address. */
+public final class People {
+  private People() {}
+
+  /** What this server can tell of an address. */
+  public enum Status {
+    KNOWN,
+    UNKNOWN,
+    DISABLED,
+    /** The host, or for an address by itself this server, does not federate with its domain. */
+    UNDELIVERED,
+    /** Its domain has not written in the conversation, and does not answer this server now. */
+    UNREACHABLE,
+    /** Only its own domain can tell, once it is invited. */
+    ELSEWHERE;
+
+    static Status of(Standing standing) {
+      return switch (standing) {
+        case PRESENT -> KNOWN;
+        case UNKNOWN -> UNKNOWN;
+        case DISABLED -> DISABLED;
+        case UNDELIVERED -> UNDELIVERED;
+      };
+    }
+  }
+
+  /** The status is null while nothing speaks against the address. */
+  public record Person(String address, Role role, @Nullable Status status) {}
+
+  /** {@code orphaned} says that no owner is present. */
+  public record Roster(long version, boolean orphaned, List<Person> participants) {}
+
+  public static CompletableFuture<Status> lookUp(Domain domain, String address) {
+    return domain.call(live -> live.read(() -> status(live.ledger(), address)));
+  }
+
+  public static CompletableFuture<Roster> roster(Domain domain, Reads reads, String conversation) {
+    return domain.call(
+        live ->
+            reads.document(
+                conversation,
+                document -> roster(document, live.leadership().health().getUnreachableList())));
+  }
+
+  private static Status status(Ledger ledger, String address) {
+    String home = Names.domainOf(address);
+    if (home.equals(ledger.domain())) {
+      return Status.of(ledger.invitations().standing(address));
+    }
+    return ledger.trusts(home) ? Status.ELSEWHERE : Status.UNDELIVERED;
+  }
+
+  private static Roster roster(Conversation document, List<String> unreachable) {
+    Set<String> silent = new HashSet<>(unreachable);
+    silent.removeAll(document.authorDomains());
+    Map<String, Standing> absent = document.absent();
+    return new Roster(
+        document.version(),
+        document.isOrphaned(),
+        document.participants().entrySet().stream()
+            .map(one -> person(one.getKey(), one.getValue(), absent.get(one.getKey()), silent))
+            .toList());
+  }
+
+  private static Person person(
+      String address, Role role, @Nullable Standing stated, Set<String> silent) {
+    Status unstated = silent.contains(Names.domainOf(address)) ? Status.UNREACHABLE : null;
+    return new Person(address, role, stated != null ? Status.of(stated) : unstated);
+  }
+}

@@ -1,0 +1,148 @@
+package org.lattice.domain.standing;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Limits;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Ops;
+import org.lattice.document.Role;
+import org.lattice.document.Standing;
+import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Hold;
+import org.lattice.domain.proto.LedgerProto.Order;
+
+/**
+ * Compares what a history states of some addresses with what is true, and submits the difference as
+ * this server's own delta. The rows go once that delta is held or answered.
+ */
+final class Reviews implements Standings.Table {
+  private static final int ADDRESSES_PER_DELTA = 128;
+  private static final int CONVERSATION_OFFSET = 1 + Long.BYTES;
+
+  private final Ledger ledger;
+  private final Keys table;
+  private final Consumer<Command> leader;
+  private byte[] from;
+
+  Reviews(Ledger ledger, Keys table, Consumer<Command> leader) {
+    this.ledger = ledger;
+    this.table = table;
+    this.leader = leader;
+    this.from = table.of();
+  }
+
+  @Override
+  public boolean rewind() {
+    from = table.of();
+    return !nextKeys().isEmpty();
+  }
+
+  @Override
+  public boolean step() {
+    List<byte[]> keys = nextKeys();
+    if (keys.isEmpty()) {
+      return false;
+    }
+    Book book = ledger.library().get(conversation(keys.getFirst()));
+    try {
+      if (ledger.documents().advance(book)) {
+        return true;
+      }
+      review(book, keys);
+    } catch (Documents.FailedCheck failure) {
+      leader.accept(failure.remedy());
+    }
+    from = Keys.next(keys.getLast());
+    return true;
+  }
+
+  /** Some rows of one conversation. */
+  private List<byte[]> nextKeys() {
+    List<byte[]> keys = new ArrayList<>();
+    ledger
+        .store()
+        .scan(
+            from,
+            Keys.end(table.of()),
+            (key, _) ->
+                (keys.isEmpty() || conversation(key).equals(conversation(keys.getFirst())))
+                    && keys.add(key)
+                    && keys.size() < ADDRESSES_PER_DELTA);
+    return keys;
+  }
+
+  private void review(Book book, List<byte[]> keys) {
+    Conversation document = ledger.documents().of(book);
+    Set<String> written = document.authorDomains();
+    List<Op> ops = new ArrayList<>();
+    Hasher id = Hashing.sha256().newHasher();
+    for (byte[] key : keys) {
+      String address = Keys.name(key, CONVERSATION_OFFSET + book.id().length() + 1);
+      Standing standing = toState(book, document, address, written);
+      if (standing != null) {
+        ops.add(new Op.SetStanding(address, standing));
+        id.putBytes(key).putBytes(Ops.encode(ops.getLast()).toByteArray());
+      }
+    }
+    // Every try, by any leader, is the same delta.
+    WriterId writer =
+        new WriterId(
+            Names.serverOf(ledger.domain()), Math.max(1, id.hash().asLong() & Limits.MAX_INTEGER));
+    if (ops.isEmpty()
+        || document.lastNumber(writer) > 0
+        || book.outbox().lastNumber(writer) > 0
+        || ledger.refusals().of(book, writer) != null) {
+      leader.accept(Stored.write(keys.stream().map(Stored::delete).toList()));
+    } else {
+      submit(
+          book, Delta.of(writer, 1, 0, Conversation.firstHash(book.id()), ByteString.EMPTY, ops));
+    }
+  }
+
+  /** Null if the history says enough. */
+  private @Nullable Standing toState(
+      Book book, Conversation document, String address, Set<String> written) {
+    Role role = document.role(address);
+    Standing stated = document.absent().getOrDefault(address, Standing.PRESENT);
+    String domain = Names.domainOf(address);
+    Standing actual = stated;
+    if (domain.equals(ledger.domain())) {
+      actual = ledger.invitations().standing(address, book.id());
+    } else if (!ledger.trusts(domain) && !written.contains(domain)) {
+      actual = Standing.UNDELIVERED;
+    }
+    // Each statement moves its conversation to the top of inboxes, so offboarding makes few.
+    boolean needless =
+        table == Keys.LATE_REVIEW && actual == Standing.DISABLED && role != Role.OWNER;
+    return role == null || actual == stated || needless ? null : actual;
+  }
+
+  private void submit(Book book, Delta delta) {
+    Command.Builder command = Command.newBuilder().setConversation(book.id());
+    if (book.hosted()) {
+      command.setOrder(Order.newBuilder().setDelta(delta.bytes()));
+    } else {
+      command.setHold(Hold.newBuilder().setDelta(delta.bytes()).setSeenVersion(book.version()));
+    }
+    leader.accept(command.build());
+  }
+
+  private static String conversation(byte[] key) {
+    return Keys.name(key, CONVERSATION_OFFSET);
+  }
+}

@@ -1,0 +1,107 @@
+package org.lattice.domain.standing;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.function.Consumer;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
+
+/**
+ * While this node leads, works through the tables of standings to review. The work is in the store
+ * and leaves it only through the log, so a new leader carries on.
+ */
+public final class Standings implements Ledger.Listener {
+  private static final double SHARE = 0.1;
+  private static final long RETRY_NANOS = SECOND;
+
+  private final Loop loop;
+  private final Chores chores;
+  private final Passes reviews;
+  private final Passes lateReviews;
+  private final Passes sweeps;
+  private boolean leading;
+
+  /** The work for one table. */
+  interface Table {
+    /** Starts a pass at the first row. Returns whether there is one. */
+    boolean rewind();
+
+    /** Returns whether the pass has more steps. */
+    boolean step();
+  }
+
+  /** {@code leader} takes a command for the log, and may lose it. */
+  public Standings(Loop loop, Ledger ledger, Consumer<Command> leader) {
+    this.loop = loop;
+    this.chores = new Chores(loop, SHARE);
+    this.reviews = new Passes(new Reviews(ledger, Keys.REVIEW, leader));
+    this.lateReviews = new Passes(new Reviews(ledger, Keys.LATE_REVIEW, leader));
+    this.sweeps = new Passes(new Sweeps(ledger, leader));
+  }
+
+  public void setLeading(boolean now) {
+    boolean began = now && !leading;
+    leading = now;
+    if (began) {
+      reviews.wake();
+      lateReviews.wake();
+      sweeps.wake();
+    }
+  }
+
+  @Override
+  public void appended(Book book, Segment segment) {
+    if (!segment.outline().messagesOnly()) {
+      reviews.wake();
+    }
+  }
+
+  @Override
+  public void applied(Command command) {
+    for (Row row : command.getRows().getRowsList()) {
+      if (Sweeps.owns(row)) {
+        sweeps.wake();
+        lateReviews.wake();
+      }
+    }
+  }
+
+  /** Passes over a table until it is empty. */
+  private final class Passes {
+    private final Table table;
+    private final Alarm next = new Alarm(loop, this::start);
+    private boolean running;
+
+    Passes(Table table) {
+      this.table = table;
+    }
+
+    void wake() {
+      if (leading) {
+        next.within(0);
+      }
+    }
+
+    private void start() {
+      if (leading && !running && table.rewind()) {
+        running = true;
+        chores.add(this::step);
+      }
+    }
+
+    private boolean step() {
+      running = leading && table.step();
+      if (!running) {
+        next.within(RETRY_NANOS);
+      }
+      return running;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package org.lattice.domain.standing;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Standing;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.Store;
+
+/** Lists an account's conversations for review, a page in each log entry. */
+public final class Sweeps implements Standings.Table {
+  private static final int ROWS_PER_PAGE = 256;
+  private static final String EVERYONE = "";
+  private static final byte TABLE = Keys.SWEEP.of()[0];
+
+  private final Ledger ledger;
+  private final Consumer<Command> leader;
+  private byte[] from = Keys.SWEEP.of();
+
+  Sweeps(Ledger ledger, Consumer<Command> leader) {
+    this.ledger = ledger;
+    this.leader = leader;
+    Store store = ledger.store();
+    if (store.get(Keys.SWEPT.of()) == null) {
+      Store.Batch batch = new Store.Batch().put(Keys.SWEPT.of(), Keys.NOTHING);
+      if (first(Keys.INBOX.of(), Keys.INBOX) != null) {
+        batch.put(Keys.SWEEP.of(0L, EVERYONE), Keys.INBOX.of());
+      }
+      store.write(batch);
+    }
+  }
+
+  /** To be logged when an account is disabled or enabled. The number is new each time. */
+  public static Row of(String address, long number) {
+    return Stored.put(Keys.SWEEP.of(number, address), Stored.wrap(Keys.INBOX.of(address)));
+  }
+
+  static boolean owns(Row row) {
+    return row.getKey().byteAt(0) == TABLE;
+  }
+
+  @Override
+  public boolean rewind() {
+    from = Keys.SWEEP.of();
+    return first(from, Keys.SWEEP) != null;
+  }
+
+  @Override
+  public boolean step() {
+    Map.Entry<byte[], byte[]> sweep = first(from, Keys.SWEEP);
+    if (sweep == null) {
+      return false;
+    }
+    byte[] key = sweep.getKey();
+    String whose = Keys.name(key, 1 + Long.BYTES);
+    boolean everyone = whose.equals(EVERYONE);
+    List<byte[]> page = new ArrayList<>();
+    ledger
+        .store()
+        .scan(
+            sweep.getValue(),
+            Keys.end(everyone ? Keys.INBOX.of() : Keys.INBOX.of(whose)),
+            (invitation, _) -> page.add(invitation) && page.size() < ROWS_PER_PAGE);
+    List<Row> rows = new ArrayList<>();
+    for (byte[] invitation : page) {
+      String address = Keys.name(invitation, 1);
+      String conversation = Keys.name(invitation, Keys.INBOX.of(address).length);
+      if (!everyone || ledger.invitations().standing(address, conversation) != Standing.PRESENT) {
+        byte[] review = Keys.LATE_REVIEW.of(ledger.appliedIndex(), conversation, address);
+        rows.add(Stored.put(review, ByteString.EMPTY));
+      }
+    }
+    rows.add(
+        page.size() < ROWS_PER_PAGE
+            ? Stored.delete(key)
+            : Stored.put(key, Stored.wrap(Keys.next(page.getLast()))));
+    leader.accept(Stored.write(rows));
+    from = Keys.next(key);
+    return true;
+  }
+
+  private Map.@Nullable Entry<byte[], byte[]> first(byte[] start, Keys table) {
+    List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>(1);
+    ledger
+        .store()
+        .scan(start, Keys.end(table.of()), (key, value) -> !rows.add(Map.entry(key, value)));
+    return rows.isEmpty() ? null : rows.getFirst();
+  }
+}

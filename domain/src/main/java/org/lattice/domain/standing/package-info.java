@@ -1,0 +1,2 @@
+/** Tells conversations which of their participants have nobody behind them. */
+package org.lattice.domain.standing;

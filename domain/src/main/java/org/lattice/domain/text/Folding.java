@@ -1,0 +1,59 @@
+package org.lattice.domain.text;
+
+import com.google.common.io.Resources;
+import com.ibm.icu.text.FilteredNormalizer2;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+
+/** The form in which text is searched: without case, accents or differences of Unicode form. */
+public final class Folding {
+  private static final String TABLE = "org/apache/lucene/analysis/icu/utr30.nrm";
+  private static final String ANCHOR = "\uFFFC";
+
+  /** The table drops these two as accents, but code is searched too. */
+  private static final Normalizer2 FOLDER =
+      new FilteredNormalizer2(load(), new UnicodeSet().addAll("^`").complement().freeze());
+
+  private Folding() {}
+
+  /** Also drops inline replies' anchors, which may stand inside a word. */
+  public static String fold(String text) {
+    return FOLDER.normalize(text.replace(ANCHOR, ""));
+  }
+
+  /** Where in the text the character is that stands at an index of the folded text. */
+  public static int originalIndex(String text, int foldedIndex) {
+    int low = 0;
+    int foldedLow = 0;
+    for (int high = text.length(); high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      while (middle < high && !startsCharacter(text, middle)) {
+        middle++;
+      }
+      int foldedMiddle = foldedLow + fold(text.substring(low, middle)).length();
+      if (middle < high && foldedMiddle <= foldedIndex) {
+        low = middle;
+        foldedLow = foldedMiddle;
+      } else {
+        high = middle < high ? middle : (low + high) >>> 1;
+      }
+    }
+    return low;
+  }
+
+  private static boolean startsCharacter(String text, int index) {
+    return !Character.isLowSurrogate(text.charAt(index))
+        && FOLDER.hasBoundaryBefore(text.codePointAt(index));
+  }
+
+  private static Normalizer2 load() {
+    try (InputStream table = Resources.getResource(TABLE).openStream()) {
+      return Normalizer2.getInstance(table, "utr30", Normalizer2.Mode.COMPOSE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Which texts and names count as the same. */
+package org.lattice.domain.text;

@@ -1,0 +1,47 @@
+package org.lattice.node.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.document.Names;
+import org.lattice.domain.program.People;
+import org.lattice.domain.text.Spellings;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Response;
+
+/** The calls that say whether anyone is behind an address. */
+final class PeopleCalls {
+  private record Found(String address, String status) {}
+
+  private record Roster(long version, boolean orphaned, List<Bodies.Listed> participants) {}
+
+  private PeopleCalls() {}
+
+  static CompletableFuture<Response> lookUp(Call call) {
+    String address = address(call.request().parameter("address"));
+    return People.lookUp(call.domain(), address)
+        .thenApply(status -> Bodies.json(new Found(address, Bodies.name(status))));
+  }
+
+  static CompletableFuture<Response> participants(Call call) {
+    return People.roster(call.domain(), call.reads(), call.conversation())
+        .thenCompose(roster -> call.render(() -> Bodies.json(body(roster))));
+  }
+
+  /** Takes any spelling. */
+  static String address(String given) {
+    String address = Spellings.address(given);
+    if (!Names.isAddress(address)) {
+      throw HttpException.badRequest("An address is name@domain.");
+    }
+    return address;
+  }
+
+  private static Roster body(People.Roster roster) {
+    return new Roster(
+        roster.version(),
+        roster.orphaned(),
+        roster.participants().stream()
+            .map(one -> Bodies.listed(one.address(), one.role(), one.status()))
+            .toList());
+  }
+}
