@@ -16,7 +16,9 @@ public interface Loop {
   /** The wall clock, which may jump. */
   long wallMillis();
 
-  /** How long the thread has had work, in all. Simulated work takes no time. */
+  /**
+   * How long the thread has had work, in all. Simulated work takes none, unless it is given a cost.
+   */
   default long busyNanos() {
     return 0;
   }

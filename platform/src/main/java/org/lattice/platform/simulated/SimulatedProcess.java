@@ -1,5 +1,6 @@
 package org.lattice.platform.simulated;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,12 @@ public final class SimulatedProcess implements Loop {
   private boolean alive = true;
   private boolean paused;
   private long busyFromNanos = Long.MAX_VALUE;
+  private long nanosPerTask;
+  private long workedNanos;
+  private long workingUntilNanos;
+
+  /** Whether an event is on its way to run the oldest overdue task. */
+  private boolean draining;
 
   SimulatedProcess(Scheduler scheduler, String name, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -45,7 +52,16 @@ public final class SimulatedProcess implements Loop {
 
   @Override
   public long busyNanos() {
-    return Math.max(0, scheduler.nanos() - busyFromNanos);
+    long done = workedNanos - Math.max(0, workingUntilNanos - scheduler.nanos());
+    return done + Math.max(0, scheduler.nanos() - busyFromNanos);
+  }
+
+  /**
+   * Gives work a cost, which is at first none. After each task the process is busy for this long,
+   * and the tasks that fall due meanwhile wait their turn.
+   */
+  public void setTaskCost(Duration cost) {
+    nanosPerTask = cost.toNanos();
   }
 
   /** From now on it seems never to be idle, though its work still takes no time. */
@@ -94,7 +110,7 @@ public final class SimulatedProcess implements Loop {
   public void resume() {
     if (paused) {
       paused = false;
-      scheduler.schedule(0, this::runOverdue);
+      drain();
     }
   }
 
@@ -129,18 +145,35 @@ public final class SimulatedProcess implements Loop {
     if (!alive) {
       return;
     }
-    if (paused || !overdue.isEmpty()) {
+    if (paused || !overdue.isEmpty() || scheduler.nanos() < workingUntilNanos) {
       overdue.add(task);
+      drain();
     } else {
+      run(task);
+    }
+  }
+
+  private void drain() {
+    if (!draining && !paused && !overdue.isEmpty()) {
+      draining = true;
+      scheduler.schedule(workingUntilNanos - scheduler.nanos(), this::runOverdue);
+    }
+  }
+
+  private void run(Task task) {
+    if (!task.cancelled) {
+      workedNanos += nanosPerTask;
+      workingUntilNanos = scheduler.nanos() + nanosPerTask;
       task.run();
     }
   }
 
   /** Runs one task an event, so that invariants are checked between them. */
   private void runOverdue() {
+    draining = false;
     if (!paused && !overdue.isEmpty()) {
-      scheduler.schedule(0, this::runOverdue);
-      overdue.remove().run();
+      run(overdue.remove());
+      drain();
     }
   }
 
@@ -154,9 +187,7 @@ public final class SimulatedProcess implements Loop {
 
     void run() {
       try {
-        if (!cancelled) {
-          body.run();
-        }
+        body.run();
       } catch (StorageException _) {
         // As on a real loop, this ends only the task: the store has told the log.
       }

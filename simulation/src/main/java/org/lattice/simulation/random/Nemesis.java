@@ -24,6 +24,7 @@ import org.lattice.simulation.SimulatedRelay;
  */
 final class Nemesis {
   private static final int LONGEST_FAULT_MILLIS = 12_000;
+  private static final int LONGEST_TASK_MICROS = 30_000;
   private static final int LONGEST_JUMP_MILLIS = 2 * 24 * 3600 * 1000;
 
   private final World world;
@@ -95,6 +96,11 @@ final class Nemesis {
           domain.nodes().forEach(each -> until(fault, each::losePower, () -> revive(each)));
       case PAUSE -> until(fault, process::pause, process::resume);
       case STEP_DOWN -> process.execute(node.replica()::stepDown);
+      case OVERLOAD -> overload(domain, dice.oneIn(2) ? List.of(node) : domain.nodes());
+      case CHANGING_INTEREST -> {
+        Visitor visitor = new Visitor(world, domain);
+        until(fault, visitor::browse, visitor::leave);
+      }
       case CLOCK_JUMP ->
           process.jumpWallClock((dice.oneIn(2) ? 1L : -1L) * dice.scaled(1, LONGEST_JUMP_MILLIS));
       case ONE_WAY_CUT -> {
@@ -153,6 +159,23 @@ final class Nemesis {
             world.trace().add(() -> "END of a " + fault);
             remedy.run();
           }
+        });
+  }
+
+  /** Work takes time on these nodes, while someone here or elsewhere types without a pause. */
+  private void overload(SimulatedDomain domain, List<SimulatedNode> nodes) {
+    List<SimulatedProcess> processes = nodes.stream().map(SimulatedNode::process).toList();
+    Duration cost = Duration.ofNanos(1000L * dice.scaled(100, LONGEST_TASK_MICROS));
+    Visitor visitor = new Visitor(world, dice.oneIn(2) ? domain : dice.pick(world.domains()));
+    until(
+        Fault.OVERLOAD,
+        () -> {
+          processes.forEach(process -> process.setTaskCost(cost));
+          visitor.flood();
+        },
+        () -> {
+          processes.forEach(process -> process.setTaskCost(Duration.ZERO));
+          visitor.leave();
         });
   }
 
