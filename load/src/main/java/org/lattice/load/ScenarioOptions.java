@@ -61,6 +61,14 @@ final class ScenarioOptions {
       description = "Rehearse: fill at most N deltas into a conversation beforehand.")
   @Nullable Integer history;
 
+  // It shows what browsers add to a server's work. It is off because scenarios/FORMAT.md defines
+  // the
+  // load without it, and is for sizing a real deployment. See journal/focused-runs.md.
+  @Option(
+      names = "--like-browsers",
+      description = "Clients also share their cursors and watch their inboxes.")
+  boolean likeBrowsers;
+
   Overrides overrides() {
     if ((phases != null && phases < 1) || (seconds != null && !(seconds > 0))) {
       throw new BenchException("--phases and --max-seconds must be above 0");
@@ -79,6 +87,7 @@ final class ScenarioOptions {
         typists,
         rate,
         copiesRead,
+        likeBrowsers,
         focus.isEmpty() ? Focus.NONE : new Focus(List.copyOf(focus), commitMs),
         new Cuts(phases, seconds, history));
   }

@@ -69,6 +69,29 @@ final class BenchTest {
   }
 
   @Test
+  void aFocusedRunChecksEveryPromiseAndSaysWhatItLeftOut() throws IOException {
+    bench(
+        Scenarios.FOLDER.resolve("smoke.json"),
+        "--focus=1",
+        "--max-seconds=8",
+        "--like-browsers",
+        "--report",
+        file("report"));
+
+    JsonNode report = report();
+    assertThat(report.get("departures").toString())
+        .contains("focused on domains [1]", "cut to 8.0 s", "shared cursors");
+    JsonNode phase = report.at("/phases/0");
+    assertThat(phase.at("/delivered/samples").asInt()).isPositive();
+    assertThat(phase.get("relay_frames").asInt()).isPositive();
+    assertThat(phase.get("processes").findValuesAsString("name"))
+        .containsExactlyInAnyOrder(
+            "d1-node0", "d1-node1", "d1-node2", "stand-ins-0", "shard-0", "worker-0");
+    assertThat(phase.findValues("loop_busy")).hasSize(3).allMatch(busy -> busy.asDouble() > 0);
+    assertThat(phase.findValues("submit_to_saved")).isNotEmpty();
+  }
+
+  @Test
   void severalMachinesPlayOneScenarioAndRecordIt() throws Exception {
     List<String> hosts = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
     Files.writeString(
@@ -109,6 +132,7 @@ final class BenchTest {
     assertThat(report.at("/phases/1/caught_up").asBoolean()).isTrue();
     assertThat(report.at("/phases/1/actions").asInt()).isZero();
     assertThat(report.at("/phases/1/open/samples").asInt()).isEqualTo(6);
+    assertThat(report.at("/phases/1/open_current/samples").asInt()).isEqualTo(6);
     assertThat(file("work")).isEmptyDirectory();
     List<JsonNode> events = recording();
     assertThat(events.stream().map(event -> event.get("event").asString()))

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.lattice.load.scenario.Cuts;
+import org.lattice.load.scenario.Focus;
 import org.lattice.load.scenario.Overrides;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.scenario.ScenarioReader;
@@ -40,5 +43,10 @@ public final class Scenarios {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public static Scenario focused(String json, Integer... real) {
+    return ScenarioReader.read(
+        json, new Overrides(null, 1, 1, 1, false, new Focus(List.of(real), 1), Cuts.NONE));
   }
 }

@@ -12,6 +12,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto.Deferred;
@@ -39,6 +40,9 @@ final class Lane {
 
   /** Holding a delta reads the history that this node has not checked yet. */
   private static final int MOST_UNCHECKED = 2048;
+
+  private static final String TO_HELD = "submit_to_held";
+  private static final String TO_SAVED = "submit_to_saved";
 
   final Session session;
   final WriterId writer;
@@ -94,6 +98,10 @@ final class Lane {
       progressNanos = views.loop().nanos();
     }
     pending.put(delta.number(), delta);
+    stage(TO_SAVED).begin(writer.id() + delta.number());
+    if (!book.hosted()) {
+      stage(TO_HELD).begin(writer.id() + delta.number());
+    }
     pump();
   }
 
@@ -105,6 +113,7 @@ final class Lane {
     }
     Delta delta = pending.pollFirstEntry().getValue();
     views.quotas().release(session, delta);
+    stage(TO_SAVED).end(writer.id() + delta.number());
     searched = version.number();
     if (!delta.bytes().equals(entered.bytes())) {
       conflict(delta);
@@ -273,6 +282,7 @@ final class Lane {
       conflict(ours);
     } else if (theirs != null) {
       held = number;
+      stage(TO_HELD).end(writer.id() + number);
       Held.Builder answer =
           Held.newBuilder().setConversation(book.id()).setWriter(writer.id()).setNumber(number);
       session.send(ServerMessage.newBuilder().setHeld(answer));
@@ -319,6 +329,10 @@ final class Lane {
             .setReason(refusal.getReason());
     session.send(ServerMessage.newBuilder().setRefused(refused));
     close();
+  }
+
+  private Stage stage(String name) {
+    return views.loop().meters().stage(name);
   }
 
   private void conflict(Delta delta) {

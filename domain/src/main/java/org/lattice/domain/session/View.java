@@ -18,6 +18,7 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.presence.Room;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -158,10 +159,13 @@ final class View implements Room.Audience {
       work();
       return;
     }
+    Stage stage = views.loop().meters().stage("check_and_show");
+    stage.begin(book.version());
     while (check()) {
       // A round's segments are checked together, and shown as one update.
     }
     show();
+    stage.end(book.version());
   }
 
   void stopChanged() {

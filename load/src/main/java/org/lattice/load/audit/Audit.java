@@ -37,6 +37,7 @@ public final class Audit {
   /**
    * The run that is checked, as one worker saw it.
    *
+   * @param originWallMillis the wall clock when the run's clock stood at 0
    * @param converged whether every worker's share did, so that nothing changes any more
    * @param logs sealed
    */
@@ -44,6 +45,7 @@ public final class Audit {
       Plan plan,
       Timeline timeline,
       Share share,
+      long originWallMillis,
       double copiesRead,
       boolean converged,
       List<ObservationLog> logs) {}

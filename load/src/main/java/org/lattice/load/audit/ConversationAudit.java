@@ -31,7 +31,7 @@ final class ConversationAudit {
     this.subject = subject;
     this.history = history;
     this.findings = findings;
-    sampler = new Sampler(subject.plan(), subject.timeline(), history, deliveries);
+    sampler = new Sampler(subject, history, outages, deliveries);
     submissions = new SubmissionCheck(history, findings, outages);
   }
 
@@ -54,7 +54,7 @@ final class ConversationAudit {
   }
 
   private void open(Observation seen) {
-    Viewer viewer = seen.client() < 0 ? null : new Viewer(client(seen), seen.micros());
+    Viewer viewer = seen.client() < 0 ? null : sampler.viewer(client(seen), seen.micros());
     views.put(seen.client(), new ViewCheck(history, findings, sampler, viewer));
     authors.add(
         viewer == null ? Naming.address(history.plan().host(), 0) : viewer.client().address());

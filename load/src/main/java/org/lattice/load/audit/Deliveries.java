@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.load.measure.AuditedWaits;
 import org.lattice.load.measure.Latencies;
 import org.lattice.load.measure.WorkerResult.Delivered;
 import org.lattice.load.progress.Timeline;
@@ -15,10 +17,12 @@ public final class Deliveries {
   private final int groups;
   private final @Nullable Latencies[] cells;
   private final @Nullable Latencies[] seconds;
+  private final List<AuditedWaits> phases;
 
   Deliveries(Timeline timeline, int groups) {
     this.timeline = timeline;
     this.groups = groups;
+    phases = Stream.generate(AuditedWaits::empty).limit(timeline.phases()).toList();
     cells = new Latencies[timeline.phases() * groups * groups];
     seconds = new Latencies[1 + (int) ((timeline.endMicros() - timeline.beginMicros(0)) / 1e6)];
   }
@@ -36,6 +40,14 @@ public final class Deliveries {
   void missing(int row, int viewerGroup, long scheduledMicros) {
     cell(row + viewerGroup).recordMissing();
     second(scheduledMicros).recordMissing();
+  }
+
+  AuditedWaits at(long micros) {
+    return phases.get(timeline.phaseAt(micros));
+  }
+
+  public List<AuditedWaits> byPhase() {
+    return phases;
   }
 
   private Latencies cell(int index) {
@@ -58,6 +70,9 @@ public final class Deliveries {
   }
 
   void add(Deliveries other) {
+    for (int phase = 0; phase < phases.size(); phase++) {
+      phases.get(phase).add(other.phases.get(phase));
+    }
     for (Delivered delivered : other.byGroups()) {
       cell((delivered.phase() * groups + delivered.typists()) * groups + delivered.viewers())
           .add(delivered.latencies());

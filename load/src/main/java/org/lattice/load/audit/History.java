@@ -28,7 +28,7 @@ import org.lattice.load.plan.Naming;
 
 /**
  * A conversation's final history, against which all else is checked. It is replayed as it arrives,
- * and only some 40 bytes a version are kept.
+ * and only some 50 bytes a version are kept.
  */
 final class History implements Download.Reader {
   private record Writer(String author, IntArrayList versions) {}
@@ -44,6 +44,7 @@ final class History implements Download.Reader {
   private final LongArrayList hashes = new LongArrayList();
   private final LongArrayList fingerprintSums = LongArrayList.of(0);
   private final LongArrayList digests = LongArrayList.of(0);
+  private final LongArrayList wallMillis = LongArrayList.of(0);
   private final IntArrayList actionCounts = IntArrayList.of(0);
   private final List<String> authors = new ArrayList<>(List.of(""));
 
@@ -110,6 +111,7 @@ final class History implements Download.Reader {
         fingerprintSums.topLong()
             + Observation.fingerprint(version, delta.writer().id(), delta.number()));
     digests.add(shorten(delta.digest()));
+    wallMillis.add(entry.timeMillis());
     actionCounts.add(Actions.countIn(delta));
     authors.add(writer.author());
     replay(entry, version);
@@ -185,6 +187,15 @@ final class History implements Download.Reader {
     return writer == null || number < 1 || number > writer.versions().size()
         ? 0
         : writer.versions().getInt(number - 1);
+  }
+
+  /** The last version that the host had ordered by a time on its wall clock. */
+  int versionAt(long millis) {
+    int version = version();
+    while (version > 0 && wallMillis.getLong(version) > millis) {
+      version--;
+    }
+    return version;
   }
 
   long digestAt(int version) {

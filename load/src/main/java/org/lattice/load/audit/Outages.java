@@ -1,6 +1,7 @@
 package org.lattice.load.audit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.lattice.load.plan.ConversationPlan;
@@ -22,9 +23,16 @@ final class Outages {
   private final Timeline timeline;
   private final List<Outage> outages = new ArrayList<>();
 
+  /** By domain: when the first phase began that cut it off. */
+  private final long[] leftMicros;
+
+  private long firstLeftMicros = Timeline.UNKNOWN;
+
   Outages(Scenario scenario, Timeline timeline) {
     this.scenario = scenario;
     this.timeline = timeline;
+    leftMicros = new long[scenario.domains().count()];
+    Arrays.fill(leftMicros, Timeline.UNKNOWN);
     for (int phase = 0; phase < timeline.phases(); phase++) {
       for (Fault fault : scenario.phases().get(phase).faults()) {
         if (fault instanceof Fault.LinkDown down) {
@@ -45,6 +53,8 @@ final class Outages {
       if (!linkOnly && !scenario.domains().focus().isReal(domain)) {
         continue; // Faults of nodes pass stand-ins by.
       }
+      leftMicros[domain] = Math.min(leftMicros[domain], timeline.beginMicros(phase));
+      firstLeftMicros = Math.min(firstLeftMicros, leftMicros[domain]);
       Predicate<Fault> ends =
           other ->
               cure.isInstance(other)
@@ -62,6 +72,11 @@ final class Outages {
               timeline.faultedMicros(phase) + MARGIN_MICROS,
               timeline.beginMicros(until) - MARGIN_MICROS));
     }
+  }
+
+  /** Whether some domain had been cut off by this time, but never this one. */
+  boolean spared(int domain, long micros) {
+    return firstLeftMicros <= micros && micros < leftMicros[domain];
   }
 
   /** Whether the host was out of the author's reach for the whole time. */

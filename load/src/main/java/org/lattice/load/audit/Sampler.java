@@ -20,12 +20,18 @@ final class Sampler {
   /** A worker that hears late of a phase's beginning may type on for a moment. */
   private static final long OVERRUN_MICROS = 10_000_000;
 
-  /** A client that has wanted the conversation since a time. */
-  record Viewer(ClientPlan client, long sinceMicros) {}
+  /**
+   * A client that has wanted the conversation since a time, when the host had version {@code
+   * current}. That is 0 if the open is not timed.
+   */
+  record Viewer(ClientPlan client, long sinceMicros, int current) {}
 
   private record Typist(ClientPlan client, LongArrayFIFOQueue schedule, long stopMicros) {}
 
+  private final Audit.Subject subject;
   private final Plan plan;
+  private final History history;
+  private final Outages outages;
   private final Deliveries deliveries;
 
   /** For each version, how many typists' actions the history holds up to it. */
@@ -36,13 +42,17 @@ final class Sampler {
   private final IntArrayList rows = new IntArrayList();
   private final IntArrayList domains = new IntArrayList();
 
-  Sampler(Plan plan, Timeline timeline, History history, Deliveries deliveries) {
-    this.plan = plan;
+  Sampler(Audit.Subject subject, History history, Outages outages, Deliveries deliveries) {
+    this.subject = subject;
+    this.plan = subject.plan();
+    this.history = history;
+    this.outages = outages;
     this.deliveries = deliveries;
     Map<String, Typist> typists = new HashMap<>();
     for (ClientPlan client : plan.clientsOf(history.plan())) {
       if (plan.groupOf(client).typing().types()) {
-        typists.put(client.address(), typist(plan, timeline, client, history.plan().index()));
+        typists.put(
+            client.address(), typist(plan, subject.timeline(), client, history.plan().index()));
       }
     }
     for (int version = 1; version <= history.version(); version++) {
@@ -86,23 +96,56 @@ final class Sampler {
     domains.add(typist.client().domain());
   }
 
+  Viewer viewer(ClientPlan client, long sinceMicros) {
+    int current =
+        isTimedOpen(client, sinceMicros)
+            ? Math.max(1, history.versionAt(subject.originWallMillis() + sinceMicros / 1000))
+            : 0;
+    return new Viewer(client, sinceMicros, current);
+  }
+
+  /** Those before the warm-up are not. */
+  private boolean isTimedOpen(ClientPlan client, long sinceMicros) {
+    return plan.isMeasured(client) && sinceMicros >= subject.timeline().beginMicros(0);
+  }
+
   /** The viewer's document went from one version to a later one. */
   void shown(Viewer viewer, int fromVersion, int toVersion, long micros) {
+    if (fromVersion < viewer.current() && viewer.current() <= toVersion) {
+      deliveries.at(viewer.sinceMicros()).openCurrent().record(micros - viewer.sinceMicros());
+    }
     for (int i = upTo(fromVersion), end = upTo(toVersion); i < end; i++) {
       if (counts(i, viewer)) {
         deliveries.arrived(
             rows.getInt(i), viewer.client().group(), scheduledMicros.getLong(i), micros);
+        if (neverLeft(i, viewer)) {
+          long scheduled = scheduledMicros.getLong(i);
+          deliveries.at(scheduled).neverLeft().record(micros - scheduled);
+        }
       }
     }
   }
 
   /** The viewer got no further than this version. */
   void ended(Viewer viewer, int version) {
+    if (version < viewer.current()) {
+      deliveries.at(viewer.sinceMicros()).openCurrent().recordMissing();
+    }
     for (int i = upTo(version); i < rows.size(); i++) {
       if (counts(i, viewer)) {
         deliveries.missing(rows.getInt(i), viewer.client().group(), scheduledMicros.getLong(i));
+        if (neverLeft(i, viewer)) {
+          deliveries.at(scheduledMicros.getLong(i)).neverLeft().recordMissing();
+        }
       }
     }
+  }
+
+  private boolean neverLeft(int action, Viewer viewer) {
+    long micros = scheduledMicros.getLong(action);
+    return outages.spared(domains.getInt(action), micros)
+        && outages.spared(history.plan().host(), micros)
+        && outages.spared(viewer.client().domain(), micros);
   }
 
   private int upTo(int version) {

@@ -3,6 +3,7 @@ package org.lattice.load.machine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,6 +32,7 @@ final class Supervisor implements Part {
   private final Faults faults;
   private final Meter meter;
   private final List<String> crashes = new CopyOnWriteArrayList<>();
+  private final List<Integer> hits = new ArrayList<>();
   private volatile boolean measuring;
 
   Supervisor(Machine machine, Processes processes, Progress progress, Consumer<String> log) {
@@ -78,7 +80,9 @@ final class Supervisor implements Part {
   @Override
   public void apply(Fault fault, Map<String, Long> observed)
       throws IOException, InterruptedException {
+    int before = faults.applied().size();
     faults.apply(fault, observed);
+    hits.add(faults.applied().size() - before);
   }
 
   /**
@@ -142,6 +146,7 @@ final class Supervisor implements Part {
             meter.uses(machine.work()),
             meter.relayUse(),
             faults.applied(),
+            hits,
             crashes));
     Path recordDir = machine.options().recordDir;
     if (recordDir != null) {

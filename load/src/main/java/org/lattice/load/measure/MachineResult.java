@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeCores how many cores each node was pinned to; 0 if it was not
  * @param relay for each phase, what this machine's relay shards carried
+ * @param hits for each of the scenario's faults in order, how many processes and links it hit here
  * @param crashes the nodes that ended by themselves, with the ends of their logs
  */
 public record MachineResult(
@@ -16,6 +17,7 @@ public record MachineResult(
     List<ProcessUse> processes,
     List<RelayUse> relay,
     List<AppliedFault> faults,
+    List<Integer> hits,
     List<String> crashes) {
 
   public enum Role {

@@ -18,6 +18,7 @@ public record WorkerResult(
     List<Activity> phases,
     Map<Integer, Double> caughtUpSeconds,
     List<Delivered> delivered,
+    List<AuditedWaits> audited,
     Map<Integer, Latencies> bySecond,
     Latencies firstOpens,
     Map<Promise, Verdict> promises,

@@ -23,6 +23,9 @@ final class Departures {
           "typists times %s, at %s times their rate"
               .formatted(overrides.typists(), overrides.rate()));
     }
+    if (overrides.likeBrowsers()) {
+      departures.add("clients shared cursors and watched their inboxes");
+    }
     Cuts cuts = overrides.cuts();
     if (cuts.phases() != null) {
       departures.add("rehearsal: no phase after the first " + cuts.phases());

@@ -3,6 +3,7 @@ package org.lattice.load.report;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.lattice.load.BenchException;
 import org.lattice.load.Folders;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.measure.Activity;
+import org.lattice.load.measure.AuditedWaits;
 import org.lattice.load.measure.ClockError;
 import org.lattice.load.measure.Latencies;
 import org.lattice.load.measure.MachineResult;
@@ -146,6 +148,9 @@ public final class Merge {
     var problems = new ArrayList<String>();
     promises.forEach(
         (name, verdict) -> verdict.examples().forEach(how -> problems.add(name + ": " + how)));
+    problems.addAll(Omissions.unchecked(promises));
+    problems.addAll(
+        Omissions.missedFaults(scenario, Lists.transform(machines, MachineResult::hits)));
     if (!converged) {
       problems.add("did not converge within settle_s");
     }
@@ -171,6 +176,8 @@ public final class Merge {
   private Report.Phase phase(int index) {
     Activity activity = Activity.empty();
     workers.forEach(worker -> activity.add(worker.phases().get(index)));
+    AuditedWaits audited = AuditedWaits.empty();
+    workers.forEach(worker -> audited.add(worker.audited().get(index)));
     int groupCount = scenario.groups().size();
     var delivered = new Latencies();
     var byPair = new TreeMap<Integer, Latencies>();
@@ -224,7 +231,9 @@ public final class Merge {
         Times.of(activity.scheduleLag()),
         Times.of(activity.saved()),
         Times.of(activity.open()),
+        Times.of(audited.openCurrent()),
         Times.of(delivered),
+        Times.of(audited.neverLeft()),
         groups,
         cpuByRole,
         processes);

@@ -54,7 +54,9 @@ public record Report(
       Times scheduleLag,
       Times saved,
       Times open,
+      Times openCurrent,
       Times delivered,
+      Times neverLeft,
       List<Groups> groups,
       @JsonProperty("cpu_s_by_role") Map<Role, Double> cpuSByRole,
       List<Use> processes) {}

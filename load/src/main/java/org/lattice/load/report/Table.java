@@ -46,7 +46,9 @@ public final class Table {
     times("schedule lag", phase.scheduleLag());
     times("saved", phase.saved());
     times("open", phase.open());
+    times("  until current", phase.openCurrent());
     times("delivered", phase.delivered());
+    times("  among those who never left", phase.neverLeft());
     if (phase.groups().size() > 1) {
       phase.groups().forEach(g -> times("  " + g.typists() + " > " + g.viewers(), g.delivered()));
     }

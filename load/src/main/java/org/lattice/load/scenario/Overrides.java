@@ -8,8 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param typists multiplies the count of every typing group
  * @param rate multiplies every group's rate
  * @param copiesRead the share of conversations whose every copy the final check reads in full
+ * @param likeBrowsers whether clients share their cursors and watch their inboxes
  */
 public record Overrides(
-    @Nullable Long seed, double typists, double rate, double copiesRead, Focus focus, Cuts cuts) {
-  public static final Overrides NONE = new Overrides(null, 1, 1, 1, Focus.NONE, Cuts.NONE);
+    @Nullable Long seed,
+    double typists,
+    double rate,
+    double copiesRead,
+    boolean likeBrowsers,
+    Focus focus,
+    Cuts cuts) {
+  public static final Overrides NONE = new Overrides(null, 1, 1, 1, false, Focus.NONE, Cuts.NONE);
 }

@@ -4,6 +4,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.Editor;
+import org.lattice.client.OpenConversation;
 import org.lattice.document.Anchor;
 import org.lattice.document.Attributes;
 import org.lattice.document.LocalConversation;
@@ -67,6 +68,12 @@ final class Pen {
       case PASTE -> insert(editor, at, position, action.span());
       case PARTICIPANT -> toggleGuest(action, editor);
       default -> insert(editor, at, position, 1);
+    }
+  }
+
+  void showCursorIn(OpenConversation conversation) {
+    if (cursor != null) {
+      conversation.showCursor(cursor.message(), cursor.position(), cursor.position());
     }
   }
 

@@ -38,7 +38,14 @@ final class Player {
     for (int index : plan.conversations().toArray()) {
       views.add(new View(this, lane.stage.plan().conversations().get(index), sinceMicros));
     }
+    if (isLikeBrowser()) {
+      session.client().watchInbox();
+    }
     session.client().connect();
+  }
+
+  boolean isLikeBrowser() {
+    return lane.stage.run().manifest().overrides().likeBrowsers();
   }
 
   void opened() {

@@ -76,6 +76,9 @@ final class View implements ConversationListener {
     }
     Pen held = pen;
     long number = conversation.edit(editor -> held.perform(action, editor));
+    if (player.isLikeBrowser()) {
+      held.showCursorIn(conversation);
+    }
     unanswered.add(new Unanswered(number, scheduledMicros));
     if (number != lastDeltaNumber) {
       lastDeltaNumber = number;
@@ -93,6 +96,9 @@ final class View implements ConversationListener {
       player.opened();
     }
     pen = null;
+    if (player.isLikeBrowser()) {
+      conversation.showCursor(0, 0, 0);
+    }
     while (!waiting.isEmpty()) {
       Waiting next = waiting.remove();
       act(next.action(), next.scheduledMicros());

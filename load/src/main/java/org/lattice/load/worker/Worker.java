@@ -177,6 +177,7 @@ final class Worker implements Part {
             stage.plan(),
             timeline,
             stage.share(),
+            System.currentTimeMillis() - stage.clock().micros() / 1000,
             stage.run().manifest().overrides().copiesRead(),
             converged,
             Lists.transform(lanes, l -> l.observations));
@@ -227,6 +228,7 @@ final class Worker implements Part {
             phases,
             caughtUpSeconds,
             audit.deliveries().byGroups(),
+            audit.deliveries().byPhase(),
             audit.deliveries().bySecond(),
             firstOpens,
             audit.findings().verdicts(),

@@ -42,8 +42,8 @@ final class FakeRun implements Servers {
 
   record Received(long micros, ServerMessage message) {}
 
-  final Plan plan = new Plan(Scenarios.parse(Scenarios.SMALL));
-  final String id = plan.conversations().getFirst().id();
+  final Plan plan;
+  final String id;
   final List<Sent> sent = new ArrayList<>();
   final List<Received> acks = new ArrayList<>();
 
@@ -53,13 +53,21 @@ final class FakeRun implements Servers {
   final List<List<Entry>> stored = new ArrayList<>();
   final List<ByteString> contentHashes = new ArrayList<>();
   ByteString readersContentHash;
+  long readerSinceMicros;
   double copiesRead = 1;
   boolean converged = true;
 
-  private final Conversation host = Conversation.empty(id);
+  private final Conversation host;
   private final List<Entry> entries = new ArrayList<>();
 
   FakeRun() throws Refusal {
+    this(Scenarios.SMALL);
+  }
+
+  FakeRun(String scenario) throws Refusal {
+    plan = new Plan(Scenarios.parse(scenario));
+    id = plan.conversations().getFirst().id();
+    host = Conversation.empty(id);
     var creator = new WriterId("u0@d0.test", 1);
     List<Op> creation =
         List.of(
@@ -94,7 +102,7 @@ final class FakeRun implements Servers {
             host.hash(),
             sent.isEmpty() ? ByteString.EMPTY : sent.getLast().delta().link(),
             List.of(new Op.Edit(MESSAGE, List.of(new Step.Insert(0, "x", Attributes.NONE)))));
-    entries.add(host.order(delta, 1));
+    entries.add(host.order(delta, (orderedMicros + 40_000) / 1000));
     sent.add(new Sent(sentMicros, delta));
     var saved = Saved.newBuilder().setWriter(2).setNumber(delta.number());
     saved.setVersion(host.version()).setHash(host.hash());
@@ -118,7 +126,7 @@ final class FakeRun implements Servers {
       sent.forEach(event -> typist.sent(event.micros(), event.delta()));
       acks.forEach(event -> typist.received(event.micros(), event.message()));
       var reader = new Witness(log, 0, 1);
-      reader.opening(0);
+      reader.opening(readerSinceMicros);
       for (Received event : shown) {
         if (event.message().hasUpdate()) {
           reader.received(event.micros(), read(event.message().getUpdate()));
@@ -129,7 +137,8 @@ final class FakeRun implements Servers {
       reader.ended(host.version(), readersContentHash);
       log.seal();
       return Audit.run(
-          new Audit.Subject(plan, timeline, new Share(0, 1), copiesRead, converged, List.of(log)),
+          new Audit.Subject(
+              plan, timeline, new Share(0, 1), 0, copiesRead, converged, List.of(log)),
           this,
           null);
     }

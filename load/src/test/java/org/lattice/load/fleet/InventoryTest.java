@@ -3,6 +3,7 @@ package org.lattice.load.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.load.scenario.Focus;
 import org.lattice.load.scenario.Scenario;
@@ -40,5 +41,20 @@ final class InventoryTest {
 
   private static Inventory parse(String text) {
     return Inventory.parse(text.lines().toList(), DOMAINS);
+  }
+
+  @Test
+  void standInsHaveOneNodeEachAndAreSharedAmongTheirProcesses() {
+    var domains = new Scenario.Domains(4, 3, 10, 0, new Focus(List.of(1), 2));
+    Inventory inventory =
+        Inventory.parse(
+            List.of("node a 3", "stand-ins b", "stand-ins c", "relay d", "load d"), domains);
+
+    assertThat(inventory.layout(domains, 7000).domains())
+        .map(domain -> domain.nodes().stream().map(Layout.Node::host).toList())
+        .hasToString("[[b], [a, a, a], [c], [b]]");
+    assertThat(inventory.machines()).containsExactly("a", "b", "c", "d");
+    assertThatThrownBy(() -> Inventory.parse(List.of("node a 3", "relay d", "load d"), domains))
+        .hasMessageContaining("stand-ins");
   }
 }

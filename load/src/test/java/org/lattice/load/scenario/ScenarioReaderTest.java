@@ -58,7 +58,7 @@ final class ScenarioReaderTest {
   @Test
   void overridesChangeOnlyTypingGroups() {
     Scenario scenario =
-        ScenarioReader.read(SMALL, new Overrides(9L, 3, 5, 1, Focus.NONE, Cuts.NONE));
+        ScenarioReader.read(SMALL, new Overrides(9L, 3, 5, 1, false, Focus.NONE, Cuts.NONE));
 
     assertThat(scenario.seed()).isEqualTo(9);
     assertThat(scenario.groups()).map(Scenario.Group::count).containsExactly(3, 1);
