@@ -25,11 +25,23 @@ maven() {
     mvn -B -ntp -Daether.connector.resumeDownloads=false -f "$root/pom.xml" "$@"
 }
 
+# unpack_libraries LIB TARGET: the jars' native libraries for Linux on x86-64. Each jar would
+# otherwise unpack its own into the temporary folder, which may not allow execution.
+unpack_libraries() {
+  local jar
+  rm -rf "$2"
+  for jar in "$1"/{*-linux-x86_64,zstd-jni-*}.jar; do
+    "$JAVA_HOME/bin/jar" --list --file "$jar" | grep -E '^(META-INF/native|com|linux/amd64)/.*\.so$' |
+      xargs "$JAVA_HOME/bin/jar" --extract --dir "$2/paths" --file "$jar"
+  done
+  find "$2/paths" -name '*.so' -exec mv -t "$2" {} +
+}
+
 # Each build gets its own folder, laid out as the package is, so that building again does not
 # change the jars under a running node.
 build_java() {
   local install jars jar library shared
-  install=$built/install/$(fingerprint pom.xml ./*/pom.xml ./*/src/main scripts/run)
+  install=$built/install/$(fingerprint pom.xml ./*/pom.xml ./*/src/main scripts/run scripts/build.sh)
   if [[ ! -e $install/bin/lattice ]]; then
     say 'building the server'
     maven -q -T1C package -Dmaven.test.skip -pl cli -am >&2
@@ -43,7 +55,8 @@ build_java() {
         *) ln -sf "$jar" "$install/lib" ;;
       esac
     done
-    for library in platform/target/native/*linux64.so; do
+    unpack_libraries "$install/lib" "$built/unpacked"
+    for library in platform/target/native/*linux64.so "$built"/unpacked/*.so; do
       shared=$built/native/$(fingerprint "$library")
       [[ -e $shared ]] || install -D "$library" "$shared"
       ln -sf "$shared" "$install/lib/${library##*/}"

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +20,9 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,14 +33,17 @@ import org.lattice.client.net.SignIn;
 import org.lattice.network.Ports;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
+import org.lattice.trust.Signer;
+import org.lattice.trust.folder.FileKeyring;
 import org.lattice.trust.folder.Issuer;
 import org.lattice.trust.folder.KeysFolder;
+import org.lattice.trust.folder.TlsKeys;
 import org.lattice.trust.pki.Subject;
 
 /**
- * Runs the set-up and renewal blocks of docs/operations.md on the packaged archive, for two
- * organisations, with real TLS. A machine is a folder and a loopback address. {@code ./lattice
- * test} names the archive.
+ * Runs the blocks of docs/operations.md and docs/trust.md on the packaged archive, for two
+ * organisations, with real TLS. A machine is a folder, a loopback address and two ports. {@code
+ * ./lattice test} names the archive.
  */
 @EnabledIfSystemProperty(named = "lattice.package", matches = ".+")
 @Timeout(600)
@@ -64,7 +71,7 @@ class GuideTest {
 
   @TempDir Path dir;
   private final Path archive = Path.of(System.getProperty("lattice.package"));
-  private final int basePort = Ports.freeRange(3);
+  private final int basePort = Ports.freeRange(20);
   private final List<Machine> machines = new ArrayList<>();
   private final List<Process> services = new ArrayList<>();
   private KeysFolder authority;
@@ -95,6 +102,65 @@ class GuideTest {
       renewEverything(guide.substring(renewal));
       remote.type(" again").awaitSaved();
       page.awaitText("Hello back again");
+
+      recoverFromALeak();
+      page.type(" safely").awaitSaved();
+      remote.awaitText("Hello back again safely");
+    }
+  }
+
+  private void recoverFromALeak() throws Exception {
+    Machine node = machinesFor("one node").getFirst();
+    Path config = node.root().resolve("etc/lattice");
+    Path stolen = node.home().resolve("stolen");
+    run(node, "cp -r /etc/lattice stolen");
+    String secret = Files.readString(stolen.resolve("admin.secret")).strip();
+    assertThat(backupStatuses(config, secret)).containsOnly(200);
+    TlsKeys thief = TlsKeys.open(stolen.resolve("keys"), "node0");
+    assertThat(getsHello(thief, "chat1.example.org")).isTrue();
+    assertThat(getsHello(thief, RELAY)).isTrue();
+
+    follow(Files.readString(Path.of("../docs/trust.md")));
+
+    assertThat(backupStatuses(config, secret)).containsOnly(401);
+    Signer signer = FileKeyring.open(stolen.resolve("keys")).currentKey().signer();
+    assertThat(FileKeyring.open(config.resolve("keys")).vouches(signer, System.currentTimeMillis()))
+        .isFalse();
+    awaitTurnedAway(thief, "chat1.example.org");
+    awaitTurnedAway(thief, RELAY);
+    awaitStatus(status -> status.contains("3 of 3") && !status.contains("node 0: "));
+  }
+
+  private List<Integer> backupStatuses(Path config, String secret) throws Exception {
+    var tls = ClientTls.forJdk(NodeConfig.read(config.resolve("node.toml")));
+    List<Integer> statuses = new ArrayList<>();
+    try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
+      for (int n = 0; n < 3; n++) {
+        String name = "chat" + n + ".example.org";
+        URI url = URI.create("https://" + addressOf(name) + ":" + portOf(name) + "/admin/backup");
+        var request = HttpRequest.newBuilder(url).header("Authorization", "Bearer " + secret);
+        statuses.add(http.send(request.build(), BodyHandlers.discarding()).statusCode());
+      }
+    }
+    return statuses;
+  }
+
+  private void awaitTurnedAway(TlsKeys keys, String name) {
+    await().atMost(User.PATIENCE).until(() -> !getsHello(keys, name));
+  }
+
+  /** A node or relay that accepts a certificate sends its hello. */
+  private boolean getsHello(TlsKeys keys, String name) throws Exception {
+    SSLContext tls = SSLContext.getInstance("TLS");
+    TrustManager server = name.equals(RELAY) ? keys.relay() : keys.siblings();
+    tls.init(new KeyManager[] {keys.keyManager()}, new TrustManager[] {server}, null);
+    int port = portOf(name) + (name.equals(RELAY) ? 0 : 1);
+    try (Socket socket = tls.getSocketFactory().createSocket(addressOf(name), port)) {
+      try {
+        return socket.getInputStream().read() >= 0;
+      } catch (IOException refused) {
+        return false;
+      }
     }
   }
 
@@ -151,9 +217,14 @@ class GuideTest {
       }
     }
     issuePublicCertificates(Issuer.DEFAULT_LIFETIME);
-    StringBuilder hosts = new StringBuilder();
-    machines.forEach(each -> hosts.append(addressOf(each.name()) + " " + each.name() + "\n"));
-    Files.writeString(dir.resolve("hosts"), hosts);
+    for (Machine machine : machines) {
+      // As on Debian, a machine's own name means an address to it that nobody else uses.
+      StringBuilder hosts = new StringBuilder("127.0.1.1 " + machine.name() + "\n");
+      machines.stream()
+          .filter(each -> !each.equals(machine))
+          .forEach(each -> hosts.append(addressOf(each.name()) + " " + each.name() + "\n"));
+      Files.writeString(machine.root().resolve("etc/hosts"), hosts);
+    }
   }
 
   private void issuePublicCertificates(Duration lifetime) throws IOException {
@@ -170,7 +241,15 @@ class GuideTest {
   }
 
   private String addressOf(String name) {
-    return "127.0.0." + (10 + machines.stream().map(Machine::name).toList().indexOf(name));
+    return "127.0.0." + (10 + numberOf(name));
+  }
+
+  private int portOf(String name) {
+    return basePort + 2 * numberOf(name);
+  }
+
+  private int numberOf(String name) {
+    return machines.stream().map(Machine::name).toList().indexOf(name);
   }
 
   private Machine addMachine(String name, String domain) throws IOException {
@@ -215,10 +294,16 @@ class GuideTest {
             .matcher(script)
             .replaceAll(name -> name.group().equals("example.org") ? machine.domain() : other)
             .replaceAll("(?<= )/(opt|etc|usr/local)/", machine.root() + "/$1/")
-            .replace("\"/var/lib/", "\"../../var/lib/")
-            .replaceAll("(https://[\\w.]+)", "$1:" + basePort)
-            .replace(":7400", ":" + (basePort + 1))
-            .replace(":7000", ":" + (basePort + 2));
+            .replace("\"/var/lib/", "\"../../var/lib/");
+    for (Machine each : machines) {
+      String name = each.name();
+      local =
+          local
+              .replace("https://" + name, "https://" + name + ":" + portOf(name))
+              .replace(name + ":7400", name + ":" + (portOf(name) + 1))
+              .replace(name + ":7000", name + ":" + portOf(name));
+    }
+    local = local.replace(":7001", ":" + (portOf(RELAY) + 1));
     ProcessBuilder shell =
         new ProcessBuilder("bash", "-euc", local)
             .directory(machine.home().toFile())
@@ -230,7 +315,11 @@ class GuideTest {
             Map.of(
                 "PATH", machine.root() + "/usr/local/bin:" + System.getenv("PATH"),
                 "JAVA_HOME", System.getProperty("java.home"),
-                "JDK_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + dir.resolve("hosts"),
+                "JDK_JAVA_OPTIONS",
+                    "-Djdk.net.hosts.file="
+                        + machine.root().resolve("etc/hosts")
+                        // Like a noexec folder, this one is of no use for unpacking a library.
+                        + " -Djava.io.tmpdir=/proc -Dio.netty.tmpdir=/proc",
                 "LATTICE_CONFIG", machine.root() + "/etc/lattice/node.toml",
                 "MACHINES", dir.toString()));
     return shell;
@@ -242,6 +331,9 @@ class GuideTest {
       for (Machine receiver : Files.exists(root) ? machines : List.<Machine>of()) {
         Path copy = receiver.home().resolve(sender.name().replace("own.", "") + ".pem");
         Files.writeString(copy, Files.readString(root));
+        Files.writeString(
+            Path.of(copy.toString().replace(".pem", "-revoked.pem")),
+            Files.readString(root.resolveSibling("revoked.pem")));
       }
     }
   }
@@ -262,7 +354,8 @@ class GuideTest {
   private User signIn(String domain) throws Exception {
     Path root = dir.resolve("chat0." + domain);
     NodeConfig config = NodeConfig.read(root.resolve("etc/lattice/node.toml"));
-    URI url = URI.create("https://" + addressOf("chat1." + domain) + ":" + basePort);
+    URI url =
+        URI.create("https://" + addressOf("chat1." + domain) + ":" + portOf("chat1." + domain));
     String password = valueIn(root.resolve("home/output"), "Password: ");
     try (HttpClient http = HttpClient.newBuilder().sslContext(ClientTls.forJdk(config)).build()) {
       String page = http.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString()).body();

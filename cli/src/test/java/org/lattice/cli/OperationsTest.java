@@ -204,6 +204,84 @@ class OperationsTest {
   }
 
   @Test
+  void behindAProxyAGuesserLocksOutOnlyItself() throws Exception {
+    postAccounts("[{'name':'proxied','password':'the right one'}]");
+    for (int i = 0; i < 70; i++) {
+      signInFrom("203.0.113.7", i < 15 ? "proxied" : "nobody" + i, PRIVATE);
+    }
+
+    assertThat(signInFrom("198.51.100.1, 203.0.113.7", "proxied", "the right one")).isEqualTo(429);
+    assertThat(signInFrom("198.51.100.1", "proxied", "the right one")).isEqualTo(200);
+  }
+
+  private static int signInFrom(String forwardedFor, String name, String password)
+      throws Exception {
+    String body = Json.MAPPER.writeValueAsString(Map.of("name", name, "password", password));
+    HttpRequest request =
+        HttpRequest.newBuilder(alpha.urls().getLast().resolve("/v1/sign-in"))
+            .POST(BodyPublishers.ofString(body))
+            .header("X-Forwarded-For", forwardedFor)
+            .build();
+    return HTTP.send(request, BodyHandlers.discarding()).statusCode();
+  }
+
+  @Test
+  void aReplacedAdminSecretEndsAtOnce() throws Exception {
+    Path file = alpha.nodes().getFirst().config().paths().adminSecret();
+    String old = adminSecret();
+    Path stale = Files.writeString(file.resolveSibling("stale.secret"), old);
+    Path staleConfig =
+        Files.writeString(
+            file.resolveSibling("stale.toml"),
+            "admin_secret = '" + stale + "'\n" + Files.readString(process(0).config()));
+    try {
+      Files.delete(file);
+      assertThat(http("GET", "/admin/backup", old, "").statusCode()).isEqualTo(401);
+      Files.writeString(file, "\uFEFFanother" + SECRET + "\r\n");
+      for (String path : List.of("/admin/backup", "/metrics")) {
+        assertThat(http("GET", path, old, "").statusCode()).isEqualTo(401);
+      }
+      assertThat(on(0, "status").output()).contains("3 of 3 nodes serving");
+      assertThat(Run.on(staleConfig, "status").fails())
+          .contains("running, with another admin secret")
+          .doesNotContain("down");
+    } finally {
+      Files.writeString(file, old);
+    }
+  }
+
+  @Test
+  void adminCallsSignInsAndChangesToAccountsAreLogged() throws Exception {
+    postAccounts("[{'name':'logged','password':'" + PRIVATE + "'}]");
+    http("POST", "/admin/accounts/logged%0Aforged/disable", adminSecret(), "");
+    http("GET", "/admin/backup", "wrong" + SECRET, "");
+    signInFrom("192.0.2.5", "logged", "not " + PRIVATE);
+    signInFrom("192.0.2.6", PRIVATE, "logged");
+    String token = tokenFrom(signIn("logged", PRIVATE));
+    String change = "{\"current\":\"%s\",\"replacement\":\"new %<s\"}".formatted(PRIVATE);
+    http("POST", "/v1/password", token, change);
+    String made = http("POST", "/v1/tokens", token, "{\"label\":\"" + PRIVATE + "\"}").body();
+    String id = Json.MAPPER.readTree(made).get("id").asString();
+    http("DELETE", "/v1/tokens/" + id, token, "");
+    signOut(token);
+
+    assertThat(Files.readString(process(2).log()))
+        .doesNotContain(token)
+        .contains(
+            "127.0.0.1 admin called POST /admin/accounts\n",
+            "admin added or changed logged (password)",
+            "admin got an error from POST /admin/accounts/logged?forged/disable",
+            "was refused GET /admin/backup",
+            "192.0.2.5 gave a wrong password for logged",
+            "192.0.2.6 gave a wrong password for an unknown account",
+            "logged signed in",
+            "logged changed their password",
+            "logged made token " + id,
+            "logged revoked token " + id,
+            "logged signed out");
+  }
+
+  @Test
   void theAdminApiNeedsItsSecretAndSurvivesBadRequests() throws Exception {
     for (String path : List.of("/admin/status", "/admin/backup", "/metrics")) {
       assertThat(http("GET", path, "alice" + SECRET, "").statusCode()).isEqualTo(401);

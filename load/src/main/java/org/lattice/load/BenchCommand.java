@@ -20,6 +20,7 @@ import org.lattice.load.scenario.Scenario;
 import org.lattice.load.scenario.ScenarioReader;
 import org.lattice.load.worker.Filling;
 import org.lattice.network.Ports;
+import org.lattice.network.config.ConfigFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -80,7 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (scenarioFile == null) {
       throw new ParameterException(spec.commandLine(), "Name a scenario file");
     }
-    String text = Files.readString(scenarioFile);
+    String text = ConfigFile.readText(scenarioFile);
     Scenario scenario = ScenarioReader.read(text, scenarioOptions.overrides());
     Inventory inventory = inventoryFor(new Plan(scenario));
     reportOptions.check();

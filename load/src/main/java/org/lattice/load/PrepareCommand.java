@@ -8,6 +8,7 @@ import org.lattice.load.fleet.Inventory;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.plan.Plan;
 import org.lattice.load.scenario.ScenarioReader;
+import org.lattice.network.config.ConfigFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,7 +40,7 @@ final class PrepareCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String text = Files.readString(scenarioFile);
+    String text = ConfigFile.readText(scenarioFile);
     var plan = new Plan(ScenarioReader.read(text, scenarioOptions.overrides()));
     var inventory = Inventory.parse(Files.readAllLines(inventoryFile), plan.scenario().domains());
     RunFolder.prepare(dir, text, scenarioOptions.overrides(), inventory, basePort);

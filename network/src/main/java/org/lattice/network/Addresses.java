@@ -4,6 +4,8 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Configured addresses stay unresolved until they are used. */
 public final class Addresses {
@@ -14,11 +16,21 @@ public final class Addresses {
     return NetUtil.toSocketAddressString(address.getHostString(), address.getPort());
   }
 
+  /**
+   * Where to listen in order to be reached at an address. With TLS that is everywhere, IPv6
+   * included: a machine's own name often means loopback to itself, or a router's address.
+   */
+  public static InetSocketAddress listening(InetSocketAddress reachedAt, boolean tls) {
+    return tls ? InetSocketAddress.createUnresolved("0.0.0.0", reachedAt.getPort()) : reachedAt;
+  }
+
   /** Blocks on DNS if the address {@link #needsLookup}. */
-  static InetSocketAddress resolve(InetSocketAddress address) throws UnknownHostException {
+  static List<InetSocketAddress> resolve(InetSocketAddress address) throws UnknownHostException {
     return address.isUnresolved()
-        ? new InetSocketAddress(InetAddress.getByName(address.getHostString()), address.getPort())
-        : address;
+        ? Stream.of(InetAddress.getAllByName(address.getHostString()))
+            .map(each -> new InetSocketAddress(each, address.getPort()))
+            .toList()
+        : List.of(address);
   }
 
   static boolean needsLookup(InetSocketAddress address) {

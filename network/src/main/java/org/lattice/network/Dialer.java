@@ -7,6 +7,9 @@ import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,12 +21,17 @@ public final class Dialer {
   private static final long FIRST_WAIT_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(250);
   private static final int CONNECT_MILLIS = 2000;
+  private static final int MOST_LOGGED_PROBLEMS = 32;
 
   private final Endpoint endpoint;
   private final InetSocketAddress address;
   private final Connection.Listener listener;
+  private final Set<String> loggedProblems = new HashSet<>();
   private long waitNanos = FIRST_WAIT_NANOS;
-  private @Nullable String loggedProblem;
+
+  /** Picks one of the name's addresses. It stays on one that works. */
+  private int turn;
+
   private @Nullable Connection connection;
   private volatile @Nullable String problem = "not connected yet";
 
@@ -54,11 +62,12 @@ public final class Dialer {
 
   private void resolve() {
     try {
-      InetSocketAddress remote = Addresses.resolve(address);
+      List<InetSocketAddress> all = Addresses.resolve(address);
+      InetSocketAddress remote = all.get(Math.floorMod(turn, all.size()));
       endpoint.security().check(remote);
       endpoint.loop().execute(() -> connect(remote));
     } catch (IOException e) {
-      endpoint.loop().execute(() -> retry(String.valueOf(e.getMessage())));
+      endpoint.loop().execute(() -> tryNextAddress(String.valueOf(e.getMessage())));
     }
   }
 
@@ -77,9 +86,13 @@ public final class Dialer {
             });
   }
 
+  private void tryNextAddress(String reason) {
+    turn++;
+    retry(reason);
+  }
+
   private void retry(String reason) {
-    if (!reason.equals(loggedProblem)) {
-      loggedProblem = reason;
+    if (loggedProblems.size() < MOST_LOGGED_PROBLEMS && loggedProblems.add(reason)) {
       log.info(
           "No {} connection to {}, retrying: {}",
           endpoint.protocol().name(),
@@ -95,7 +108,7 @@ public final class Dialer {
   private void settle(Connection opened) {
     if (opened.equals(connection)) {
       waitNanos = FIRST_WAIT_NANOS;
-      loggedProblem = null;
+      loggedProblems.clear();
       log.info(
           "Opened a {} connection to {}", endpoint.protocol().name(), Addresses.format(address));
     }
@@ -126,7 +139,7 @@ public final class Dialer {
     @Override
     public void failed(String reason) {
       listener.failed(reason);
-      retry(reason);
+      tryNextAddress(reason);
     }
   }
 }

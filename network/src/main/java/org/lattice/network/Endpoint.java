@@ -27,7 +27,7 @@ public record Endpoint(NettyLoop loop, Security security, Protocol protocol, Str
    */
   public InetSocketAddress listen(
       InetSocketAddress address, Supplier<Connection.Listener> listeners) throws IOException {
-    InetSocketAddress local = Addresses.resolve(address);
+    InetSocketAddress local = Addresses.resolve(address).getFirst();
     security.check(local);
     ChannelFuture bound =
         Transport.server(loop.eventLoop())

@@ -35,7 +35,7 @@ final class FrameReader extends ByteToMessageDecoder {
   private static final int MAX_OPENING_BEATS = 10;
 
   /** How often an open connection's certificate is checked for expiry and revocation. */
-  private static final int TRUST_CHECK_BEATS = 30;
+  private static final int TRUST_CHECK_BEATS = 5;
 
   private final Endpoint endpoint;
   private final Channel channel;

@@ -71,6 +71,16 @@ class ConnectionTest {
   }
 
   @Test
+  void triesEachOfANamesAddresses() throws Exception {
+    int port = endpoint.listen(ANY_PORT, Recorder::new).getPort();
+
+    endpoint.dial(InetSocketAddress.createUnresolved("two-addresses.test", port), new Recorder());
+
+    assertThat(next(events)).startsWith("failed").contains("127.0.0.2");
+    assertThat(next(events)).isEqualTo("opened me");
+  }
+
+  @Test
   void exchangesHellosThenJoinsFramesAndHidesHeartbeats() throws Exception {
     try (Socket socket = connect("test/1 you", "one", "", "two")) {
       var in = new DataInputStream(socket.getInputStream());

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -137,7 +136,7 @@ public final class Node {
   }
 
   public void start() throws IOException {
-    Router router = new Router();
+    Router router = new Router(config.listening().proxies());
     HttpServer server = new HttpServer(loop, router, domain.settings().budget());
     PasswordHasher passwords = new PasswordHasher(loop);
     router
@@ -153,16 +152,7 @@ public final class Node {
     UserApi.addTo(router, loop, domain, signIn);
     AdminApi.addTo(
         router,
-        new Machinery(
-            config,
-            loop,
-            domain,
-            log,
-            siblings,
-            relay,
-            server.traffic(),
-            () -> keys.problems(Instant.now()),
-            keys::sharedDigest),
+        new Machinery(config, loop, domain, log, siblings, relay, server.traffic(), keys),
         passwords);
     String web = System.getProperty("lattice.web");
     if (web != null) {

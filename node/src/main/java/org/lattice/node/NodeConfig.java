@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.network.Addresses;
 import org.lattice.network.config.ConfigException;
 import org.lattice.network.config.ConfigFile;
+import org.lattice.node.http.Proxies;
 
 /** A node's configuration file. docs/configuration.md describes it. */
 public record NodeConfig(
@@ -38,7 +40,8 @@ public record NodeConfig(
       InetSocketAddress clients,
       InetSocketAddress siblings,
       boolean tls,
-      @Nullable Certificate certificate) {}
+      @Nullable Certificate certificate,
+      Proxies proxies) {}
 
   /** PEM files from an authority that browsers trust. */
   public record Certificate(Path chain, Path key) {}
@@ -132,9 +135,21 @@ public record NodeConfig(
     return new Listening(
         table.has("clients")
             ? table.address("clients")
-            : InetSocketAddress.createUnresolved(self.url().getHost(), port),
-        table.has("siblings") ? table.address("siblings") : self.address(),
+            : Addresses.listening(
+                InetSocketAddress.createUnresolved(self.url().getHost(), port), tls),
+        table.has("siblings")
+            ? table.address("siblings")
+            : Addresses.listening(self.address(), tls),
         tls,
-        certificate);
+        certificate,
+        readProxies(table));
+  }
+
+  private static Proxies readProxies(ConfigFile table) throws ConfigException {
+    try {
+      return table.has("proxies") ? new Proxies(table.strings("proxies")) : Proxies.LOOPBACK;
+    } catch (IllegalArgumentException e) {
+      throw table.error("proxies", "must list IP addresses, or ranges such as \"10.0.0.0/8\"");
+    }
   }
 }

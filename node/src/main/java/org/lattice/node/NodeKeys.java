@@ -12,15 +12,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.Security;
+import org.lattice.network.monitor.Problem;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.FileKeyring;
@@ -31,11 +33,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's keys and certificates, which follow changes to their files without a restart. */
-final class NodeKeys {
+public final class NodeKeys {
   private static final Logger LOG = LoggerFactory.getLogger(NodeKeys.class);
   private static final long RELOAD_SECONDS = 5;
   private static final int DIGEST_LENGTH = 8;
-  private static final Duration EXPIRY_WARNING = Duration.ofDays(14);
+  private static final Map<String, String> DESCRIPTIONS =
+      Map.of(
+          "signing", "the signing key (lattice keys rotate)",
+          "node", "this node's certificate (lattice keys issue)",
+          "users", "the certificate for users");
 
   private final NodeConfig config;
   private final FileKeyring keyring;
@@ -43,7 +49,7 @@ final class NodeKeys {
 
   private volatile @Nullable SslContext forClients;
   private volatile @Nullable String problem;
-  private volatile long certificateExpiresMillis = Long.MAX_VALUE;
+  private volatile long certificateExpiresMillis;
   private volatile String sharedDigest;
   private List<FileTime> certificateTimes = List.of();
 
@@ -70,6 +76,10 @@ final class NodeKeys {
     return keyring;
   }
 
+  public boolean blocked(String domain) {
+    return keyring.blocked(domain);
+  }
+
   Security siblings() throws IOException {
     return tls == null ? Security.loopbackOnly() : Security.tls(tls.keyManager(), tls.siblings());
   }
@@ -84,7 +94,7 @@ final class NodeKeys {
   }
 
   /** Of the files that must be the same on every node, since any of them may come to lead. */
-  String sharedDigest() {
+  public String sharedDigest() {
     return sharedDigest;
   }
 
@@ -103,28 +113,33 @@ final class NodeKeys {
   }
 
   /** Files that cannot be used, and whatever is about to expire. */
-  List<String> problems(Instant now) {
-    List<String> problems = new ArrayList<>();
+  public List<Problem> problems(Instant now) {
+    List<Problem> problems = new ArrayList<>();
     String unusable = problem;
     if (unusable != null) {
-      problems.add(unusable);
+      problems.add(new Problem(unusable, ""));
     }
-    long signing =
-        keyring.keys().stream().mapToLong(key -> key.signer().notAfterMillis()).max().orElse(0);
-    checkExpiry(problems, "the signing key (lattice keys rotate)", signing, now);
-    if (tls != null) {
-      checkExpiry(
-          problems, "this node's certificate (lattice keys issue)", tls.expiresMillis(), now);
-    }
-    checkExpiry(problems, "the certificate for users", certificateExpiresMillis, now);
+    expiries()
+        .forEach(
+            (kind, expiry) ->
+                Problem.ofExpiry(Objects.requireNonNull(DESCRIPTIONS.get(kind)), expiry, now)
+                    .ifPresent(problems::add));
     return problems;
   }
 
-  private static void checkExpiry(List<String> problems, String what, long millis, Instant now) {
-    Instant expiry = Instant.ofEpochMilli(millis);
-    if (expiry.isBefore(now.plus(EXPIRY_WARNING))) {
-      problems.add(what + (expiry.isBefore(now) ? " expired at " : " expires at ") + expiry);
+  /** Of the certificates that this node has: "signing", "node" and "users". */
+  public Map<String, Instant> expiries() {
+    Map<String, Instant> expiries = new LinkedHashMap<>();
+    long signing =
+        keyring.keys().stream().mapToLong(key -> key.signer().notAfterMillis()).max().orElse(0);
+    expiries.put("signing", Instant.ofEpochMilli(signing));
+    if (tls != null) {
+      expiries.put("node", Instant.ofEpochMilli(tls.expiresMillis()));
     }
+    if (config.listening().certificate() != null) {
+      expiries.put("users", Instant.ofEpochMilli(certificateExpiresMillis));
+    }
+    return expiries;
   }
 
   void followChanges() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,8 +35,8 @@ class NodeConfigTest {
   @Test
   void defaultsFollowFromTheNodesOwnEntry() throws Exception {
     NodeConfig config = exampleWith("node = 0", "node = 1");
-    assertThat(Addresses.format(config.listening().clients())).isEqualTo("chat1.example.org:443");
-    assertThat(Addresses.format(config.listening().siblings())).isEqualTo("chat1.example.org:7400");
+    assertThat(Addresses.format(config.listening().clients())).isEqualTo("0.0.0.0:443");
+    assertThat(Addresses.format(config.listening().siblings())).isEqualTo("0.0.0.0:7400");
     assertThat(config.paths().keys()).isEqualTo(dir.resolve("keys"));
     assertThat(config.listening().tls()).isTrue();
     assertThat(config.faultInjection()).isFalse();
@@ -57,6 +58,15 @@ class NodeConfigTest {
   void aMistakeIsNamedWithItsLine(String before, String after, String message) {
     assertThatThrownBy(() -> exampleWith(before, after))
         .hasMessageContaining("node.toml" + message);
+  }
+
+  @Test
+  void aProxyIsAnAddressOrARange() throws Exception {
+    exampleWith("[listen]", "[listen]\nproxies = ['10.0.0.0/8', '2001:db8::1']");
+    for (String wrong : List.of("proxy.example.org", "10.0.0.0/33", "10.0.0.0/")) {
+      assertThatThrownBy(() -> exampleWith("[listen]", "[listen]\nproxies = ['" + wrong + "']"))
+          .hasMessageContaining(":7: listen.proxies must list IP addresses");
+    }
   }
 
   @Test

@@ -109,7 +109,9 @@ class NodeKeysTest {
   void warnsBeforeAnythingExpires() throws Exception {
     NodeKeys keys = new NodeKeys(NodeConfig.read(file));
     Instant lastWeek = Instant.now().plus(Issuer.DEFAULT_LIFETIME).minus(Duration.ofDays(7));
-    assertThat(keys.problems(lastWeek)).hasSize(2).allMatch(text -> text.contains("expires at"));
+    assertThat(keys.problems(lastWeek))
+        .hasSize(2)
+        .allMatch(each -> each.text().contains("expires at"));
   }
 
   @Test

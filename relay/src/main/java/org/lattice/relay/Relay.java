@@ -2,13 +2,16 @@ package org.lattice.relay;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.network.NettyLoop;
+import org.lattice.network.monitor.ProblemLog;
 import org.lattice.trust.folder.KeysException;
 import org.lattice.trust.folder.TlsKeys;
 import org.slf4j.Logger;
@@ -17,10 +20,12 @@ import org.slf4j.LoggerFactory;
 /** The shards that one process runs. */
 public final class Relay implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Relay.class);
-  private static final long RELOAD_SECONDS = 10;
+  private static final long RELOAD_SECONDS = 5;
 
   private final List<NettyLoop> loops = new ArrayList<>();
   private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor();
+
+  private @Nullable HttpServer monitorServer;
 
   private Relay() {}
 
@@ -30,39 +35,56 @@ public final class Relay implements AutoCloseable {
     List<Integer> numbers = config.shards().run();
     long bytesPerShard = Runtime.getRuntime().maxMemory() / 2 / numbers.size();
     List<Shard> shards = new ArrayList<>();
+    TlsKeys keys = config.protection().keys();
+    Monitor monitor;
     try {
       for (int number : numbers) {
         relay.loops.add(new NettyLoop("shard-" + number, fatal));
         shards.add(new Shard(config, number, relay.loops.getLast(), bytesPerShard));
         shards.getLast().listen();
       }
+      monitor = new Monitor(shards, keys);
+      if (config.monitor() != null) {
+        relay.monitorServer = monitor.listen(config.monitor());
+      }
     } catch (IOException e) {
       relay.close();
       throw e;
     }
     shards.forEach(Shard::dialOtherShards);
-    TlsKeys keys = config.protection().keys();
-    if (keys != null) {
-      var _ =
-          relay.reloader.scheduleWithFixedDelay(
-              () -> reload(keys), RELOAD_SECONDS, RELOAD_SECONDS, SECONDS);
-    }
+    ProblemLog problems = new ProblemLog();
+    var _ =
+        relay.reloader.scheduleWithFixedDelay(
+            () -> {
+              if (keys != null) {
+                monitor.setKeysFault(reload(keys));
+              }
+              problems.update(monitor.report().problems());
+            },
+            RELOAD_SECONDS,
+            RELOAD_SECONDS,
+            SECONDS);
     return relay;
   }
 
-  private static void reload(TlsKeys keys) {
+  /** Returns what is wrong with the folder, if anything. */
+  private static @Nullable String reload(TlsKeys keys) {
     try {
       if (keys.reload()) {
         log.info("Reloaded the keys folder");
       }
+      return null;
     } catch (KeysException e) {
-      log.warn("Keeping the old keys: {}", e.getMessage());
+      return String.valueOf(e.getMessage());
     }
   }
 
   /** Loses whatever the relay holds, as a crash would. */
   @Override
   public void close() {
+    if (monitorServer != null) {
+      monitorServer.stop(0);
+    }
     reloader.shutdownNow();
     loops.forEach(NettyLoop::close);
   }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.network.Addresses;
 import org.lattice.network.Security;
 import org.lattice.network.config.ConfigException;
 import org.lattice.network.config.ConfigFile;
@@ -18,21 +19,25 @@ import org.lattice.trust.pki.Subject;
 
 /** The settings of one relay process. docs/relay.md describes the file. */
 public record RelayConfig(
-    Shards shards, Placement placement, FaultPolicy faults, Protection protection) {
+    Shards shards,
+    Placement placement,
+    FaultPolicy faults,
+    Protection protection,
+    @Nullable InetSocketAddress monitor) {
 
   /**
    * The relay's shards.
    *
    * @param addresses of all of them, in the same order in every process
    * @param run the places in that list of those that this process runs
-   * @param listenHost where they listen, if not on the hosts of their addresses
+   * @param listenHost where they listen, if the operator chose
    */
   public record Shards(
       List<InetSocketAddress> addresses, List<Integer> run, @Nullable String listenHost) {
-    InetSocketAddress listenAddress(int shard) {
+    InetSocketAddress listenAddress(int shard, boolean tls) {
       InetSocketAddress address = addresses.get(shard);
       return listenHost == null
-          ? address
+          ? Addresses.listening(address, tls)
           : InetSocketAddress.createUnresolved(listenHost, address.getPort());
     }
   }
@@ -55,7 +60,10 @@ public record RelayConfig(
             shards,
             readPlacement(file, shards.addresses().size()),
             readFaults(file.table("faults")),
-            readProtection(file));
+            readProtection(file),
+            // Health and metrics. Off unless given a port, since no default one is sure to be free.
+            // The guide turns it on, as every deployment should: see journal/seeing-trouble.md.
+            file.has("monitor") ? file.address("monitor") : null);
     file.finish();
     return config;
   }

@@ -8,18 +8,24 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.network.Addresses;
 import org.lattice.network.Connection;
+import org.lattice.network.Dialer;
 import org.lattice.network.Endpoint;
 import org.lattice.network.NettyLoop;
+import org.lattice.network.monitor.Problem;
 import org.lattice.relay.fault.Carrier;
 import org.lattice.relay.fault.Counters;
 import org.lattice.relay.fault.Downlink;
 import org.lattice.relay.fault.Faults;
 import org.lattice.relay.fault.Parcel;
 import org.lattice.relay.fault.Uplink;
+import org.lattice.relay.proto.RelayStats;
 import org.lattice.trust.pki.Subject;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +49,12 @@ final class Shard {
   private final Downlink downlink;
   private final Mailboxes mailboxes;
   private final FaultSwitch faults;
+  private final Map<Integer, Dialer> otherShards = new ConcurrentSkipListMap<>();
   private String lastFailure = "";
+  private int nodes;
+
+  /** One shard's state at some moment. */
+  record Figures(int number, int nodes, RelayStats stats, List<Problem> problems) {}
 
   /** The shard keeps at most about {@code maxBytes} of frames on the heap. */
   Shard(RelayConfig config, int number, NettyLoop loop, long maxBytes) {
@@ -61,15 +72,35 @@ final class Shard {
 
   void listen() throws IOException {
     faults.restore();
-    endpoint.listen(config.shards().listenAddress(number), Visitor::new);
+    endpoint.listen(
+        config.shards().listenAddress(number, config.protection().keys() != null), Visitor::new);
   }
 
   void dialOtherShards() {
     for (int shard = 0; shard < carriers.size(); shard++) {
       if (carriers.get(shard) instanceof Forwarder forwarder) {
-        endpoint.dial(config.shards().addresses().get(shard), forwarder);
+        otherShards.put(shard, endpoint.dial(config.shards().addresses().get(shard), forwarder));
       }
     }
+  }
+
+  /** Any thread may ask. The shard's own answers. */
+  CompletableFuture<Figures> figures() {
+    return CompletableFuture.supplyAsync(
+        () -> new Figures(number, nodes, counters.snapshot(), problems()),
+        endpoint.loop()::execute);
+  }
+
+  private List<Problem> problems() {
+    List<Problem> problems = new ArrayList<>();
+    otherShards.forEach(
+        (other, dialer) -> {
+          String cause = dialer.problem();
+          if (cause != null) {
+            problems.add(new Problem("shard " + number + " cannot reach shard " + other, cause));
+          }
+        });
+    return problems;
   }
 
   private void route(Parcel parcel, long arrivalNanos) {
@@ -118,6 +149,7 @@ final class Shard {
     @Override
     public void opened(Connection connection, String greeting) throws ProtocolException {
       session = admit(connection, greeting);
+      nodes += session instanceof NodeSession ? 1 : 0;
     }
 
     @Override
@@ -127,6 +159,7 @@ final class Shard {
 
     @Override
     public void closed(Connection connection) {
+      nodes -= session instanceof NodeSession ? 1 : 0;
       requireNonNull(session).closed();
     }
 

@@ -21,11 +21,8 @@ import org.lattice.node.admin.NodeStatus;
 /** What each of a domain's nodes says of itself, and what that adds up to. */
 record DomainStatus(String domain, List<Answer> nodes) {
   /** A node's status, or else why there is none. */
-  record Answer(int node, URI url, @Nullable NodeStatus status, @Nullable String error) {
-    String state() {
-      return status == null ? "down" : status.state();
-    }
-  }
+  record Answer(
+      int node, URI url, String state, @Nullable NodeStatus status, @Nullable String error) {}
 
   /** Asks all the nodes at once, so that a hung one costs only its own timeout. */
   static DomainStatus ask(NodeConfig config, List<AdminClient> clients) {
@@ -43,15 +40,27 @@ record DomainStatus(String domain, List<Answer> nodes) {
 
   private static Answer ask(int node, URI url, AdminClient client) {
     try {
-      return new Answer(node, url, client.status(), null);
+      NodeStatus status = client.status();
+      return new Answer(node, url, status.state(), status, null);
+    } catch (AdminClient.RefusedException e) {
+      String state = e.status() == 401 ? "running, with another admin secret" : "running";
+      return new Answer(node, url, state, null, e.getMessage());
     } catch (IOException e) {
-      return new Answer(node, url, null, e.getMessage());
+      return new Answer(node, url, "down", null, e.getMessage());
     }
   }
 
   /** Any one node can be stopped. */
   boolean allServing() {
     return serving() == nodes.size() && leader().isPresent();
+  }
+
+  boolean hasProblems() {
+    return keysDiffer() || statuses().anyMatch(status -> !status.problems().isEmpty());
+  }
+
+  private boolean keysDiffer() {
+    return statuses().map(NodeStatus::keysDigest).distinct().count() > 1;
   }
 
   /** One line, to show progress. */
@@ -68,7 +77,7 @@ record DomainStatus(String domain, List<Answer> nodes) {
         text.append("node ").append(answer.node()).append(": ").append(problem).append('\n');
       }
     }
-    if (statuses().map(NodeStatus::keysDigest).distinct().count() > 1) {
+    if (keysDiffer()) {
       text.append(
           statuses()
               .map(status -> "node " + status.node() + " " + status.keysDigest())
@@ -95,12 +104,13 @@ record DomainStatus(String domain, List<Answer> nodes) {
   }
 
   private String headline() {
-    return "%s: %d of %d nodes serving, %s"
+    return "%s: %d of %d nodes serving, %s%s"
         .formatted(
             domain,
             serving(),
             nodes.size(),
-            leader().map(l -> "node " + l.node() + " leads term " + l.term()).orElse("no leader"));
+            leader().map(l -> "node " + l.node() + " leads term " + l.term()).orElse("no leader"),
+            hasProblems() ? ", with problems" : "");
   }
 
   private Table nodeTable() {

@@ -14,15 +14,21 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show a domain's leader, nodes and peers.",
-      "Exits 0 only if every node is serving."
+      "Exits 0 if all is well, 1 unless every node is serving, and 3 on any other problem."
     })
 public final class StatusCommand extends DomainCommand {
   private static final Duration POLL = Duration.ofMillis(250);
 
+  /** Status 2 is a mistake in the command line. */
+  private static final int SERVING_WITH_PROBLEMS = 3;
+
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "First wait up to this long for every node to serve, showing progress.")
+      description = {
+        "First wait up to this long for every node to serve, showing progress.",
+        "Then exit 0 if they do, whatever other problems are shown."
+      })
   private int waitSeconds;
 
   @Option(names = "--json", description = "Print JSON.")
@@ -47,6 +53,9 @@ public final class StatusCommand extends DomainCommand {
             json
                 ? Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status) + "\n"
                 : status.describe());
-    return status.allServing() ? 0 : 1;
+    if (!status.allServing()) {
+      return 1;
+    }
+    return waitSeconds == 0 && status.hasProblems() ? SERVING_WITH_PROBLEMS : 0;
   }
 }

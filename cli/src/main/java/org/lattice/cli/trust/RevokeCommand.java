@@ -33,6 +33,11 @@ final class RevokeCommand extends IssuingCommand {
   private boolean allSigning;
 
   @Option(
+      names = "--unused",
+      description = "Every certificate that is not in use now: for after new ones have taken over.")
+  private boolean unused;
+
+  @Option(
       names = "--since",
       paramLabel = "TIME",
       description = {
@@ -70,14 +75,22 @@ final class RevokeCommand extends IssuingCommand {
             "no certificate has the serial " + wanted + "; \"lattice keys list\" shows them");
       }
     }
-    List<Item> chosen =
-        items.stream()
-            .filter(i -> serials.contains(serial(i)) || (allSigning && i.role() == Role.SIGNER))
-            .toList();
+    List<Item> chosen = items.stream().filter(this::isChosen).toList();
     if (chosen.isEmpty()) {
-      throw new KeysException("nothing to revoke: give a serial number, or --all-signing");
+      throw new KeysException(
+          unused
+              ? "nothing to revoke: every valid certificate is in use"
+              : "nothing to revoke: give a serial number, --all-signing or --unused");
     }
     return chosen;
+  }
+
+  private boolean isChosen(Item item) {
+    return serials.contains(serial(item))
+        || (allSigning && item.role() == Role.SIGNER)
+        || (unused
+            && (item.state() == Inventory.State.REPLACED
+                || item.state() == Inventory.State.WAITING));
   }
 
   private void replace(Item item, KeysFolder folder, Issuer issuer) throws KeysException {

@@ -131,7 +131,7 @@ public final class TrustCommand {
     }
   }
 
-  @Command(name = "block", description = "Stop all traffic with a domain. History is kept.")
+  @Command(name = "block", description = "Stop direct traffic with a domain. History is kept.")
   static final class Block extends FolderCommand {
     @Parameters(paramLabel = "DOMAIN", description = "The domain to block.")
     private String domain = "";
@@ -140,6 +140,8 @@ public final class TrustCommand {
     void run(KeysFolder folder) throws KeysException {
       boolean changed = new TrustEditor(folder).setBlocked(domain, true);
       say(domain + (changed ? " is now blocked." : " was already blocked."));
+      say("This stops direct traffic only. In a conversation that a third domain hosts,");
+      say("its people and yours still read what each other write, until one side leaves.");
       sayToCopy(folder.blockedFile());
     }
   }

@@ -136,7 +136,7 @@ class KeyCommandsTest {
 
   @Test
   void blocksAndUnblocks() throws Exception {
-    ok("a", "trust block b.example");
+    assertThat(ok("a", "trust block b.example")).contains("that a third domain hosts");
     assertThat(keyring("a").blocked("b.example")).isTrue();
     assertThat(ok("a", "trust list")).contains("Blocked: b.example");
     ok("a", "trust unblock b.example");

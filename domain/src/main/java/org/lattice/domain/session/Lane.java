@@ -4,6 +4,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
@@ -61,6 +62,11 @@ final class Lane {
 
   /** The first pending delta is not at or before this version. */
   private long searched;
+
+  /** The delta whose wait is being measured, and when that began. */
+  private long timed;
+
+  private long timedNanos;
 
   private boolean searching;
   private boolean closed;
@@ -162,6 +168,18 @@ final class Lane {
       reportHeld();
     }
     forward(document);
+  }
+
+  /** Gives the host, and how long one delta has been pending, as far as earlier calls have seen. */
+  void reportWait(ObjLongConsumer<String> waits) {
+    if (!pending.isEmpty()) {
+      long now = views.loop().nanos();
+      if (!pending.containsKey(timed)) {
+        timed = pending.lastKey();
+        timedNanos = now;
+      }
+      waits.accept(book.host(), now - timedNanos);
+    }
   }
 
   void sendAgain() {

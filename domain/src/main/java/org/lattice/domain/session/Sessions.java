@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
 import org.lattice.domain.Settings;
@@ -76,6 +77,11 @@ public final class Sessions implements Ledger.Listener {
   /** The node may soon stop serving. Its clients should look for another now. */
   public void seemsCutOff() {
     heartbeats.warn();
+  }
+
+  /** Gives the host of each writer that has unsaved edits here, and how long one has waited. */
+  public void eachWait(ObjLongConsumer<String> waits) {
+    all.forEach(session -> session.lanes.forEach(lane -> lane.reportWait(waits)));
   }
 
   public int count() {

@@ -56,7 +56,9 @@ public final class ScenarioReader {
                       .scenario(top));
       return overrides.cuts().applyTo(whole);
     } catch (JacksonException e) {
-      throw new BenchException("the scenario is not JSON: " + e.getMessage(), e);
+      String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+      throw new BenchException(
+          "the scenario is not JSON" + line + ": " + e.getOriginalMessage(), e);
     }
   }
 

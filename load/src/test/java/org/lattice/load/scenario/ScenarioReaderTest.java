@@ -83,7 +83,7 @@ final class ScenarioReaderTest {
           "shared": true | "stop": "never" | clients[0].stop must be one of [calm, away, back]
           "shared": true | "span": 40000 | clients[0].span must be at most 32768
           "nodes": 3 | "nodes": 2.5 | domains.nodes must be a whole number
-          "seed": 1 | "seed": 1, "seed": 2 | the scenario is not JSON
+          "seed": 1 | "seed": 1, "seed": 2 | the scenario is not JSON at line
           """)
   void namesTheFieldThatIsWrong(String good, String bad, String message) {
     assertThatThrownBy(() -> Scenarios.parse(SMALL.replace(good, bad)))

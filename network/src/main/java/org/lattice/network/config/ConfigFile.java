@@ -1,8 +1,10 @@
 package org.lattice.network.config;
 
 import com.google.common.net.HostAndPort;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,7 +46,9 @@ public final class ConfigFile {
     }
     TomlParseResult result;
     try {
-      result = Toml.parse(file);
+      result = Toml.parse(readText(file));
+    } catch (CharConversionException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()));
     } catch (IOException e) {
       throw new ConfigException(file + ": cannot be read: " + e);
     }
@@ -53,6 +57,15 @@ public final class ConfigFile {
       throw new ConfigException(file + ":" + error.position().line() + ": " + error.getMessage());
     }
     return new ConfigFile(file, result, "", null);
+  }
+
+  /** A file that an operator wrote: UTF-8, which some editors start with a byte-order mark. */
+  public static String readText(Path file) throws IOException {
+    try {
+      return Files.readString(file).replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw new CharConversionException(file + " is not UTF-8 text; save it as UTF-8");
+    }
   }
 
   /** A TOML string literal, for programs that write configuration. */

@@ -25,6 +25,11 @@ class ConfigFileTest {
   }
 
   @Test
+  void readsAFileAsNotepadSavesIt() throws Exception {
+    assertThat(read("\uFEFFa = 'x'\r\nb = 2\r\n").string("a")).isEqualTo("x");
+  }
+
+  @Test
   void namesTheLineOfEachKindOfMistake() {
     assertThatThrownBy(() -> read("a = 1\nb = \n")).hasMessageContaining("a.toml:2: ");
     assertThatThrownBy(() -> read("\nsize = 10").integer("size", 1, 9))

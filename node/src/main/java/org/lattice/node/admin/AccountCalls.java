@@ -2,8 +2,10 @@ package org.lattice.node.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lattice.document.Names;
@@ -12,10 +14,12 @@ import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
+import org.lattice.node.session.AccessLog;
 import org.lattice.node.session.PasswordHasher;
 
 /** The admin API's calls about accounts and their tokens. */
 final class AccountCalls {
+  private static final int NAMES_A_LINE = 200;
 
   private final Accounts accounts;
   private final PasswordHasher passwords;
@@ -31,10 +35,34 @@ final class AccountCalls {
     boolean keepTokens = request.number("keep_tokens", 0, 1, 0) == 1;
     return worker
         .run(() -> Batches.read(request, Admin.NewAccount[].class))
-        .thenCompose(given -> put(given, keepTokens));
+        .thenCompose(
+            given ->
+                put(given, keepTokens)
+                    .thenApply(
+                        disabled -> {
+                          log(request, given, Set.copyOf(disabled));
+                          return disabled.isEmpty()
+                              ? Response.empty(204)
+                              : Response.json(new Admin.LeftAlone(disabled));
+                        }));
   }
 
-  private CompletableFuture<Response> put(List<Admin.NewAccount> given, boolean keepTokens) {
+  private static void log(Request request, List<Admin.NewAccount> given, Set<String> disabled) {
+    List<String> names =
+        given.stream()
+            .filter(account -> !disabled.contains(account.name()))
+            .map(
+                account ->
+                    account.name()
+                        + (account.password() == null ? "" : " (password)")
+                        + (account.token() == null ? "" : " (token)"))
+            .toList();
+    for (List<String> line : Lists.partition(names, NAMES_A_LINE)) {
+      AccessLog.record(request, "admin added or changed " + String.join(", ", line));
+    }
+  }
+
+  private CompletableFuture<List<String>> put(List<Admin.NewAccount> given, boolean keepTokens) {
     List<Accounts.NewAccount> hashed = new ArrayList<>();
     for (Admin.NewAccount account : given) {
       if (account.password() != null) {
@@ -53,12 +81,7 @@ final class AccountCalls {
                   hash ->
                       hashed.add(new Accounts.NewAccount(account.name(), hash, account.token())));
     }
-    return done.thenCompose(_ -> accounts.put(hashed, keepTokens))
-        .thenApply(
-            disabled ->
-                disabled.isEmpty()
-                    ? Response.empty(204)
-                    : Response.json(new Admin.LeftAlone(disabled)));
+    return done.thenCompose(_ -> accounts.put(hashed, keepTokens));
   }
 
   CompletableFuture<Response> list(Request request) {
@@ -107,7 +130,13 @@ final class AccountCalls {
               }
               return accounts.issueToken(account, label);
             })
-        .thenApply(token -> Response.json(new Admin.IssuedToken(Accounts.tokenId(token), token)));
+        .thenApply(
+            token -> {
+              String id = Accounts.tokenId(token);
+              AccessLog.record(
+                  request, "admin made token " + id + " for " + request.parameter("name"));
+              return Response.json(new Admin.IssuedToken(id, token));
+            });
   }
 
   CompletableFuture<Response> revokeToken(Request request) {

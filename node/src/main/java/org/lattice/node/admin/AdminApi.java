@@ -1,11 +1,7 @@
 package org.lattice.node.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import org.lattice.node.http.HttpException;
@@ -17,15 +13,14 @@ import org.lattice.node.session.PasswordHasher;
 
 /** Every route of the admin API, and the secret that guards it. */
 public final class AdminApi {
-  private static final int LEAST_SECRET_LENGTH = 20;
   private static final int MOST_WAITING_JOBS = 4096;
 
   private final Router router;
-  private final List<String> secrets;
+  private final Guard guard;
 
-  private AdminApi(Router router, List<String> secrets) {
+  private AdminApi(Router router, Guard guard) {
     this.router = router;
-    this.secrets = secrets;
+    this.guard = guard;
   }
 
   public static void addTo(Router router, Machinery node, PasswordHasher passwords)
@@ -34,9 +29,11 @@ public final class AdminApi {
     var accounts = new AccountCalls(node.domain().accounts(), passwords, worker);
     var conversations = new ConversationCalls(node.loop(), node.domain().inspector(), worker);
     var control = new ControlCalls(node);
-    List<String> secrets = List.of(readSecret(node.config().paths().adminSecret()));
-    new AdminApi(router, secrets)
-        .add("GET", "/admin/status", _ -> Response.json(NodeStatus.of(node)).now())
+    var problems = new Problems(node);
+    node.loop().execute(problems::watch);
+    var secret = new SecretFile(node.config().paths().adminSecret());
+    new AdminApi(router, new Guard(node.loop(), List.of(secret)))
+        .add("GET", "/admin/status", _ -> Response.json(NodeStatus.of(node, problems)).now())
         .add("GET", "/admin/accounts", accounts::list, "after", "limit")
         .add("POST", "/admin/accounts", accounts::put, "keep_tokens")
         .add("GET", "/admin/accounts/{name}", accounts::get)
@@ -52,7 +49,7 @@ public final class AdminApi {
         .add("POST", "/admin/history", conversations::history)
         .add("GET", "/admin/content", conversations::content, "conversation")
         .add("GET", "/admin/export", conversations::export, "conversation")
-        .add("GET", "/admin/backup", new BackupCall(node))
+        .add("GET", "/admin/backup", new BackupCall(node, secret))
         .add("POST", "/admin/step-down", _ -> control.stepDown())
         .add("POST", "/admin/proceed-without", control::proceedWithout, "node")
         .add("POST", "/admin/end-recovery", _ -> control.endRecovery())
@@ -60,37 +57,25 @@ public final class AdminApi {
         .add("POST", "/admin/cut", _ -> control.setCut(true))
         .add("POST", "/admin/heal", _ -> control.setCut(false));
 
-    List<String> readers = new ArrayList<>(secrets);
+    List<SecretFile> readers = new ArrayList<>(List.of(secret));
     Path metricsSecret = node.config().paths().metricsSecret();
     if (metricsSecret != null) {
-      readers.add(readSecret(metricsSecret));
+      readers.add(new SecretFile(metricsSecret));
     }
-    new AdminApi(router, readers).add("GET", "/metrics", new Metrics(node));
+    router.add(
+        "GET", "/metrics", new Guard(node.loop(), readers).protect(new Metrics(node, problems)));
     Json.prepare(NodeStatus.class, Admin.NewAccount[].class, HttpException.Problem.class);
-  }
-
-  static String readSecret(Path file) throws IOException {
-    String secret = Files.exists(file) ? Files.readString(file, UTF_8).strip() : "";
-    if (secret.length() < LEAST_SECRET_LENGTH || !secret.matches("[!-~]+")) {
-      throw new IOException(
-          "%s must hold one word of at least %d random characters. Make one with: (umask 077; head -c 30 /dev/urandom | base64 > %s)"
-              .formatted(file, LEAST_SECRET_LENGTH, file));
-    }
-    return secret;
   }
 
   private AdminApi add(String method, String path, Router.Handler handler, String... query) {
     router.add(
         method,
         path,
-        request -> {
-          byte[] given = request.bearer().getBytes(UTF_8);
-          if (secrets.stream().noneMatch(s -> MessageDigest.isEqual(given, s.getBytes(UTF_8)))) {
-            throw HttpException.unauthorized("That is not this node's secret.");
-          }
-          request.allowQuery(List.of(query));
-          return handler.handle(request);
-        });
+        guard.protectAndLog(
+            request -> {
+              request.allowQuery(List.of(query));
+              return handler.handle(request);
+            }));
     return this;
   }
 }

@@ -56,7 +56,7 @@ public final class AdminClient {
 
   /** Reaches any node of the domain that a configuration describes. */
   public static AdminClient of(NodeConfig config, int node) throws IOException {
-    String secret = AdminApi.readSecret(config.paths().adminSecret());
+    String secret = new SecretFile(config.paths().adminSecret()).read();
     HttpClient http =
         config.listening().tls() ? builder().sslContext(ClientTls.forJdk(config)).build() : PLAIN;
     return new AdminClient(http, config.nodes().get(node).url(), secret);

@@ -1,6 +1,8 @@
 package org.lattice.node.admin;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.node.BackupFile;
 import org.lattice.node.http.BlockingBody;
@@ -13,14 +15,16 @@ import org.lattice.replication.Backup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Streams a backup of the running domain, one at a time. */
+/** Streams a backup of the running domain, one at a time, while its secret lasts. */
 final class BackupCall implements Router.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(BackupCall.class);
 
   private final Machinery node;
+  private final SecretFile secret;
   private boolean running;
 
-  BackupCall(Machinery node) {
+  BackupCall(Machinery node, SecretFile secret) {
+    this.secret = secret;
     this.node = node;
   }
 
@@ -34,13 +38,14 @@ final class BackupCall implements Router.Handler {
               if (running || !node.log().status().serving()) {
                 throw HttpException.unavailable("This node is busy with a backup, or not serving.");
               }
-              return Response.stream("application/octet-stream", this::start);
+              return Response.stream(
+                  "application/octet-stream", stream -> start(stream, request.bearer()));
             });
   }
 
-  private void start(ResponseStream stream) {
+  private void start(ResponseStream stream, String bearer) {
     Backup backup = node.log().backup();
-    BlockingBody body = new BlockingBody(node.loop(), stream);
+    OutputStream body = whileValid(bearer, new BlockingBody(node.loop(), stream));
     running = true;
     Thread.ofPlatform()
         .name("backup")
@@ -53,7 +58,19 @@ final class BackupCall implements Router.Handler {
             });
   }
 
-  private boolean write(Backup backup, BlockingBody body) {
+  private OutputStream whileValid(String bearer, OutputStream body) {
+    return new FilterOutputStream(body) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        if (!secret.matches(bearer)) {
+          throw new IOException("the admin secret has been replaced");
+        }
+        out.write(bytes, offset, length);
+      }
+    };
+  }
+
+  private boolean write(Backup backup, OutputStream body) {
     try (backup) {
       Backup.Summary summary = BackupFile.write(node.config().domain(), backup, body);
       LOG.info("Sent a backup of {} rows, {} bytes", summary.rows(), summary.bytes());

@@ -1,10 +1,9 @@
 package org.lattice.node.admin;
 
-import java.util.List;
-import java.util.function.Supplier;
 import org.lattice.domain.Domain;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.NodeConfig;
+import org.lattice.node.NodeKeys;
 import org.lattice.node.http.Traffic;
 import org.lattice.platform.Loop;
 import org.lattice.relay.RelayClient;
@@ -19,5 +18,4 @@ public record Machinery(
     TcpSiblings siblings,
     RelayClient relay,
     Traffic traffic,
-    Supplier<List<String>> keyProblems,
-    Supplier<String> keysDigest) {}
+    NodeKeys keys) {}

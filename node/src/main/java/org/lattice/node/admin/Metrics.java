@@ -1,16 +1,22 @@
 package org.lattice.node.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lattice.domain.lead.PeerStatus;
+import org.lattice.network.monitor.MetricsPage;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
@@ -21,10 +27,12 @@ import org.lattice.platform.Loop;
 /** A node's figures in Prometheus's text format. */
 final class Metrics implements Router.Handler {
   private final Machinery node;
+  private final Problems problems;
   private final Worker worker;
   private final long startNanos;
 
-  Metrics(Machinery node) {
+  Metrics(Machinery node, Problems problems) {
+    this.problems = problems;
     this.node = node;
     this.startNanos = node.loop().nanos();
     this.worker = new Worker(node.loop(), "metrics", 10);
@@ -32,8 +40,9 @@ final class Metrics implements Router.Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
-    Page page = new Page();
-    NodeStatus status = NodeStatus.of(node);
+    request.allowQuery(List.of());
+    MetricsPage page = new MetricsPage();
+    NodeStatus status = NodeStatus.of(node, problems);
     addDomain(page, status);
     addLoop(page, node.loop());
     page.text.append(MeterText.of(node.loop().meters()));
@@ -42,13 +51,13 @@ final class Metrics implements Router.Handler {
     return worker.run(
         () -> {
           addProcess(page);
-          return Response.bytes("text/plain; version=0.0.4", page.text.toString().getBytes(UTF_8));
+          return Response.bytes(MetricsPage.CONTENT_TYPE, page.toBytes());
         });
   }
 
-  private static void addDomain(Page page, NodeStatus status) {
-    page.add("lattice_serving", "1 if the node serves clients.", bit(status.serving()));
-    page.add("lattice_leading", "1 if the node leads its domain.", bit(status.leading()));
+  private static void addDomain(MetricsPage page, NodeStatus status) {
+    page.add("lattice_serving", "1 if the node serves clients.", status.serving());
+    page.add("lattice_leading", "1 if the node leads its domain.", status.leading());
     page.add("lattice_term", "Rises with each election.", status.term());
     page.add("lattice_problems", "Problems that lattice status shows.", status.problems().size());
     page.add("lattice_log_applied_index", "The last entry applied.", status.log().appliedIndex());
@@ -62,9 +71,14 @@ final class Metrics implements Router.Handler {
     page.add("lattice_stopped_conversations", "Failed a check.", status.stopped().size());
     page.add(
         "lattice_recovery_peers", "Yet to report after a restore.", status.unreported().size());
+    page.add(
+        "lattice_save_wait_seconds",
+        "An edit's longest wait, in the last 15 to 30 s.",
+        "host",
+        status.saveWaitSeconds());
   }
 
-  private void addLoop(Page page, Loop loop) {
+  private void addLoop(MetricsPage page, Loop loop) {
     page.add(
         "lattice_uptime_seconds_total",
         "Since the node started.",
@@ -73,20 +87,42 @@ final class Metrics implements Router.Handler {
         "lattice_loop_busy_seconds_total", "How long the loop had work.", loop.busyNanos() / 1e9);
   }
 
-  private static void addPeers(Page page, List<PeerStatus> peers) {
-    page.add("lattice_peer_reachable", "1 if the peer answers.", peers, p -> bit(p.reachable()));
-    page.add(
+  private void addPeers(MetricsPage page, List<PeerStatus> all) {
+    var peers = all.stream().filter(peer -> !node.keys().blocked(peer.domain())).toList();
+    add(
+        page,
+        "lattice_peer_reachable",
+        "1 if the peer answers.",
+        peers,
+        p -> p.reachable() ? 1 : 0);
+    add(
+        page,
         "lattice_peer_round_trip_seconds",
         "Through the relay.",
         peers,
         p -> p.roundTripMillis() / 1000);
-    page.add("lattice_peer_loss_ratio", "Of its recent frames.", peers, PeerStatus::loss);
-    page.add("lattice_peer_outbox", "Edits that it has not answered.", peers, PeerStatus::outbox);
-    page.add(
-        "lattice_peer_missing", "Its conversations in which we lag.", peers, PeerStatus::missing);
+    add(page, "lattice_peer_loss_ratio", "Of its recent frames.", peers, PeerStatus::loss);
+    add(page, "lattice_peer_outbox", "Edits that it has not answered.", peers, PeerStatus::outbox);
+    add(
+        page,
+        "lattice_peer_missing",
+        "Its conversations in which we lag.",
+        peers,
+        PeerStatus::missing);
   }
 
-  private static void addTraffic(Page page, Traffic traffic) {
+  private static void add(
+      MetricsPage page,
+      String name,
+      String help,
+      List<PeerStatus> peers,
+      Function<PeerStatus, Number> value) {
+    Map<String, Number> values = new LinkedHashMap<>();
+    peers.forEach(peer -> values.put(peer.domain(), value.apply(peer)));
+    page.add(name, help, "peer", values);
+  }
+
+  private static void addTraffic(MetricsPage page, Traffic traffic) {
     page.add("lattice_http_connections", "WebSockets included.", traffic.connections());
     page.add("lattice_http_requests_total", "HTTP requests.", traffic.requests());
     page.add(
@@ -96,7 +132,7 @@ final class Metrics implements Router.Handler {
     page.add("lattice_unread_bytes", "Queued for clients.", traffic.queuedOutputBytes());
   }
 
-  private void addProcess(Page page) throws IOException {
+  private void addProcess(MetricsPage page) throws IOException {
     Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     long gcMillis =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -105,38 +141,23 @@ final class Metrics implements Router.Handler {
     Runtime runtime = Runtime.getRuntime();
     long free = Files.getFileStore(node.config().paths().data()).getUsableSpace();
     page.add("lattice_disk_free_bytes", "On the data folder's disk.", free);
+    page.add("lattice_data_bytes", "In the data folder.", bytesIn(node.config().paths().data()));
+    page.add(
+        "lattice_certificate_expiry_timestamp_seconds",
+        "When it stops being accepted.",
+        "certificate",
+        Maps.transformValues(node.keys().expiries(), Instant::getEpochSecond));
     page.add(
         "lattice_heap_bytes", "Garbage included.", runtime.totalMemory() - runtime.freeMemory());
     page.add("lattice_gc_seconds_total", "Spent collecting garbage.", gcMillis / 1000.0);
     page.add("process_cpu_seconds_total", "User and system time.", cpu.toMillis() / 1000.0);
   }
 
-  private static int bit(boolean value) {
-    return value ? 1 : 0;
-  }
-
-  private static final class Page {
-    final StringBuilder text = new StringBuilder();
-
-    void add(String name, String help, Number value) {
-      describe(name, help);
-      text.append(name).append(' ').append(value).append('\n');
-    }
-
-    /** A domain's name has no character that a label would need escaped. */
-    void add(String name, String help, List<PeerStatus> peers, Function<PeerStatus, Number> value) {
-      describe(name, help);
-      for (PeerStatus peer : peers) {
-        text.append(name).append("{peer=\"").append(peer.domain()).append("\"} ");
-        text.append(value.apply(peer)).append('\n');
-      }
-    }
-
-    private void describe(String name, String help) {
-      text.append("# HELP ").append(name).append(' ').append(help).append('\n');
-      text.append("# TYPE ")
-          .append(name)
-          .append(name.endsWith("_total") ? " counter\n" : " gauge\n");
-    }
+  /** Files come and go meanwhile, so this uses the API in which a missing one is just empty. */
+  private static long bytesIn(Path folder) {
+    return Streams.stream(
+            com.google.common.io.Files.fileTraverser().depthFirstPreOrder(folder.toFile()))
+        .mapToLong(File::length)
+        .sum();
   }
 }

@@ -1,9 +1,10 @@
 package org.lattice.node.admin;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.lead.PeerStatus;
+import org.lattice.network.monitor.Problem;
 import org.lattice.replication.Replica;
 
 /**
@@ -11,6 +12,7 @@ import org.lattice.replication.Replica;
  *
  * @param leader -1 if the node knows of none
  * @param problems what an operator should look into
+ * @param saveWaitSeconds by host, the longest that an edit has waited in the last 15 to 30 seconds
  * @param keysDigest of the signing keys and trust files, which should be the same on every node
  * @param unreported the peers that a recovery from backup still waits for
  * @param untrusted some of the domains that were invited, but have no trusted root
@@ -25,6 +27,7 @@ public record NodeStatus(
     boolean relayConnected,
     String state,
     List<String> problems,
+    Map<String, Double> saveWaitSeconds,
     String keysDigest,
     Inspector.Counters counters,
     Replica.Figures log,
@@ -33,7 +36,7 @@ public record NodeStatus(
     List<String> unreported,
     List<String> untrusted) {
 
-  static NodeStatus of(Machinery node) {
+  static NodeStatus of(Machinery node, Problems problems) {
     Inspector.Status status = node.domain().inspector().status();
     return new NodeStatus(
         node.config().domain(),
@@ -44,28 +47,14 @@ public record NodeStatus(
         status.log().serving(),
         node.relay().problem() == null,
         status.log().state(),
-        problemsOf(node),
-        node.keysDigest().get(),
+        problems.in(status).stream().map(Problem::text).toList(),
+        problems.saveWaitSeconds(),
+        node.keys().sharedDigest(),
         status.counters(),
         node.log().figures(),
         status.peers(),
         status.stopped(),
         status.unreported(),
         status.untrusted());
-  }
-
-  private static List<String> problemsOf(Machinery node) {
-    List<String> problems = new ArrayList<>();
-    for (int sibling = 0; sibling < node.config().nodes().size(); sibling++) {
-      if (sibling != node.config().index() && !node.siblings().isConnected(sibling)) {
-        problems.add("not connected to node " + sibling);
-      }
-    }
-    String relay = node.relay().problem();
-    if (relay != null) {
-      problems.add("not connected to the relay: " + relay);
-    }
-    problems.addAll(node.keyProblems().get());
-    return problems;
   }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
+import org.lattice.node.session.AccessLog;
 import org.lattice.node.session.SignIn;
 
 /** An account's own tokens. */
@@ -56,18 +57,25 @@ final class TokenCalls {
               }
               return accounts.issueToken(call.account(), label, wanted.secret());
             })
-        .thenApply(token -> Response.json(201, new Issued(Accounts.tokenId(token), label, token)));
+        .thenApply(
+            token -> {
+              String id = Accounts.tokenId(token);
+              AccessLog.record(call.request(), call.account().name() + " made token " + id);
+              return Response.json(201, new Issued(id, label, token));
+            });
   }
 
   static CompletableFuture<Response> revoke(Call call) {
+    String id = call.request().parameter("id");
     return call.domain()
         .accounts()
-        .revokeToken(call.account().name(), call.request().parameter("id"))
+        .revokeToken(call.account().name(), id)
         .thenApply(
             found -> {
               if (!found) {
                 throw HttpException.notFound("You have no token with this id.");
               }
+              AccessLog.record(call.request(), call.account().name() + " revoked token " + id);
               return Response.empty(204);
             });
   }

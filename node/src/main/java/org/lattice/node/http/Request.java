@@ -37,7 +37,7 @@ public final class Request {
 
   private final HttpRequest head;
   private final byte[] body;
-  private final InetAddress source;
+  private InetAddress source;
   private final String path;
   private final Map<String, List<String>> query;
   private Map<String, String> parameters = Map.of();
@@ -68,17 +68,13 @@ public final class Request {
     return path;
   }
 
+  /** The client's address, also behind a trusted proxy. */
   public InetAddress source() {
     return source;
   }
 
   public @Nullable String header(CharSequence name) {
     return head.headers().get(name);
-  }
-
-  /** One value for each line with that name. */
-  public List<String> headers(CharSequence name) {
-    return head.headers().getAll(name);
   }
 
   /** The path segment that matched {@code {name}} in the route. */
@@ -169,6 +165,10 @@ public final class Request {
               ? "The body is not JSON of the expected shape"
               : "The field " + field + " is malformed";
     };
+  }
+
+  void lookThrough(Proxies proxies) {
+    source = proxies.client(source, head.headers().getAll("X-Forwarded-For"));
   }
 
   void bind(Map<String, String> matched) {

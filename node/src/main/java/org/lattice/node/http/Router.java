@@ -11,6 +11,15 @@ import org.jspecify.annotations.Nullable;
 /** Finds the handler of a request. The first route that matches wins. */
 public final class Router {
   private final List<Route> routes = new ArrayList<>();
+  private final Proxies proxies;
+
+  public Router() {
+    this(Proxies.LOOPBACK);
+  }
+
+  public Router(Proxies proxies) {
+    this.proxies = proxies;
+  }
 
   /**
    * Runs on the loop, and its future completes there. It may throw, or fail with, an {@link
@@ -29,6 +38,7 @@ public final class Router {
   }
 
   CompletableFuture<Response> route(Request request) {
+    request.lookThrough(proxies);
     String method = request.method().equals("HEAD") ? "GET" : request.method();
     List<String> path = segments(request.path());
     List<String> allowed = new ArrayList<>();

@@ -13,7 +13,9 @@ import java.util.List;
 
 /** Gives a child process the options that the {@code lattice} script would, from the same files. */
 public final class JvmOptions {
-  private static final List<String> INHERITED = List.of("lattice.web", "java.library.path");
+  private static final List<String> INHERITED =
+      List.of(
+          "lattice.web", "java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
 
   private static final int ROOMY_HEAP_MIB = 1024;
   private static final int LEAST_HEAP_MIB = 256;

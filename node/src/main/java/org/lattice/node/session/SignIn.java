@@ -31,6 +31,7 @@ public final class SignIn {
   private final String suffix;
   private final PasswordHasher passwords;
   private final Attempts attempts;
+  private final AccessLog log;
 
   private record Credentials(String name, String password, @Nullable String secret) {}
 
@@ -43,6 +44,7 @@ public final class SignIn {
     this.suffix = "@" + domain.settings().domain();
     this.passwords = passwords;
     this.attempts = new Attempts(loop::nanos);
+    this.log = new AccessLog(loop::nanos);
   }
 
   public void addTo(Router router) {
@@ -64,19 +66,29 @@ public final class SignIn {
   private CompletableFuture<Response> signIn(Request request) {
     Credentials credentials = request.json(Credentials.class);
     String name = nameIn(credentials.name());
-    return check(name, List.of(credentials.password()), request.source())
+    return check(name, List.of(credentials.password()), request)
         .thenApply(account -> account.orElseThrow(SignIn::wrong))
         .thenCompose(
             account ->
                 makeRoom(name)
                     .thenCompose(_ -> accounts.issueToken(account, LABEL, credentials.secret())))
-        .thenApply(token -> Response.json(new SignedIn(token, name + suffix)));
+        .thenApply(
+            token -> {
+              AccessLog.record(request, name + " signed in, with token " + Accounts.tokenId(token));
+              return Response.json(new SignedIn(token, name + suffix));
+            });
   }
 
   private CompletableFuture<Response> signOut(Request request) {
     String id = Accounts.tokenId(request.bearer());
     return authenticate(request)
-        .thenCompose(account -> accounts.revokeToken(account.name(), id))
+        .thenCompose(
+            account ->
+                accounts
+                    .revokeToken(account.name(), id)
+                    .thenRun(
+                        () ->
+                            AccessLog.record(request, account.name() + " signed out token " + id)))
         .thenApply(_ -> Response.empty(204));
   }
 
@@ -87,27 +99,25 @@ public final class SignIn {
               NewPassword given = request.json(NewPassword.class);
               PasswordHasher.checkLength(given.replacement(), "The new password");
               // A repeat of a change whose answer was lost finds the replacement in force.
-              return check(
-                      account.name(),
-                      List.of(given.current(), given.replacement()),
-                      request.source())
+              return check(account.name(), List.of(given.current(), given.replacement()), request)
                   .thenApply(checked -> checked.orElseThrow(SignIn::notTheOldPassword))
-                  .thenCompose(checked -> change(checked, given.replacement(), request.bearer()));
+                  .thenCompose(checked -> change(checked, given.replacement(), request));
             })
-        .thenApply(
+        .thenApply(_ -> Response.empty(204));
+  }
+
+  private CompletableFuture<Void> change(
+      Accounts.Account checked, String password, Request request) {
+    return passwords
+        .hash(password)
+        .thenCompose(hash -> accounts.changePassword(checked, hash, request.bearer()))
+        .thenAccept(
             changed -> {
               if (!changed) {
                 throw HttpException.conflict("The account has just been changed. Try again.");
               }
-              return Response.empty(204);
+              AccessLog.record(request, checked.name() + " changed their password");
             });
-  }
-
-  private CompletableFuture<Boolean> change(
-      Accounts.Account checked, String password, String token) {
-    return passwords
-        .hash(password)
-        .thenCompose(hash -> accounts.changePassword(checked, hash, token));
   }
 
   /** People type their whole address, and phones capitalise it. */
@@ -126,18 +136,35 @@ public final class SignIn {
 
   /** The account, if one of the passwords is right. A failure counts against the limits. */
   private CompletableFuture<Optional<Accounts.Account>> check(
-      String name, List<String> candidates, InetAddress source) {
-    attempts.charge(name, source);
+      String name, List<String> candidates, Request request) {
+    InetAddress source = request.source();
+    try {
+      attempts.charge(name, source);
+    } catch (HttpException tooMany) {
+      log.refused(request, "was refused a try at a password, after too many wrong ones");
+      throw tooMany;
+    }
     return accounts
         .find(name)
         .thenCompose(
             account ->
                 matchesAny(candidates, account.map(Accounts.Account::passwordHash).orElse(null))
-                    .thenApply(right -> account.filter(_ -> right)))
+                    .thenApply(
+                        right -> {
+                          if (!right) {
+                            // An unknown name may be a password, typed into the wrong field.
+                            String whose = account.isPresent() ? name : "an unknown account";
+                            log.refused(request, "gave a wrong password for " + whose);
+                          }
+                          return account.filter(_ -> right);
+                        }))
         .whenComplete(
             (account, failure) -> {
               if (failure != null || account.isPresent()) {
                 attempts.refund(name, source);
+              }
+              if (failure == null && account.isPresent()) {
+                attempts.remember(name, source);
               }
             });
   }

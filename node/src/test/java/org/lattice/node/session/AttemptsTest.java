@@ -36,6 +36,13 @@ class AttemptsTest {
   }
 
   @Test
+  void manySourcesCannotLockTheOwnerOutOfAFamiliarPlace() {
+    attempts.remember("alice", InetAddress.ofLiteral("198.51.100.1"));
+    assertThat(IntStream.range(0, 200).filter(i -> tries("alice", "192.0.2." + i))).hasSize(50);
+    assertThat(IntStream.range(0, 200).filter(_ -> tries("alice", "198.51.100.1"))).hasSize(10);
+  }
+
+  @Test
   void oneNetworkCannotTryEveryAccount() {
     assertThat(IntStream.range(0, 200).filter(i -> tries("u" + i, "2001:db8::" + i))).hasSize(60);
   }

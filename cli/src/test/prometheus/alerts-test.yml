@@ -1,0 +1,51 @@
+# promtool test rules cli/src/test/prometheus/alerts-test.yml
+rule_files: [../../../../packaging/prometheus/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy domain, whose leader moves, raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'up{job="lattice-node", instance="a"}', values: 1x20 }
+      - { series: 'lattice_serving{instance="a"}', values: 1 1 0 1x17 }
+      - { series: 'lattice_save_wait_seconds{instance="a", host="h"}', values: 0.1 9 0.1x18 }
+      - { series: 'lattice_peer_reachable{instance="a", peer="p"}', values: 1 1 0 stale }
+      - { series: 'lattice_peer_reachable{instance="b", peer="p"}', values: _ _ _ 1x17 }
+      - { series: 'lattice_problems{instance="a"}', values: 0 1 1 0x17 }
+      - { series: 'lattice_certificate_expiry_timestamp_seconds{instance="a"}', values: 2e6x20 }
+      - { series: 'lattice_disk_free_bytes{instance="a"}', values: 5e9x20 }
+      - { series: 'lattice_data_bytes{instance="a"}', values: 3e9x20 }
+      - { series: 'lattice_relay_accepted_frames_total{instance="r"}', values: 0+1000x20 }
+      - { series: 'lattice_relay_dropped_frames_total{instance="r", reason="unclaimed"}', values: 0+500x20 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: [] }
+  - name: each trouble raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="lattice-relay", instance="r"}', values: 0x20 }
+      - { series: 'lattice_serving{instance="a"}', values: 0x20 }
+      - { series: 'lattice_relay_working{instance="r"}', values: 0x20 }
+      - { series: 'lattice_save_wait_seconds{instance="a", host="h"}', values: 14x20 }
+      - { series: 'lattice_peer_reachable{instance="a", peer="p"}', values: 0x18 stale }
+      - { series: 'lattice_peer_reachable{instance="b", peer="p"}', values: _x19 0 0 }
+      - { series: 'lattice_recovery_peers{instance="a"}', values: 1x20 }
+      - { series: 'lattice_stopped_conversations{instance="a"}', values: 1x20 }
+      - { series: 'lattice_problems{instance="a"}', values: 1x20 }
+      - { series: 'lattice_certificate_expiry_timestamp_seconds{instance="r"}', values: 1e6x20 }
+      - { series: 'lattice_disk_free_bytes{instance="a"}', values: 3e9x20 }
+      - { series: 'lattice_data_bytes{instance="a"}', values: 3e9x20 }
+      - { series: 'lattice_relay_accepted_frames_total{instance="r"}', values: 0+1000x20 }
+      - { series: 'lattice_relay_dropped_frames_total{instance="r", reason="slow_receiver"}', values: 0+100x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="LatticeDown"}', value: 1 }
+          - { labels: '{alertname="LatticeNotServing"}', value: 2 }
+          - { labels: '{alertname="LatticeSlowSaves"}', value: 1 }
+          - { labels: '{alertname="LatticePeerDown"}', value: 1 }
+          - { labels: '{alertname="LatticeRestoreWaiting"}', value: 1 }
+          - { labels: '{alertname="LatticeConversationStopped"}', value: 1 }
+          - { labels: '{alertname="LatticeCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="LatticeDiskFilling"}', value: 1 }
+          - { labels: '{alertname="LatticeRelayDropping"}', value: 1 }
+          - { labels: '{alertname="LatticeProblem"}', value: 1 }

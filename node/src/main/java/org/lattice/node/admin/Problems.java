@@ -1,0 +1,129 @@
+package org.lattice.node.admin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import org.lattice.domain.Live;
+import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.admin.SaveWaits;
+import org.lattice.domain.lead.PeerStatus;
+import org.lattice.network.monitor.Problem;
+import org.lattice.network.monitor.ProblemLog;
+
+/** What an operator should look into. The status, the metrics and the log all get this one list. */
+final class Problems {
+  private static final long LOOK_NANOS = SECONDS.toNanos(2);
+
+  /** Longer than an election, or than repairing a burst of loss. */
+  private static final double SLOW_SAVE_SECONDS = 5;
+
+  private static final int MOST_NAMED = 10;
+
+  private final Machinery node;
+  private final SaveWaits waits;
+  private final ProblemLog log = new ProblemLog();
+
+  Problems(Machinery node) {
+    this.node = node;
+    this.waits = new SaveWaits(node.loop().nanos());
+  }
+
+  /** Keeps looking, on the loop, so that the log has a problem even if nobody asks. */
+  void watch() {
+    long dueNanos = node.loop().nanos() + LOOK_NANOS;
+    node.loop()
+        .schedule(
+            LOOK_NANOS,
+            () -> {
+              measureWaits(dueNanos);
+              log.update(in(node.domain().inspector().status()));
+              watch();
+            });
+  }
+
+  private void measureWaits(long dueNanos) {
+    Live live = node.domain().live();
+    if (live != null) {
+      long now = node.loop().nanos();
+      waits.look(live.ledger(), now);
+      live.sessions().eachWait(waits::note);
+      // While the loop was held up, edits waited unseen in their sockets.
+      waits.note(node.config().domain(), Math.max(0, now - dueNanos));
+    }
+  }
+
+  /** By host. Edits for a blocked one wait because the operator chose so. */
+  SortedMap<String, Double> saveWaitSeconds() {
+    SortedMap<String, Double> seconds = waits.longestSeconds();
+    seconds.putIfAbsent(node.config().domain(), 0.0);
+    seconds.keySet().removeIf(node.keys()::blocked);
+    return seconds;
+  }
+
+  List<Problem> in(Inspector.Status status) {
+    List<Problem> problems = new ArrayList<>();
+    addConnections(problems);
+    problems.addAll(node.keys().problems(Instant.now()));
+    saveWaitSeconds()
+        .forEach(
+            (host, seconds) -> {
+              if (seconds >= SLOW_SAVE_SECONDS) {
+                problems.add(
+                    new Problem(
+                        "saves to " + host + " are slow",
+                        String.format(Locale.ROOT, "an edit has waited %.0f s", seconds)));
+              }
+            });
+    if (status.log().leading()) {
+      addDomain(problems, status);
+    }
+    return problems;
+  }
+
+  private void addConnections(List<Problem> problems) {
+    for (int sibling = 0; sibling < node.config().nodes().size(); sibling++) {
+      if (sibling != node.config().index() && !node.siblings().isConnected(sibling)) {
+        problems.add(new Problem("not connected to node " + sibling, ""));
+      }
+    }
+    String relay = node.relay().problem();
+    if (relay != null) {
+      problems.add(new Problem("not connected to the relay", relay));
+    }
+  }
+
+  /** Only the leader reports these, so that each is reported once. */
+  private void addDomain(List<Problem> problems, Inspector.Status status) {
+    if (!status.unreported().isEmpty()) {
+      problems.add(
+          new Problem(
+              "the restore waits for other domains, and our conversations take no edits",
+              some(status.unreported())));
+    }
+    if (!status.stopped().isEmpty()) {
+      var ids = status.stopped().stream().map(Inspector.Stopped::conversation).toList();
+      problems.add(new Problem("conversations are stopped", some(ids)));
+    }
+    for (PeerStatus peer : status.peers()) {
+      if (!node.keys().blocked(peer.domain())) {
+        addPeer(problems, peer);
+      }
+    }
+  }
+
+  private static void addPeer(List<Problem> problems, PeerStatus peer) {
+    if (!peer.reachable()) {
+      problems.add(new Problem(peer.domain() + " does not answer", ""));
+    }
+  }
+
+  private static String some(List<String> names) {
+    return names.size() <= MOST_NAMED
+        ? String.join(", ", names)
+        : String.join(", ", names.subList(0, MOST_NAMED)) + " and more";
+  }
+}

@@ -1,0 +1,38 @@
+# Alerts for Lattice's nodes and relays. docs/operations.md has the jobs that they expect.
+groups:
+  - name: lattice
+    rules:
+      - alert: LatticeDown
+        expr: up{job=~"lattice-.*"} == 0
+        for: 1m
+      - alert: LatticeNotServing
+        expr: lattice_serving == 0 or lattice_relay_working == 0
+        for: 1m
+      - alert: LatticeSlowSaves
+        expr: max by (job, host) (lattice_save_wait_seconds) >= 5
+        for: 1m
+      # Whichever node leads reports the peers, so these leave the instance out.
+      - alert: LatticePeerDown
+        expr: max by (job, peer) (lattice_peer_reachable) == 0
+        for: 2m
+      - alert: LatticeRestoreWaiting
+        expr: max by (job) (lattice_recovery_peers) > 0
+        for: 1m
+      - alert: LatticeConversationStopped
+        expr: max by (job) (lattice_stopped_conversations) > 0
+        for: 1m
+      - alert: LatticeCertificateExpiring
+        expr: lattice_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+      # Compaction may need the size of the store again.
+      - alert: LatticeDiskFilling
+        expr: lattice_disk_free_bytes < lattice_data_bytes + 1e9
+        for: 5m
+      # Frames for a domain that is down count as unclaimed, which is no fault of the relay's.
+      - alert: LatticeRelayDropping
+        expr: >
+          sum by (job, instance) (rate(lattice_relay_dropped_frames_total{reason=~"memory_limit|slow_receiver|shard_unreachable"}[5m]))
+          > 0.05 * sum by (job, instance) (rate(lattice_relay_accepted_frames_total[5m]))
+        for: 5m
+      - alert: LatticeProblem
+        expr: max by (job) (lattice_problems) > 0
+        for: 5m

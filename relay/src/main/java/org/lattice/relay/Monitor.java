@@ -1,0 +1,172 @@
+package org.lattice.relay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lattice.network.Addresses;
+import org.lattice.network.monitor.MetricsPage;
+import org.lattice.network.monitor.Problem;
+import org.lattice.relay.fault.Counters.Drop;
+import org.lattice.trust.folder.TlsKeys;
+
+/** The health and figures of one relay process. They name no domain, so they need no secret. */
+final class Monitor {
+  private static final long ANSWER_SECONDS = 2;
+  private static final String TEXT = "text/plain; charset=utf-8";
+
+  private final List<Shard> shards;
+  private final @Nullable TlsKeys keys;
+  private volatile @Nullable String keysFault;
+
+  /** {@code working} is false if this process cannot carry frames for some of its domains. */
+  record Report(boolean working, List<Problem> problems, List<Shard.Figures> shards) {}
+
+  Monitor(List<Shard> shards, @Nullable TlsKeys keys) {
+    this.shards = shards;
+    this.keys = keys;
+  }
+
+  /** Null once the keys folder can be used again. */
+  void setKeysFault(@Nullable String fault) {
+    keysFault = fault;
+  }
+
+  /** Waits a little for the shards' threads. */
+  Report report() {
+    var answers =
+        shards.stream()
+            .map(shard -> shard.figures().completeOnTimeout(null, ANSWER_SECONDS, SECONDS))
+            .toList();
+    List<Shard.Figures> figures =
+        answers.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList();
+    List<Problem> problems = new ArrayList<>();
+    boolean working = figures.size() == shards.size();
+    if (!working) {
+      problems.add(new Problem("a shard does not answer", ""));
+    }
+    figures.forEach(shard -> problems.addAll(shard.problems()));
+    if (keys != null) {
+      Instant expiry = Instant.ofEpochMilli(keys.expiresMillis());
+      Instant now = Instant.now();
+      working &= expiry.isAfter(now);
+      Problem.ofExpiry("the relay's certificate (lattice keys issue)", expiry, now)
+          .ifPresent(problems::add);
+    }
+    String fault = keysFault;
+    if (fault != null) {
+      problems.add(new Problem("the old keys are still in use", fault));
+    }
+    return new Report(working, problems, figures);
+  }
+
+  HttpServer listen(InetSocketAddress address) throws IOException {
+    HttpServer server;
+    try {
+      server =
+          HttpServer.create(new InetSocketAddress(address.getHostString(), address.getPort()), 0);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on " + Addresses.format(address) + ": " + e.getMessage(), e);
+    }
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext("/health", this::health);
+    server.createContext(
+        "/metrics", exchange -> send(exchange, 200, MetricsPage.CONTENT_TYPE, metrics()));
+    server.start();
+    return server;
+  }
+
+  private void health(HttpExchange exchange) throws IOException {
+    Report report = report();
+    String text =
+        report.problems().stream()
+            .map(problem -> problem.text() + "\n")
+            .collect(Collectors.joining("", report.working() ? "working\n" : "failing\n", ""));
+    send(exchange, report.working() ? 200 : 503, TEXT, text.getBytes(UTF_8));
+  }
+
+  private byte[] metrics() {
+    Report report = report();
+    List<Shard.Figures> all = report.shards();
+    MetricsPage page = new MetricsPage();
+    page.add("lattice_relay_working", "1 if /health answers 200.", report.working());
+    page.add("lattice_problems", "Problems that /health lists.", report.problems().size());
+    if (keys != null) {
+      page.add(
+          "lattice_certificate_expiry_timestamp_seconds",
+          "When it stops being accepted.",
+          "certificate",
+          Map.of("relay", keys.expiresMillis() / 1000));
+    }
+    add(page, "lattice_relay_nodes", "Connected nodes.", all, Shard.Figures::nodes);
+    add(
+        page,
+        "lattice_relay_accepted_frames_total",
+        "From nodes.",
+        all,
+        s -> s.stats().getAcceptedFrames());
+    add(
+        page,
+        "lattice_relay_accepted_bytes_total",
+        "From nodes.",
+        all,
+        s -> s.stats().getAcceptedBytes());
+    add(
+        page,
+        "lattice_relay_delivered_frames_total",
+        "To nodes.",
+        all,
+        s -> s.stats().getDeliveredFrames());
+    add(
+        page,
+        "lattice_relay_delivered_bytes_total",
+        "To nodes.",
+        all,
+        s -> s.stats().getDeliveredBytes());
+    Map<String, Long> dropped = new TreeMap<>();
+    for (Drop reason : Drop.values()) {
+      String name = reason.name().toLowerCase(Locale.ROOT);
+      dropped.put(name, all.stream().mapToLong(s -> s.stats().getDroppedOrDefault(name, 0)).sum());
+    }
+    page.add("lattice_relay_dropped_frames_total", "Not delivered.", "reason", dropped);
+    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    page.add("process_cpu_seconds_total", "User and system time.", cpu.toMillis() / 1000.0);
+    return page.toBytes();
+  }
+
+  private static void add(
+      MetricsPage page,
+      String name,
+      String help,
+      List<Shard.Figures> shards,
+      ToLongFunction<Shard.Figures> value) {
+    Map<String, Long> values = new TreeMap<>();
+    shards.forEach(shard -> values.put(Integer.toString(shard.number()), value.applyAsLong(shard)));
+    page.add(name, help, "shard", values);
+  }
+
+  private static void send(HttpExchange exchange, int status, String type, byte[] body)
+      throws IOException {
+    try (exchange) {
+      exchange.getResponseHeaders().set("Content-Type", type);
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}
