@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
@@ -47,9 +48,12 @@ public final class Json {
     }
   }
 
-  /** A parser for which 2.0 is an integer, and 1.9 is an error rather than 1. */
+  /**
+   * A parser for which 2.0 is an integer, and 1.9 is an error rather than 1. So is a repeated key.
+   */
   static JsonParser exactParser(byte[] json) {
-    return new JsonParserDelegate(MAPPER.createParser(json)) {
+    return new JsonParserDelegate(
+        MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).createParser(json)) {
       @Override
       public int getValueAsInt() {
         requireWhole();
