@@ -26,6 +26,11 @@ public final class MetricsPage {
         (key, value) -> text.append("%s{%s=\"%s\"} %s\n".formatted(name, label, key, value)));
   }
 
+  /** Whole lines that are in this format already. */
+  public void addFormatted(String lines) {
+    text.append(lines);
+  }
+
   public byte[] toBytes() {
     return text.toString().getBytes(UTF_8);
   }

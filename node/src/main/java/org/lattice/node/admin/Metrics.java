@@ -45,7 +45,7 @@ final class Metrics implements Router.Handler {
     NodeStatus status = NodeStatus.of(node, problems);
     addDomain(page, status);
     addLoop(page, node.loop());
-    page.text.append(MeterText.of(node.loop().meters()));
+    page.addFormatted(MeterText.of(node.loop().meters()));
     addPeers(page, status.peers());
     addTraffic(page, node.traffic());
     return worker.run(
