@@ -27,6 +27,8 @@ The old writer's text cannot be shown in its message until the host has rebased 
 has no stamps. A notice shows it meanwhile, read from the deltas. Positions compare only within one base
 version, so that reading may keep a letter that was later deleted; it never drops one.
 
+That is now only the exception: see [web-typing-after-held-text.md](web-typing-after-held-text.md).
+
 ## Reaching the disk
 
 The first version used the browser's default durability, on the guess that waiting for the disk would

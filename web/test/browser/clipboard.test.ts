@@ -24,6 +24,8 @@ const wordItem = (level: number, mark: string, text: string) =>
 
 const PAGES: [html: string, lines: string[]][] = [
   ["10<sup>6</sup> H<sub>2</sub>O 2<sup>k+1</sup> 1<sup>st</sup>", ["10⁶ H₂O 2^(k+1) 1st"]],
+  ['<span>&nbsp;</span><b>a</b><span style="white-space-collapse: preserve">  b</span>', [" a  b"]],
+  ["<ruby>東<rp>(</rp><rt>とう</rt><rp>)</rp></ruby>", ["東(とう)"]],
   ['m<span style="vertical-align:super">-2</span>', ["m⁻²"]],
   ["<ol start=5><li>a<li>b<li value=9>c</ol>", ["number@5 a", "number b", "number@9 c"]],
   ["<ol reversed><li>a<li>b</ol>", ["number@2 a", "number@1 b"]],
@@ -124,6 +126,14 @@ test("pasted words and lines leave styles and ticks where they were", async () =
   await expect
     .poll(() => linesOn(bob))
     .toEqual(["check Rice", "check+ >Milk", "check Eggs", "check Tea", "check Jam"]);
+});
+
+test("paragraphs pasted into an item leave the rest of it an item", async () => {
+  const { bob } = await bobComposes();
+  await bob.type("- onetwo");
+  await bob.point(0, "one");
+  await pasteRaw(bob, "<p>a</p><p>b</p>");
+  await expect.poll(() => linesOn(bob)).toEqual(["bullet onea", "bullet btwo"]);
 });
 
 test("a line that is cut and pasted keeps its tick and its inline reply", async () => {

@@ -51,6 +51,15 @@ test.each([
   },
 );
 
+test("undoing the first line's style leaves someone else's later one", async () => {
+  const { alice, bob, bothSee } = await cross("Plan", heading, at("Plan", "!"));
+  await bothSee("h1 Plan!");
+  await bullet(bob);
+  await bothSee("bullet Plan!");
+  await alice.press("Control+z", "End", "?");
+  await bothSee("bullet Plan!?");
+});
+
 test("the first line is right even if whoever styled it has gone", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("Plan"));
   const alice = await Person.arrive(ALICE, conversation.id);

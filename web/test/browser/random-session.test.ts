@@ -1,8 +1,16 @@
 // One person works through random outages and reloads. Set LATTICE_SEEDS=1,2,3 to try others.
-import { expect, test } from "vitest";
-import { type Conversation, NO_ATTRIBUTES } from "../../src/client";
+import { expect, onTestFinished, test } from "vitest";
+import { type Conversation, HttpApi, NO_ATTRIBUTES } from "../../src/client";
 import { randomFrom } from "../support/documents";
-import { ALICE, BOB, freeze, homeOf, saved, startConversation } from "../support/federation";
+import {
+  ALICE,
+  BOB,
+  credentialsOf,
+  freeze,
+  homeOf,
+  saved,
+  startConversation,
+} from "../support/federation";
 import { Person } from "../support/person";
 
 const SEEDS = (process.env.LATTICE_SEEDS ?? "1,2,3").split(",").map(Number);
@@ -166,12 +174,20 @@ class Session {
   }
 }
 
+/** Other tests share the account. */
+async function discardKeptText(conversation: string): Promise<void> {
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  for (const kept of await api.refused())
+    if (kept.conversation === conversation) await api.discardRefused(kept.id);
+}
+
 test.each(SEEDS)("every keystroke is saved in its place, or kept: seed %i", async (seed) => {
   const alice = await startConversation([BOB], (edits) => {
     edits.setAttribute("title", "Notes");
     for (let i = 0; i < 3; i++) edits.post(`Message ${i}:; `);
   });
   const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
+  onTestFinished(() => discardKeptText(alice.id));
   const session = new Session(alice, bob, randomFrom(Math.imul(seed, 0x9e3779b1)));
   for (let step = 0; step < STEPS; step++) await session.step();
   await session.heal();

@@ -130,6 +130,8 @@ class Reader implements Pasted {
     else if (script) this.script(element, context, script);
     else if (PICTURES.test(tag)) this.picture(element.getAttribute("alt") ?? "", context);
     else if (element.matches(`${OWN_LINE} .anchor`)) this.anchor(element, context);
+    else if (isGuardedSpace(element)) this.text(" ", context);
+    else if (tag === "rt") this.text(`(${element.textContent})`, context);
     else if (tag === "br") this.lineBreak(element, context);
     else if (tag === "td" || tag === "th") this.cell(element, context, outer);
     else if (BLOCKS.has(tag) || style.display === "block") this.block(element, context, outer);
@@ -227,17 +229,22 @@ class Reader implements Pasted {
 function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Context): Context {
   const tag = element.localName;
   const line = TAG_LINES[tag];
+  const spaces = style.getPropertyValue("white-space-collapse");
   const isListElement = /^(ul|ol|menu)$/.test(tag);
   return {
     attrs: line ? { ...PLAIN_LINE, line, indent: outer.attrs.indent } : outer.attrs,
     marks: marksOf(element, style, outer.marks),
     lists: outer.lists + (isListElement ? 1 : 0),
     numbers: isListElement ? numbersOf(element) : outer.numbers,
-    keepSpaces: style.whiteSpace
-      ? /^(pre|break)/.test(style.whiteSpace)
-      : outer.keepSpaces || tag === "pre",
+    keepSpaces: tag === "pre" || (spaces ? spaces !== "collapse" : outer.keepSpaces),
     inCell: outer.inCell,
   };
+}
+
+/** Browsers copy a space that might collapse as a no-break space in a span of its own. */
+function isGuardedSpace(element: HTMLElement): boolean {
+  const isBare = element.matches("span:not([class], [style]), .Apple-converted-space");
+  return isBare && element.childElementCount === 0 && element.textContent === "\u00a0";
 }
 
 /** Of a line that was copied from a message. */

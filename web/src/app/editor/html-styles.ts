@@ -45,6 +45,7 @@ export function isHidden(element: HTMLElement, style: CSSStyleDeclaration): bool
     /^(hidden|collapse)$/.test(style.visibility) ||
     /mso-hide:\s*all/i.test(element.getAttribute("style") ?? "") ||
     isNil(style.opacity) ||
+    (style.color === "transparent" && !style.backgroundClip.includes("text")) ||
     isClipped ||
     isTiny
   );

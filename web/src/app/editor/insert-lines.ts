@@ -2,7 +2,7 @@ import { Fragment, type Node, Slice } from "prosemirror-model";
 import { TextSelection, type Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import { setLine } from "./commands";
-import { isList, type LineAttrs, lineAttrs } from "./schema";
+import { isList, lineAfter, type LineAttrs, lineAttrs } from "./schema";
 
 /** Inserts lines at the caret. Words that were there keep their line's style, and its tick. */
 export function insertLines(tr: Transaction, lines: readonly Node[]): void {
@@ -15,7 +15,7 @@ export function insertLines(tr: Transaction, lines: readonly Node[]): void {
   const all = Fragment.from(lines);
   if (lines.length > 1 && $from.parentOffset === 0 && !isBlank && !here.continues) {
     // Whole lines go above, so that this line keeps its marker.
-    const above = [...lines.slice(0, -1)];
+    const above = lines.slice(0, -1);
     const [, second = first] = lines;
     if (!lineAttrs(first).line && lineAttrs(second).line === here.line)
       above[0] = first.type.create({ ...second.attrs, checked: false, start: null }, first.content);
@@ -23,7 +23,10 @@ export function insertLines(tr: Transaction, lines: readonly Node[]): void {
   } else {
     if (isBlank && takesStyle(here, lineAttrs(first), lines.length))
       setLine(tr, $from.before(), lineAttrs(first));
-    tr.step(new ReplaceStep($from.pos, $from.pos, new Slice(all, 1, 1)));
+    const splitsWords = lines.length > 1 && $from.pos < $from.end() && !lineAttrs(last).line;
+    const rest = last.type.create({ ...lineAfter(here), line: here.line }, last.content);
+    const content = splitsWords ? all.replaceChild(lines.length - 1, rest) : all;
+    tr.step(new ReplaceStep($from.pos, $from.pos, new Slice(content, 1, 1)));
   }
   tr.setSelection(TextSelection.create(tr.doc, $from.pos + all.size - 2));
 }

@@ -35,9 +35,11 @@ export class UndoHistory {
 
   /** With `join`, these effects are undone together with the last ones. */
   record(effects: readonly Effect[], join: boolean): void {
-    if (effects.length === 0) return;
+    // The first line's marker stays once it is there, since others may have styled it too.
+    const own = effects.filter(({ kind, items }) => kind !== "insert" || !items[0]?.isFirstMarker);
+    if (own.length === 0) return;
     const last = join ? this.done.pop() : undefined;
-    this.done.push([...(last ?? []), ...effects]);
+    this.done.push([...(last ?? []), ...own]);
     if (this.done.length > MAX_GROUPS) this.done.shift();
     this.undone.length = 0;
   }
