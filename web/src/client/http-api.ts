@@ -1,6 +1,6 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { decodeChange } from "./document/codec";
-import type { Change } from "./document/ops";
+import type { Change, Role } from "./document/ops";
 import { UpdateSchema } from "./generated/lattice/client_pb";
 
 /** For a response's headers. Its body may take as long as it needs. */
@@ -24,6 +24,10 @@ export interface InboxEntry {
   readonly updatedMs: number;
   /** Only the first few of a large conversation. */
   readonly participants: readonly { readonly address: string }[];
+  /** Whether this account was added, and has neither read it nor written in it. */
+  readonly invited: boolean;
+  /** In a search, the message that the snippet is from. */
+  readonly match?: number;
   /** `conversation#message`, for a private reply. */
   readonly parent?: string | null;
 }
@@ -33,6 +37,8 @@ export interface InboxQuery {
   readonly q?: string;
   /** A conversation whose private replies to list. */
   readonly parent?: string;
+  /** Only those with unread messages, and new invitations. */
+  readonly unread?: boolean;
   readonly limit: number;
 }
 
@@ -63,6 +69,21 @@ export interface TokenInfo {
   readonly current: boolean;
 }
 
+/** Why nobody may be reading under a participant's address. */
+export type Absence = "unknown" | "disabled" | "undelivered" | "unreachable";
+
+export interface ParticipantList {
+  /** Whether no owner is present, so that someone else may become one. */
+  readonly orphaned: boolean;
+  readonly participants: readonly {
+    readonly address: string;
+    readonly role: Role;
+    readonly status?: Absence;
+  }[];
+}
+
+export type AddressStatus = "known" | "unknown" | "disabled" | "elsewhere" | "undelivered";
+
 export type ExportFormat = "markdown" | "html" | "history";
 
 export class HttpError extends Error {
@@ -85,7 +106,7 @@ export function newSecret(): string {
 
 interface Call {
   readonly method?: string;
-  readonly query?: Readonly<Record<string, string | number | undefined>>;
+  readonly query?: Readonly<Record<string, string | number | boolean | undefined>>;
   readonly body?: object;
   readonly accept?: string;
   /** The status that a repeat gets, when the first answer was lost. */
@@ -132,6 +153,21 @@ export class HttpApi {
 
   async markRead(conversation: string, version: number): Promise<void> {
     await this.call(`conversations/${conversation}/read`, { method: "PUT", body: { version } });
+  }
+
+  async lookUp(address: string): Promise<AddressStatus> {
+    return (await this.json<{ status: AddressStatus }>(`addresses/${encodeURIComponent(address)}`))
+      .status;
+  }
+
+  participants(conversation: string): Promise<ParticipantList> {
+    return this.json(`conversations/${conversation}/participants`);
+  }
+
+  /** Does not wait for the host: the server drops the conversation at once, and tells it later. */
+  async leave(conversation: string, me: string): Promise<void> {
+    const path = `conversations/${conversation}/participants/${encodeURIComponent(me)}`;
+    await this.call(path, { method: "DELETE", query: { wait: 0 }, alsoFine: 404 });
   }
 
   async changes(conversation: string, after: number, limit: number): Promise<ChangesPage> {

@@ -1,15 +1,21 @@
-import { signal } from "@preact/signals";
+import { computed, signal } from "@preact/signals";
 import type { HttpApi, InboxEntry } from "../../client";
 import { describe } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 
 const PAGE_SIZE = 40;
 const REFRESH_GAP_MS = 500;
+const UNLISTED_GAP_MS = 3000;
+const MAX_UNREAD = 1000;
 
 export interface InboxView {
   readonly query: string;
   readonly entries: readonly InboxEntry[];
   readonly more: boolean;
+}
+
+export function isUnread({ unread, invited }: InboxEntry): boolean {
+  return unread > 0 || invited;
 }
 
 /** The list of conversations, or of those that match a search, kept up to date. */
@@ -18,6 +24,18 @@ export class Inbox {
   /** Undefined until the first answer. */
   readonly view = signal<InboxView | undefined>(undefined);
   readonly error = signal<string | undefined>(undefined);
+  /** The ids of the unread conversations, listed or not. */
+  readonly unread = computed(() => {
+    const ids = new Set(this.allUnread.value);
+    for (const entry of this.view.value?.entries ?? []) {
+      if (isUnread(entry)) ids.add(entry.id);
+      else ids.delete(entry.id);
+    }
+    return ids;
+  });
+  /** Less fresh than the view. It is asked for only while the view does not show everything. */
+  private readonly allUnread = signal<readonly string[]>([]);
+  private readonly unlisted = new Throttle(UNLISTED_GAP_MS, () => this.loadUnread());
   private pages = 1;
   private readonly throttle = new Throttle(REFRESH_GAP_MS, () => this.load());
 
@@ -38,6 +56,13 @@ export class Inbox {
     this.throttle.request();
   }
 
+  /** Takes a conversation that was left out of the list, without waiting for the server. */
+  drop(id: string): void {
+    const view = this.view.value;
+    this.view.value = view && { ...view, entries: view.entries.filter((entry) => entry.id !== id) };
+    this.allUnread.value = this.allUnread.value.filter((other) => other !== id);
+  }
+
   entry(id: string): InboxEntry | undefined {
     return this.view.peek()?.entries.find((entry) => entry.id === id);
   }
@@ -50,6 +75,12 @@ export class Inbox {
 
   close(): void {
     this.throttle.cancel();
+    this.unlisted.cancel();
+  }
+
+  private async loadUnread(): Promise<void> {
+    const page = await this.api.inbox({ unread: true, limit: MAX_UNREAD }).catch(() => undefined);
+    if (page) this.allUnread.value = page.conversations.map(({ id }) => id);
   }
 
   private async load(): Promise<void> {
@@ -63,6 +94,8 @@ export class Inbox {
       if (!wanted()) return;
       this.view.value = { query, entries: page.conversations, more: Boolean(page.next) };
       this.error.value = undefined;
+      if (query || page.next) this.unlisted.request();
+      else this.allUnread.value = page.conversations.filter(isUnread).map(({ id }) => id);
     } catch (error) {
       this.error.value = describe(error);
     }

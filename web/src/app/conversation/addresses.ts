@@ -1,9 +1,19 @@
-import { domainOf, isAddress } from "../../client";
+import { domainOf, isAddress, userOf } from "../../client";
+import type { Session } from "../account/session";
+
+const LOOK_UP_MS = 2000;
 
 export const HISTORY_WARNING =
   "Anyone you add will see the whole history, including deleted text. So will their server.";
 
 export const SEPARATORS = /[\s,;]+/;
+
+/** The one spelling that conversations use: a domain in ASCII, without a final dot. */
+function canonical(address: string): string {
+  const domain = domainOf(address);
+  const ascii = /[/:@?#\\%]/.test(domain) ? undefined : URL.parse(`http://${domain}`)?.hostname;
+  return `${userOf(address)}@${ascii?.replace(/\.$/, "") ?? domain}`;
+}
 
 /** Reads a list that a person typed. A bare name means someone on their own domain. */
 export function parseAddresses(input: string, me: string): { addresses: string[]; error?: string } {
@@ -11,10 +21,34 @@ export function parseAddresses(input: string, me: string): { addresses: string[]
     .toLowerCase()
     .split(SEPARATORS)
     .filter((word) => word !== "");
-  const addresses = words.map((word) => (word.includes("@") ? word : `${word}@${domainOf(me)}`));
+  const addresses = words.map((word) =>
+    word.includes("@") ? canonical(word) : `${word}@${domainOf(me)}`,
+  );
   const wrong = words[addresses.findIndex((address) => !isAddress(address))];
   return {
     addresses: [...new Set(addresses)],
     error: wrong && `“${wrong}” is not an address. Write it like name@example.org.`,
   };
+}
+
+/**
+ * Says what is wrong with the first address of this domain that nobody has. A server that does not
+ * answer holds nothing up: the host checks again.
+ */
+export async function findMistake(
+  session: Session,
+  addresses: readonly string[],
+): Promise<string | undefined> {
+  const own = domainOf(session.address);
+  const local = addresses.filter((address) => domainOf(address) === own);
+  if (session.connection.value !== "connected") return undefined;
+  const statuses = await Promise.race([
+    Promise.all(local.map((address) => session.api.lookUp(address).catch(() => undefined))),
+    new Promise<[]>((resolve) => setTimeout(resolve, LOOK_UP_MS, [])),
+  ]);
+  const index = statuses.findIndex((status) => status === "unknown" || status === "disabled");
+  if (index < 0) return undefined;
+  return statuses[index] === "unknown"
+    ? `Nobody has the address ${local[index]}.`
+    : `The account ${local[index]} is disabled.`;
 }

@@ -12,7 +12,7 @@ import {
 } from "lucide-preact";
 import { type Conversation, type ExportFormat } from "../../client";
 import { type Session, useSession } from "../account/session";
-import { hrefOf, navigate, parseParent } from "../shell/route";
+import { hrefOf, navigate } from "../shell/route";
 import { IconButton } from "../ui/controls";
 import { confirmThen, openDialog } from "../ui/dialog";
 import { Menu } from "../ui/menu";
@@ -21,6 +21,7 @@ import { toast, toastError } from "../ui/toasts";
 import { HereNow } from "./here-now";
 import { plainText } from "./outline";
 import { PeopleDialog } from "./people-dialog";
+import { parentOf } from "./private-replies";
 import type { Stage } from "./stage";
 import { SaveStatus } from "./status";
 import { Title } from "./title";
@@ -100,7 +101,7 @@ export function Banners({ stage, conversation }: { stage: Stage; conversation: C
   useLive(conversation);
   const { attributes } = stage.document;
   const summary = stage.document.message(Number(attributes.get("summary")));
-  const parent = parseParent(attributes.get("parent"));
+  const parent = parentOf(stage.session, conversation);
   return (
     <>
       {parent && (
@@ -137,7 +138,7 @@ async function download(
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
 }
 
-function leave({ address }: Session, conversation: Conversation): void {
+function leave({ address, inbox }: Session, conversation: Conversation): void {
   const others = [...(conversation.document?.participants ?? [])].filter(
     ([other]) => other !== address,
   );
@@ -152,6 +153,7 @@ function leave({ address }: Session, conversation: Conversation): void {
   confirmThen({ title: "Leave this conversation?", text, action: "Leave" }, () => {
     if (conversation.access === "open")
       conversation.edit((edits) => edits.removeParticipant(address));
+    inbox.drop(conversation.id);
     navigate({});
   });
 }

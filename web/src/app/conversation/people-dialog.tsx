@@ -1,11 +1,14 @@
 import { X } from "lucide-preact";
 import { useState } from "preact/hooks";
-import { type Conversation, type Edits, hostOf, type Role } from "../../client";
-import { useSession } from "../account/session";
+import { type Absence, type Conversation, type Edits, hostOf, type Role } from "../../client";
+import { type Session, useSession } from "../account/session";
 import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
-import { HISTORY_WARNING, parseAddresses } from "./addresses";
+import { describe } from "../ui/explanations";
+import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
+import { findMistake, HISTORY_WARNING, parseAddresses } from "./addresses";
 import { PeopleField } from "./people-field";
+import { parentOf } from "./private-replies";
 import { useLive } from "./use-changes";
 
 const ROLE_NAMES: Readonly<Record<Role, string>> = {
@@ -18,7 +21,10 @@ const MAX_LISTED = 100;
 /** Offers only what the host will accept: editors manage editors and readers, owners everyone. */
 export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
-  const { address: me, inbox } = useSession();
+  const session = useSession();
+  const { address: me, inbox } = session;
+  useParticipantList(session, conversation, true);
+  const absences = absencesIn(conversation);
   const [error, setError] = useState<string>();
   const [filter, setFilter] = useState("");
   const participants = conversation.document?.participants ?? new Map<string, Role>();
@@ -31,15 +37,39 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     .filter(([address]) => address.includes(filter))
     .sort(([a], [b]) => a.localeCompare(b));
 
+  const hasEditor = [...participants].some(
+    ([address, role]) => role === "editor" && !absences.has(address),
+  );
+  const mayTakeOver =
+    conversation.access === "open" &&
+    participantListOf(conversation).value?.orphaned &&
+    participants.get(me) === (hasEditor ? "editor" : "reader");
+
+  const invite = async (addresses: string[], role: Role): Promise<string | undefined> => {
+    // Someone whose account was made after their invitation needs another.
+    const known = addresses.find((address) => participants.has(address) && !absences.has(address));
+    if (known) return `${known} is in this conversation already.`;
+    const mistake =
+      (await findMistake(session, addresses)) ??
+      (await findOutsider(session, conversation, addresses));
+    if (!mistake)
+      change((edits) =>
+        addresses.forEach((address) =>
+          edits.setParticipant(address, participants.get(address) ?? role),
+        ),
+      );
+    return mistake;
+  };
   const add = submitted((field, form) => {
     const { addresses, error } = parseAddresses(field("people"), me);
-    const known = addresses.find((address) => participants.has(address));
-    setError(error ?? (known && `${known} is in this conversation already.`));
-    if (error || known) return;
-    change((edits) =>
-      addresses.forEach((address) => edits.setParticipant(address, roleFrom(field("role")))),
-    );
-    form.reset();
+    setError(error);
+    if (error) return;
+    void invite(addresses, roleFrom(field("role")))
+      .catch(describe)
+      .then((mistake) => {
+        setError(mistake);
+        if (!mistake) form.reset();
+      });
   });
   const options = roles.map((role) => (
     <option key={role} value={role}>
@@ -67,6 +97,17 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
           <p class="note">{HISTORY_WARNING}</p>
         </form>
       )}
+      {mayTakeOver && (
+        <p class="notice warning">
+          <b>No owner has an account that works.</b>{" "}
+          <button
+            class="button"
+            onClick={() => conversation.edit((edits) => edits.setParticipant(me, "owner"))}
+          >
+            Become owner
+          </button>
+        </p>
+      )}
       {participants.size > MAX_LISTED && (
         <input
           type="search"
@@ -82,6 +123,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
             <span class="grow">
               <Address address={address} />
               {here.has(address) && <small>{address === me ? "You" : "Here now"}</small>}
+              <AbsenceNote address={address} absence={absences.get(address)} />
             </span>
             {conversation.canEdit && address !== me && roles.includes(role) ? (
               <>
@@ -109,4 +151,21 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
       <p class="note">Hosted by {hostOf(conversation.id)}, which enforces these roles.</p>
     </Dialog>
   );
+}
+
+function AbsenceNote({ address, absence }: { address: string; absence: Absence | undefined }) {
+  return absence ? <small class="error">{describeAbsence(address, absence)}</small> : null;
+}
+
+/** A private reply is only for people who are in the conversation that it answers. */
+async function findOutsider(
+  session: Session,
+  reply: Conversation,
+  addresses: readonly string[],
+): Promise<string | undefined> {
+  const parent = parentOf(session, reply)?.conversation;
+  if (!parent) return undefined;
+  const { participants } = await session.api.participants(parent);
+  const outsider = addresses.find((address) => !participants.some((it) => it.address === address));
+  return outsider && `${outsider} is not in the conversation that this replies to.`;
 }

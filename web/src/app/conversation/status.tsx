@@ -6,7 +6,10 @@ import { PATIENCE_MS } from "../account/typing-status";
 import { AccountStatus, statusOf } from "../shell/account-status";
 import { RefusedItem } from "../shell/refused-dialog";
 import { sentence } from "../ui/explanations";
+import { absencesIn, describeAbsence, useParticipantList } from "./absences";
 import { useLive } from "./use-changes";
+
+const MAX_NAMED = 3;
 
 /** Whether a condition has held for a while. */
 function useLasting(condition: boolean): boolean {
@@ -37,6 +40,10 @@ export function Notices({ conversation }: { conversation: Conversation }) {
   const earlier = conversation.earlierTyping();
   const waiting = useLasting(earlier !== "");
   const onlyInTab = statusOf(session).place === "tab";
+  useParticipantList(session, conversation);
+  const missed = [...absencesIn(conversation)].filter(
+    ([, why]) => why === "unknown" || why === "undelivered",
+  );
   const hostName = hostOf(conversation.id);
   const refused = session.refused.all.value.filter((kept) => kept.conversation === conversation.id);
   return (
@@ -71,6 +78,20 @@ export function Notices({ conversation }: { conversation: Conversation }) {
       {deferral && (
         <Notice title="Your server is not taking edits just now.">
           They stay on this device and will be sent again.
+        </Notice>
+      )}
+      {conversation.canEdit && missed.length > 0 && (
+        <Notice
+          title={
+            missed.length > 1
+              ? `${missed.length} invitations reached nobody.`
+              : "An invitation reached nobody."
+          }
+        >
+          {missed
+            .slice(0, MAX_NAMED)
+            .map(([address, why]) => `${address}: ${describeAbsence(address, why)}. `)}
+          Correct it under People.
         </Notice>
       )}
       {access === "removed" && (

@@ -1,6 +1,6 @@
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { useSession } from "../account/session";
-import { HISTORY_WARNING, parseAddresses } from "../conversation/addresses";
+import { findMistake, HISTORY_WARNING, parseAddresses } from "../conversation/addresses";
 import { PeopleField } from "../conversation/people-field";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
 import { navigate } from "./route";
@@ -8,17 +8,22 @@ import { navigate } from "./route";
 export function NewConversationDialog() {
   const session = useSession();
   const [error, setError] = useState<string>();
-  const submit = (field: (name: string) => string) => {
+  // Only the last press counts, and none once the dialog has closed.
+  const presses = useRef(0);
+  useEffect(() => () => void presses.current++, []);
+  const submit = async (field: (name: string) => string) => {
+    const press = ++presses.current;
     const { addresses, error } = parseAddresses(field("people"), session.address);
-    setError(error);
-    if (error) return;
+    const mistake = error ?? (await findMistake(session, addresses));
+    setError(mistake);
+    if (mistake || press !== presses.current) return;
     const conversation = session.startConversation(addresses, { title: field("title").trim() });
     closeDialog();
     navigate({ conversation: conversation.id });
   };
   return (
     <Dialog title="New conversation">
-      <DialogForm action="Start" error={error} onSubmit={submit}>
+      <DialogForm action="Start" error={error} onSubmit={(field) => void submit(field)}>
         <label>
           Title
           <input name="title" maxLength={200} autocomplete="off" required autofocus />

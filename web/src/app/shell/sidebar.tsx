@@ -9,17 +9,19 @@ import {
   TriangleAlert,
   User,
   UserPlus,
+  X,
 } from "lucide-preact";
 import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import type { InboxEntry } from "../../client";
 import { accounts, switchTo } from "../account/accounts";
 import { type Session, useSession } from "../account/session";
 import { Address, Avatar, IconButton, moveFocus } from "../ui/controls";
-import { openDialog } from "../ui/dialog";
+import { confirmThen, openDialog } from "../ui/dialog";
 import { highlight } from "../ui/highlight";
 import { Menu } from "../ui/menu";
 import { listOfPeople, titleOf } from "../ui/names";
 import { briefTime } from "../ui/times";
+import { toastError } from "../ui/toasts";
 import { AccountStatus, statusOf } from "./account-status";
 import { LeftTyping } from "./left-typing";
 import { NewConversationDialog } from "./new-conversation-dialog";
@@ -37,9 +39,8 @@ export function Sidebar() {
   const { inbox } = session;
   const view = inbox.view.value;
   const refused = session.refused.all.value.length;
-  const unread =
-    view?.query === "" ? view.entries.filter((entry) => unreadOf(entry) > 0).length : undefined;
-  useEffect(() => void (unreadConversations.value = unread ?? unreadConversations.value), [unread]);
+  const unread = [...inbox.unread.value].filter((id) => !isBeingRead(id)).length;
+  useEffect(() => void (unreadConversations.value = unread), [unread]);
   const list = useRef<HTMLUListElement>(null);
   useLayoutEffect(() =>
     highlight(
@@ -121,21 +122,31 @@ function WaitingTyping() {
 }
 
 /** What is on screen is being read, whatever the server has heard so far. */
-function unreadOf({ id, unread }: InboxEntry): number {
-  return id === route.value.conversation && !document.hidden ? 0 : unread;
+function isBeingRead(id: string): boolean {
+  return id === route.value.conversation && !document.hidden;
+}
+
+function dismiss({ api, address, inbox }: Session, { id, title }: InboxEntry): void {
+  const text = `You leave “${titleOf(title)}”, and can come back only if someone adds you again.`;
+  confirmThen(
+    { title: "Dismiss this invitation?", text, action: "Dismiss" },
+    () => void api.leave(id, address).then(() => inbox.drop(id), toastError),
+  );
 }
 
 function Entry({ entry, query }: { entry: InboxEntry; query: string }) {
-  const me = useSession().address;
-  const unread = unreadOf(entry);
+  const session = useSession();
+  const me = session.address;
+  const unread = isBeingRead(entry.id) ? 0 : entry.unread;
+  const invited = entry.invited && !isBeingRead(entry.id);
   const others = entry.participants
     .map(({ address }) => address)
     .filter((address) => address !== me);
   return (
     <li>
       <a
-        class={unread > 0 ? "entry unread" : "entry"}
-        href={hrefOf({ conversation: entry.id, query })}
+        class={unread > 0 || invited ? "entry unread" : "entry"}
+        href={hrefOf({ conversation: entry.id, message: entry.match, query })}
         aria-current={entry.id === route.value.conversation ? "page" : undefined}
       >
         <span class="title">
@@ -155,7 +166,16 @@ function Entry({ entry, query }: { entry: InboxEntry; query: string }) {
             <span class="visually-hidden"> unread</span>
           </span>
         )}
+        {unread === 0 && invited && <span class="badge">New</span>}
       </a>
+      {invited && (
+        <IconButton
+          icon={X}
+          class="icon-button dismiss"
+          label={`Dismiss the invitation to ${titleOf(entry.title)}`}
+          onClick={() => dismiss(session, entry)}
+        />
+      )}
     </li>
   );
 }

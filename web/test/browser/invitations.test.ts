@@ -1,0 +1,137 @@
+import { expect, test } from "vitest";
+import { HttpApi } from "../../src/client";
+import {
+  ALICE,
+  BOB,
+  CAROL,
+  clientOf,
+  credentialsOf,
+  freeze,
+  homeOf,
+  join,
+  saved,
+  startConversation,
+} from "../support/federation";
+import { Person } from "../support/person";
+import { inspectWideAndNarrow } from "../support/situations";
+
+const entryOf = ({ page }: Person, id: string) => page.locator(`li:has(> a[href="#/${id}"])`);
+
+async function listedFor(address: string): Promise<string[]> {
+  const api = new HttpApi(() => homeOf(address).urls, (await credentialsOf(address)).token);
+  return (await api.inbox({ limit: 100 })).conversations.map(({ id }) => id);
+}
+
+test("a mistyped address is refused on the own domain, and reported from another", async () => {
+  const alice = await Person.arrive(ALICE);
+  await alice.button("Start a conversation").click();
+  await alice.page.getByLabel("Title").fill("Typos");
+  const people = alice.page.getByLabel("People, from any organisation");
+  await people.fill("alcie");
+  await alice.press("Enter");
+  await alice.reads("Nobody has the address alcie@alpha.test");
+  await people.fill("bobb@beta.test, alice@betta.test, bob@Beta.TEST.");
+  await alice.press("Enter");
+  await alice.reads("bobb@beta.test: No such account");
+  await alice.reads("Not delivered to betta.test");
+  await inspectWideAndNarrow(alice, "invitations-missed");
+  await expect.poll(() => listedFor(BOB)).toContain(alice.conversation);
+
+  await alice.button("People: 4").click();
+  await alice.page.getByLabel("Addresses to add").fill("Dan Smith");
+  await alice.press("Enter");
+  await alice.reads("Nobody has the address dan@alpha.test");
+  await inspectWideAndNarrow(alice, "people-absent");
+  await alice.button("Remove bobb@beta.test").click();
+  await alice.button("Remove alice@betta.test").click();
+  await alice.page.getByText("reached nobody").waitFor({ state: "detached" });
+  await alice.hasStatus("Saved");
+});
+
+test("an editor becomes the owner when the only one has no account", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Start."));
+  const bob = await Person.arrive(BOB, conversation.id);
+  // The last real owner can leave only before the mistake is known.
+  conversation.edit((edits) => {
+    edits.setParticipant("nobody@gamma.test", "owner");
+    edits.removeParticipant(ALICE);
+  });
+  await bob.reads("No such account");
+  await bob.button("People: 2").click();
+  await bob.button("Become owner").waitFor();
+  await inspectWideAndNarrow(bob, "people-orphaned");
+  await bob.button("Become owner").click();
+  await bob.hasStatus("Saved");
+  expect((await join(BOB, conversation.id)).document?.participants.get(BOB)).toBe("owner");
+});
+
+test("a private reply takes no outsiders", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Question"));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.choose(0, "Reply privately");
+  await bob.button("Start private reply").click();
+  await bob.reads("Only the people here can see it");
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter");
+  await bob.reads(`${CAROL} is not in the conversation that this replies to`);
+});
+
+test("with the host down, leaving and dismissing clear the list at once, and the departures follow", async () => {
+  const left = await startConversation([BOB], (edits) => edits.post("Start."));
+  const unwanted = await startConversation([BOB]);
+  const bob = await Person.arrive(BOB, left.id);
+  await entryOf(bob, unwanted.id).getByText("New", { exact: true }).waitFor();
+  const wake = freeze(homeOf(ALICE).pids);
+  await bob.choose("Conversation actions", "Leave conversation");
+  await bob.button("Leave").click();
+  await inspectWideAndNarrow(bob, "invitation");
+  await entryOf(bob, unwanted.id).getByRole("button").click();
+  await bob.button("Dismiss").click();
+  for (const { id } of [left, unwanted]) {
+    await entryOf(bob, id).waitFor({ state: "detached" });
+    await expect.poll(() => listedFor(BOB)).not.toContain(id);
+  }
+  await bob.page.goto(`/#/${left.id}`);
+  await bob.page.reload();
+  await bob.reads("you are not in it");
+
+  wake();
+  for (const { document } of [left, unwanted])
+    await expect.poll(() => document?.participants.has(BOB)).toBe(false);
+});
+
+test("the tab counts unread conversations beyond the loaded page", async () => {
+  const reader = "bob@gamma.test";
+  const writer = await clientOf("carol@gamma.test");
+  const started = Array.from({ length: 45 }, () => writer.create());
+  for (const conversation of started)
+    conversation.edit((edits) => edits.setParticipant(reader, "editor"));
+  for (const conversation of started) await saved(conversation);
+  const { page } = await Person.arrive(reader);
+  await expect.poll(async () => Number(/\d+/.exec(await page.title()))).toBeGreaterThanOrEqual(45);
+  expect(await page.locator(".entry").count()).toBe(40);
+});
+
+test("a search marks whole terms, through styles and inline replies, and opens at their message", async () => {
+  const conversation = await startConversation([BOB], (edits) => {
+    edits.post("A client saw 10 errors, 0 warnings and 7 crashes.");
+    for (let i = 0; i < 40; i++) edits.post(`Filler ${i}`);
+    edits.post("The C++ service on 10.0.0.7, by the Café");
+    for (let i = 0; i < 40; i++) edits.post(`Filler ${i}`);
+  });
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.point(41, "serv");
+  await alice.press("Control+Alt+m");
+  await alice.type("Which?");
+  await alice.hasStatus("Saved");
+  const bob = await Person.arrive(BOB);
+  await bob.page.getByLabel("Search").fill("c++ 10.0.0.7 service cafe");
+  await bob.page.locator(`a[href^="#/${conversation.id}?"]`).click();
+  const marked = () =>
+    bob.page.evaluate(() =>
+      [...(CSS.highlights.get("in-messages") ?? [])].map((range) => (range as Range).toString()),
+    );
+  await expect.poll(marked).toEqual(["C++", "10.0.0.7", "service", "Café"]);
+  await bob.hasInView("Which?");
+});
