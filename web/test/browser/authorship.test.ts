@@ -86,6 +86,21 @@ test("edits that a page missed while it was offline are named too", async () => 
   await bob.reads(`Edited by ${CAROL}`);
 });
 
+test("the page says whose keys its server has only the host's word for", async () => {
+  const { id } = await startConversation([BOB], (edits) => edits.post("Start."));
+  const bob = await Person.arrive(BOB, id, { cuttable: true });
+  const noticesAfter = (vouched: string[]) =>
+    expect.poll(() => {
+      bob.hear({ case: "status", value: { conversation: id, vouched } });
+      return bob.page.locator(".notices").innerText();
+    });
+  await noticesAfter(["delta.test", "gamma.test"]).toContain(
+    "alpha.test vouches for delta.test and gamma.test",
+  );
+  await inspectWideAndNarrow(bob, "vouched");
+  await noticesAfter([]).toBe("");
+});
+
 test("a deleted message keeps its private replies", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("Question"));
   const bob = await Person.arrive(BOB, conversation.id);

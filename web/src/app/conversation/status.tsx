@@ -11,6 +11,14 @@ import { useLive } from "./use-changes";
 
 const MAX_NAMED = 3;
 
+function listOfDomains(domains: readonly string[]): string {
+  const named =
+    domains.length > MAX_NAMED
+      ? [...domains.slice(0, MAX_NAMED - 1), `${domains.length - MAX_NAMED + 1} other domains`]
+      : domains;
+  return new Intl.ListFormat("en").format(named);
+}
+
 /** Whether a condition has held for a while. */
 function useLasting(condition: boolean): boolean {
   const [lasting, setLasting] = useState(false);
@@ -73,6 +81,14 @@ export function Notices({ conversation }: { conversation: Conversation }) {
         <Notice title="This conversation is paused." kind="danger">
           Your server shows no later changes until its operator or the host has put this right.
           <small class="cause">For the operator: {sentence(host.reason)}</small>
+        </Notice>
+      )}
+      {conversation.vouched.length > 0 && (
+        <Notice
+          title={`${hostName} vouches for ${listOfDomains(conversation.vouched)}.`}
+          kind="info"
+        >
+          Your server cannot check by itself that edits from there are genuine.
         </Notice>
       )}
       {deferral && (

@@ -10,7 +10,12 @@ export function NewConversationDialog() {
   const [error, setError] = useState<string>();
   // Only the last press counts, and none once the dialog has closed.
   const presses = useRef(0);
-  useEffect(() => () => void presses.current++, []);
+  useEffect(
+    () => () => {
+      presses.current++;
+    },
+    [],
+  );
   const submit = async (field: (name: string) => string) => {
     const press = ++presses.current;
     const { addresses, error } = parseAddresses(field("people"), session.address);

@@ -42,6 +42,8 @@ export class Conversation {
   readonly presence = new Presence(() => this.changes.notify());
   access: Access = "loading";
   host: HostStatus = { state: "live" };
+  /** The authors' domains whose roots the account's server has only the host's word for. */
+  vouched: readonly string[] = [];
   /** Each snapshot makes a new one. */
   document: LocalDocument | undefined;
   /** The last version of the host's that the document holds. */
@@ -128,6 +130,7 @@ export class Conversation {
     if (this.access !== "open" && this.access !== "loading") return;
     const resume = this.access === "open";
     this.host = { state: "live" };
+    this.vouched = [];
     this.takeover = undefined;
     this.parts.send({
       case: "open",
@@ -223,7 +226,8 @@ export class Conversation {
     }
   }
 
-  receiveStatus({ state, version, target, reason }: wire.Status): void {
+  receiveStatus({ state, version, target, reason, vouched }: wire.Status): void {
+    this.vouched = vouched;
     if (state === wire.Status_State.CATCHING_UP) {
       this.host = { state: "catchingUp", version: Number(version), target: Number(target) };
     } else if (state === wire.Status_State.STOPPED) {
