@@ -68,7 +68,10 @@ public final class Live {
     ledger.listen(inboxes);
     ledger.listen(standings);
     ledger.listen(new Auditor(scope, ledger, leadership::send));
-    ledger.listen(new Acquaintances(scope, parts.store(), parts.keyring()));
+    // With the signers in memory, a new leader seals its first frames without waiting for hellos.
+    ledger.listen(
+        new Acquaintances(
+            scope, parts.store(), parts.keyring(), signer -> ledger.signers().find(signer.id())));
   }
 
   public Loop loop() {
@@ -176,7 +179,7 @@ public final class Live {
     if (note.hasBurden()) {
       balance.heard(sibling, note.getBurden());
     } else {
-      leadership.receive(note);
+      leadership.receive(sibling, note);
     }
   }
 

@@ -79,6 +79,25 @@ public final class Segment {
         SegmentCodec.encode(first.conversation, outline, entries, SegmentCodec.bytes(head)));
   }
 
+  /** The first of these consecutive segments that may be joined into one. */
+  public static List<Segment> firstBlock(List<Segment> segments) {
+    List<Segment> parts = new ArrayList<>(segments.size());
+    int entries = 0;
+    long bytes = 0;
+    for (Segment next : segments) {
+      entries += next.size();
+      bytes += next.entryBytes();
+      if (!parts.isEmpty() && isFull(entries, bytes)) {
+        break;
+      }
+      parts.add(next);
+      if (next.endsAtRemoval()) {
+        break;
+      }
+    }
+    return parts;
+  }
+
   /** Whether a segment this large should end. It keeps every step of work near a millisecond. */
   public static boolean isFull(int entries, long bytes) {
     return entries >= FULL_ENTRIES || bytes >= FULL_BYTES;

@@ -140,7 +140,9 @@ class InboxTest extends Story {
           }
         };
     converge();
-    federation.user(BOB, 1, listener).client().watchInbox();
+    User watcher = federation.user(BOB, 1, listener);
+    watcher.client().watchInbox();
+    OpenConversation open = watcher.open(PAD);
     alicesClient.create("theirs", "x", List.of("bea@b.test"));
     for (int i = 0; i < 100; i++) {
       type(alice, "x");
@@ -148,6 +150,7 @@ class InboxTest extends Story {
     }
     federation.runFor(ofSeconds(3));
     assertThat(heard).containsOnly(PAD).hasSizeBetween(3, 5);
+    open.close();
 
     for (Runnable news :
         List.<Runnable>of(() -> markRead(5), () -> alice.edit(e -> e.removeParticipant(BOB)))) {
@@ -205,7 +208,7 @@ class InboxTest extends Story {
   }
 
   private Inbox.Page list(Inbox.Query query) {
-    federation.runFor(ofSeconds(1));
+    federation.runFor(ofSeconds(3)); // What nobody has open is gathered for 2 s.
     return federation.domain(B).call(domain -> new Inbox(domain, BOB).list(query));
   }
 }

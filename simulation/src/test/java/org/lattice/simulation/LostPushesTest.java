@@ -21,6 +21,7 @@ class LostPushesTest extends Story {
 
   @BeforeEach
   void settle() {
+    var _ = offTheLeader().open(busy.id());
     for (int i = 0; i < 150; i++) {
       type(busy, "y");
       federation.runFor(ofMillis(100));

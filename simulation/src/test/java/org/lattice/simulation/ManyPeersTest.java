@@ -32,6 +32,7 @@ class ManyPeersTest {
 
   @Test
   void aHostDoesNotRepeatEveryPushOnEveryQuietLink() {
+    var _ = openEverywhere();
     federation.runFor(Duration.ofSeconds(5));
     var frames = new AtomicInteger();
     federation

@@ -93,6 +93,11 @@ public final class Seals {
     return frame;
   }
 
+  /** Whether opening the frame may take a check of certificates. */
+  public static boolean isHello(byte[] frame) {
+    return frame.length > 0 && (frame[0] == Frames.HELLO || frame[0] == Frames.HELLO_WANTING_REPLY);
+  }
+
   /** Takes any bytes, and leaves them unchanged. */
   public Opened open(String from, byte[] frame) {
     if (keyring.blocked(from)) {

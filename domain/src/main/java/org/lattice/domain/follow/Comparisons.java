@@ -116,9 +116,9 @@ public final class Comparisons implements Ledger.Listener {
     int start = office.loop().random().nextInt(others.size());
     for (int i = 0; i < Math.min(MEMBERS_ASKED, others.size()); i++) {
       Link link = links.to(others.get((start + i) % others.size()));
-      if (link.reachable()) {
+      if (link.isConnected()) {
         link.out().addComparisons(headAfter(book, book.version() - 1));
-      } else if (!link.lost()) {
+      } else if (!link.isLost()) {
         changed.add(book.id()); // The link is still being opened.
       }
     }

@@ -1,379 +1,363 @@
 package org.lattice.domain.follow;
 
-import com.google.protobuf.ByteString;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
-import org.lattice.domain.ledger.Appends;
+import org.lattice.domain.follow.Appender.Outcome;
+import org.lattice.domain.follow.Fetch.Arrival;
+import org.lattice.domain.follow.Fetch.Question;
+import org.lattice.domain.follow.Fetch.State;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
-import org.lattice.domain.schedule.Allowance;
+import org.lattice.platform.LruMap;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.Signatures;
+import org.lattice.protocol.proto.FederationProto.Answer;
 import org.lattice.protocol.proto.FederationProto.Head;
-import org.lattice.protocol.proto.FederationProto.History;
 
 /**
  * Brings one host's conversations up to date from one peer: the host itself, or a follower when
- * this domain recovers its own history. Segments arrive in any order and enter the log in sequence.
- * Each conversation moves alone, so a lost or bad segment holds up no other.
+ * this domain recovers its own history. A segment that continues its conversation goes straight to
+ * the log. Anything else starts a {@link Fetch}, so a late or bad segment holds up no other
+ * conversation.
  */
-public final class Fetcher {
+final class Fetcher {
+  static final int MOST_FETCHES = 65_536;
+  private static final int MOST_REMEMBERED = 4096;
 
-  private static final int SMALL_SEGMENT_BYTES = 4 << 10;
-  private static final int LOOK_BACKS_PER_SECOND = 32;
+  /** For this long after an outage, what arrives may have been written during it. */
+  private static final long SETTLING_NANOS = 10 * SECOND;
 
   private final Office office;
   private final Link link;
   private final String host;
-  private final Holding holding;
-  private final Consumer<Head> reached;
-  private final Pulls pulls;
-  private final Lacks lacks;
+  private final WaitingHistory waiting;
+  private final Owner owner;
+  private final Appender appender;
+  private final Wants wants;
   private final SignerWait signerWait;
-  private final Forks forks;
 
-  /** Comparing an old segment with our history may decode a block. */
-  private final Allowance lookBacks;
+  /** Oldest first. */
+  private final Map<String, Fetch> fetches = new LinkedHashMap<>();
 
-  /** {@code reached} hears the peer's head for each conversation that was inquired about. */
-  public Fetcher(Office office, Link link, String host, Holding holding, Consumer<Head> reached) {
+  /** How often the log has dropped a conversation's history, which is asked for ever less often. */
+  private final Map<String, Integer> drops = new LruMap<>(MOST_REMEMBERED);
+
+  /** Whoever the history is fetched for. */
+  interface Owner {
+    /** Whether someone in this domain waits for the conversation. */
+    boolean isWatched(Book book);
+
+    /** The index of the host's log that a new fetch must hold the stored position at. */
+    long sinceIndex();
+
+    /** The peer's answer to an inquiry. */
+    void reached(Head head);
+
+    /** A fetch that the log had noted is complete. */
+    void completed(String conversation);
+
+    /** There was no room to remember that something is missing. */
+    void overflowed();
+  }
+
+  Fetcher(Office office, Link link, String host, WaitingHistory waiting, Owner owner) {
     this.office = office;
     this.link = link;
     this.host = host;
-    this.holding = holding;
-    this.reached = reached;
-    this.pulls = new Pulls(office.loop(), link, holding, this::answered);
-    this.lacks = new Lacks(office.loop(), link, holding, pulls);
-    this.signerWait = new SignerWait(office.loop(), link, holding, this::drain);
-    this.forks = new Forks(office);
-    this.lookBacks =
-        new Allowance(LOOK_BACKS_PER_SECOND, LOOK_BACKS_PER_SECOND, office.loop().nanos());
+    this.waiting = waiting;
+    this.owner = owner;
+    this.appender = new Appender(office, link);
+    this.wants = new Wants(office.loop(), link, this::reached);
+    this.signerWait = new SignerWait(office, link, this::drain, this::dropNext);
   }
 
-  /** Takes a pushed segment. Returns false if it cannot even tell which conversation it is for. */
-  boolean pushed(ByteString bytes) {
-    return receive(bytes, true) == null;
+  Collection<Fetch> fetches() {
+    return fetches.values();
   }
 
-  public void history(History history) {
-    if (pulls.expects(history)) {
-      String problem = null;
-      for (ByteString bytes : history.getSegmentsList()) {
-        String found = receive(bytes, false);
-        problem = found != null ? found : problem;
-      }
-      pulls.received(history, problem);
+  /** Whether everything that is known of is in the log. */
+  boolean isIdle() {
+    return fetches.isEmpty() && appender.isIdle();
+  }
+
+  boolean isFetching(String conversation) {
+    return fetches.containsKey(conversation);
+  }
+
+  void connected() {
+    fetches.values().forEach(wants::queue);
+  }
+
+  /** Only the connection that brought a segment can vouch for the host that sent it. */
+  void disconnected() {
+    signerWait.clear();
+    fetches.values().forEach(fetch -> dropBeyond(fetch, -1));
+  }
+
+  /** Forgets everything. */
+  void close() {
+    List.copyOf(fetches.values()).forEach(this::end);
+  }
+
+  /** Nobody waits for a {@code bulk} one. */
+  void segment(Segment segment, boolean bulk) {
+    Book book = belongs(segment.conversation()) ? office.book(segment.conversation()) : null;
+    if (book == null || book.forked()) {
+      return;
+    }
+    Fetch fetch = fetches.get(book.id());
+    boolean inStep = fetch == null && link.connectedNanos() > SETTLING_NANOS;
+    long proposed = appender.proposed(book);
+    if (fetch == null && segment.after() <= proposed && appendAtOnce(book, segment, inStep, bulk)) {
+      return;
+    }
+    fetch = fetchOf(book);
+    if (fetch == null) {
+      return;
+    }
+    fetch.target = Math.max(fetch.target, segment.end());
+    Arrival rival = fetch.arrived.get(segment.after());
+    if ((rival == null || rival.segment().end() <= segment.end())
+        && waiting.hasRoom(link.peer(), segment.after() <= proposed)) {
+      waiting.release(link.peer(), rival);
+      fetch.arrived.put(segment.after(), waiting.hold(link.peer(), segment, inStep));
+    }
+    drain(fetch);
+    if (fetch.state != State.DONE && reached(fetch) < segment.end()) {
+      watchHole(fetch, segment.end());
     }
   }
 
-  /** The peer has this version. Returns false if the conversation is not its to name. */
-  boolean announced(Head head, boolean live) {
+  /** The peer has this version. Unless it is {@code coming}, it must be wanted. */
+  boolean named(Head head, boolean coming) {
     if (!belongs(head.getConversation())) {
       return false;
     }
     Book book = office.book(head.getConversation());
-    if (head.getVersion() > book.version() && !book.forked()) {
-      Lack lack = lacks.of(book);
-      lack.target = Math.max(lack.target, head.getVersion());
-      lack.urgent |= live || book.pinned() || !book.outbox().isEmpty();
-      lacks.pull(lack);
+    Fetch fetch = head.getVersion() > appender.proposed(book) ? fetchOf(book) : null;
+    if (fetch != null) {
+      fetch.target = Math.max(fetch.target, head.getVersion());
+      if (!coming) {
+        wants.ask(fetch);
+      }
     }
     return true;
   }
 
-  /** Asks the peer where a conversation stands, ahead of any backfill. */
-  public void inquire(Book book) {
-    if (!book.forked() && lacks.hasRoomFor(book)) {
-      Lack lack = lacks.of(book);
-      lack.urgent = true;
-      lack.inquiry = true;
-      lacks.pull(lack);
+  /** Has the peer's head compared with ours, and what is missing sent. Null if that cannot be. */
+  @Nullable Fetch check(Book book, boolean urgent) {
+    Fetch fetch = fetchOf(book);
+    if (fetch != null) {
+      fetch.check = true;
+      fetch.urgent |= urgent;
+      wants.ask(fetch);
     }
+    return fetch;
   }
 
-  /** Asks, in no hurry, whether the host still has our history. {@code asking} gets the lack. */
-  void recheck(Book book, Consumer<Lack> asking) {
-    if (!book.forked() && book.version() > 0) {
-      Lack lack = lacks.of(book);
-      lack.inquiry = true;
-      lack.recorded |= book.stop() != null;
-      lacks.pull(lack);
-      asking.accept(lack);
+  /** Call it once the packets before the answer have been handled. */
+  void answered(Answer answer) {
+    Head head = answer.getHead();
+    Fetch fetch = fetches.get(head.getConversation());
+    Question question = fetch == null ? null : wants.answered(fetch, answer.getWant());
+    if (fetch == null || question == null) {
+      return;
     }
-  }
-
-  public void appended(Book book) {
-    Lack lack = lacks.find(book);
-    if (lack != null) {
-      lack.held = book.version();
-      lack.recorded = false;
-      if (lack.held > lack.proposed) {
-        lack.restart(book);
-        drain(lack);
+    Book book = office.book(fetch.conversation);
+    if (fetch.target == question.target() && head.getVersion() < fetch.target) {
+      // Only a leader in office answers, so the peer's earlier claim was false or has been lost.
+      fetch.target = Math.max(appender.proposed(book), head.getVersion());
+      dropBeyond(fetch, fetch.target);
+    }
+    fetch.target = Math.max(fetch.target, head.getVersion());
+    if (question.check()) {
+      fetch.check = !agrees(fetch, book, question, answer);
+      if (fetch.inquiry) {
+        fetch.inquiry = false;
+        owner.reached(head);
       }
-      lacks.closeIfSatisfied(lack);
+    }
+    long reached = reached(fetch);
+    if (reached < head.getVersion() && reached == question.after() && fetch.failures++ > 0) {
+      wants.rest(fetch);
+    } else if (reached < fetch.target || fetch.check) {
+      wants.ask(fetch);
+    } else if (book.stop() != null && book.version() >= fetch.target) {
+      // The host no longer claims what was wrong.
+      office.rounds().add(Command.newBuilder().setConversation(book.id()).setResume(false).build());
+    }
+    endIfComplete(fetch, book);
+  }
+
+  void appended(Book book) {
+    appender.appended(book);
+    Fetch fetch = fetches.isEmpty() ? null : fetches.get(book.id());
+    if (fetch != null) {
+      drain(fetch);
     }
   }
 
-  /** A segment that we logged did not apply. */
-  public void misfit(Book book) {
-    Lack lack = lacks.find(book);
-    if (lack != null) {
-      if (book.hosted() && lack.proposed > book.version()) {
-        link.blame(book.id() + ": the history after version " + book.version() + " does not apply");
+  /** The log dropped history of this conversation, or stopped it. Returns its fetch. */
+  @Nullable Fetch dropped(Book book, @Nullable String problem, boolean again) {
+    appender.forget(book);
+    Fetch fetch = book.forked() ? fetches.get(book.id()) : fetchOf(book);
+    if (fetch != null && book.forked()) {
+      end(fetch);
+    } else if (fetch != null) {
+      fetch.check |= !book.hosted();
+      fetch.problem = problem != null ? problem : fetch.problem;
+      if (again) {
+        fetch.failures = Math.max(fetch.failures, drops.merge(book.id(), 1, Integer::sum));
       }
-      lack.restart(book);
-      lacks.retryLater(lack);
+      wants.rest(fetch);
     }
+    return fetch;
   }
 
-  public void stopChanged(Book book) {
-    var stop = book.stop();
-    if (book.forked()) {
-      lacks.close(lacks.find(book));
-    } else if (stop != null) {
-      Lack lack = lacks.of(book);
-      lack.problem = stop.getReason();
-      lack.recorded = true;
-      lack.inquiry = true;
-      if (stop.hasCut()) {
-        lack.restart(book);
-        lack.failures = Math.max(lack.failures, holding.cuts(book.id()));
-      }
-      lacks.retryLater(lack);
-    } else if (lacks.find(book) == null) {
-      inquire(book); // Pushes were ignored while it was stopped.
-    }
+  /** Whether history of the conversation from this peer is on its way into the log. */
+  boolean hasProposed(Book book) {
+    return appender.proposed(book) > book.version();
   }
 
-  public void signersArrived() {
+  void signersArrived() {
     signerWait.retryAll();
   }
 
-  public void back() {
-    signerWait.retryAll();
-    pulls.back();
-  }
-
-  /** Forgets everything, including answers that are on their way. */
-  void reset() {
-    List.copyOf(lacks.all()).forEach(lacks::close);
-    pulls.reset();
-  }
-
-  public int missing() {
-    return lacks.all().size();
-  }
-
-  /** Whether it takes no more news until it has fetched some. */
-  boolean isFull() {
-    return lacks.isFull();
-  }
-
-  /** The versions being fetched for someone who waits. */
-  public void addTargets(List<Head> targets, int limit) {
-    pulls
-        .urgentLacks()
-        .filter(lack -> lack.target > lack.held)
-        .limit(limit - targets.size())
-        .forEach(
-            lack ->
-                targets.add(
-                    Head.newBuilder()
-                        .setConversation(lack.conversation)
-                        .setVersion(lack.target)
-                        .build()));
-  }
-
-  Collection<Lack> lacks() {
-    return lacks.all();
-  }
-
-  /** Returns what was wrong, if the segment could not be given to any conversation. */
-  private @Nullable String receive(ByteString bytes, boolean live) {
-    Segment segment;
+  private boolean appendAtOnce(Book book, Segment segment, boolean inStep, boolean bulk) {
     try {
-      segment = Segment.parse(bytes);
-    } catch (BadHistoryException e) {
-      link.blame(e.getMessage());
-      return e.getMessage();
+      Outcome outcome = appender.append(book, segment, inStep, false, !bulk);
+      return outcome instanceof Outcome.Logged || outcome instanceof Outcome.Known;
+    } catch (BadHistoryException _) {
+      return false; // Its fetch finds the same, and acts on it.
     }
-    if (!belongs(segment.conversation())) {
-      return "history of another host";
-    }
-    Book book = office.book(segment.conversation());
-    if (book.forked() || (!live && !lacks.hasRoomFor(book))) {
-      return null;
-    }
-    Lack lack = lacks.of(book);
-    lack.target = Math.max(lack.target, segment.end());
-    Lack.Arrival rival = lack.arrived.get(segment.after());
-    if ((rival == null || rival.segment().end() <= segment.end())
-        && holding.hasRoom(link.peer(), segment.after() <= lack.proposed)) {
-      lacks.release(rival);
-      lack.arrived.put(segment.after(), holding.hold(link.peer(), segment, live));
-    }
-    drain(lack);
-    if (live && lack.stalled()) {
-      lack.urgent = true;
-      lacks.watchGap(lack);
-    }
-    return null;
+  }
+
+  /** A hole is usually a packet that another overtook, or that is being sent again. */
+  private void watchHole(Fetch fetch, long version) {
+    link.afterEarlierPackets(
+        () -> {
+          if (fetch.state != State.DONE && reached(fetch) < Math.min(version, fetch.target)) {
+            wants.ask(fetch);
+          }
+        });
   }
 
   /** Logs the segments that continue what is already proposed. */
-  private void drain(Lack lack) {
-    while (!lack.closed && !lack.arrived.isEmpty() && lack.arrived.firstKey() <= lack.proposed) {
-      Lack.Arrival arrival = lack.arrived.firstEntry().getValue();
-      Segment segment = arrival.segment();
-      if (office.rounds().busy()
-          && !(arrival.live() && segment.entryBytes() < SMALL_SEGMENT_BYTES)) {
-        holding.awaitRound(lack, () -> drain(lack));
-        return;
-      }
+  private void drain(Fetch fetch) {
+    Book book = office.book(fetch.conversation);
+    while (!fetch.arrived.isEmpty() && fetch.arrived.firstKey() <= appender.proposed(book)) {
+      Arrival next = fetch.arrived.firstEntry().getValue();
       try {
-        if (!propose(lack, arrival)) {
-          return;
+        switch (appender.append(
+            book, next.segment(), next.inStep(), fetch.problem != null, fetch.urgent)) {
+          case Outcome.NeedsSigners needs -> {
+            signerWait.add(fetch, needs.claims());
+            return;
+          }
+          case Outcome.Conflicts _ -> {
+            fetch.failures++;
+            wants.rest(fetch);
+          }
+          case Outcome.Logged _ -> fetch.failures = 0;
+          case Outcome.Known _ -> {}
         }
       } catch (BadHistoryException e) {
-        fail(lack, e.getMessage());
+        fail(fetch, book, e.getMessage());
       }
-      lack.signersAskedNanos = null;
-      lacks.release(lack.arrived.pollFirstEntry().getValue());
+      signerWait.remove(fetch);
+      waiting.release(link.peer(), fetch.arrived.pollFirstEntry().getValue());
     }
-    if (lack.stalled() && lack.urgent) {
-      lacks.watchGap(lack);
-    } else if (lack.stalled()) {
-      lacks.pull(lack);
-    }
-    lacks.closeIfSatisfied(lack);
+    endIfComplete(fetch, book);
   }
 
-  /** Returns false if the segment must wait for signer info. */
-  private boolean propose(Lack lack, Lack.Arrival arrival) throws BadHistoryException {
-    Segment segment = arrival.segment();
-    Book book = office.book(lack.conversation);
-    boolean fresh = segment.end() > lack.proposed;
-    boolean agrees =
-        fresh
-            ? segment.hashAt(lack.proposed).equals(lack.proposedHash)
-            : segment.end() > book.version()
-                || (segment.end() < book.version() && !lookBacks.take(1, office.loop().nanos()))
-                || segment
-                    .endHash()
-                    .equals(office.ledger().histories().hashAt(book, segment.end()));
-    if (agrees && !fresh) {
-      return true;
-    }
-    List<Signatures.Claim> unknown = Screening.keys(office, segment, arrival.live());
-    if (!unknown.isEmpty()) {
-      signerWait.add(lack, unknown);
-      return false;
-    }
-    if (!agrees) {
-      long at = Math.min(lack.proposed, segment.end());
-      var conflict = new Forks.Conflict(Screening.head(segment), at, segment.hashAt(at));
-      if (!forks.examine(book, conflict, _ -> link.blame("signed two histories of " + book.id()))) {
-        throw new BadHistoryException(
-            "version " + segment.end() + " does not continue the history");
-      }
-      lack.failures++;
-      lacks.retryLater(lack);
-      return true;
-    }
-    // Checking here spares the siblings, when this node would have to check anyway.
-    boolean verify = book.pinned() || book.hosted() || lack.problem != null;
-    if (verify) {
-      office.ledger().signers().signatures().verify(segment);
-    }
-    office
-        .rounds()
-        .add(Appends.command(book, segment, verify, office.time().recency(book, segment)));
-    lack.proposed = segment.end();
-    lack.proposedHash = segment.endHash();
-    lack.failures = 0;
-    return true;
+  private void dropNext(Fetch fetch) {
+    dropBeyond(fetch, -1);
+    wants.queue(fetch);
   }
 
-  private void fail(Lack lack, String problem) {
-    link.blame(lack.conversation + ": " + problem);
-    lack.failures++;
-    lack.problem = problem;
-    Book book = office.book(lack.conversation);
-    if (!book.hosted() && book.stop() == null) {
-      office
-          .rounds()
-          .add(
-              Command.newBuilder()
-                  .setConversation(book.id())
-                  .setStop(Stop.newBuilder().setReason(problem))
-                  .build());
-    }
-    lacks.retryLater(lack);
-  }
-
-  private void answered(Pulls.Outcome outcome) {
-    Lack lack = outcome.lack();
-    if (lack.closed) {
-      return;
-    }
-    Head head = outcome.head();
-    if (head != null) {
-      if (lack.target == outcome.targetAsked() && head.getVersion() < lack.target) {
-        lacks.dropBeyond(lack, head.getVersion());
-      }
-      lack.target = Math.max(lack.target, head.getVersion());
-      if (outcome.inquiry()) {
-        lack.inquiry = !agrees(outcome, head);
-        if (lack.urgent) {
-          reached.accept(head);
-        }
-      }
-    }
-    if (head != null && lack.stalled() && lack.proposed == outcome.proposedAsked()) {
-      String problem = outcome.problem();
-      if (problem != null) {
-        fail(lack, problem);
-      } else if (lack.failures++ > 0) {
-        lacks.retryLater(lack);
-      }
-    }
-    if (head != null && lack.recorded && !lack.inquiry && lack.held >= lack.target) {
-      // The host no longer claims what was wrong.
-      office
-          .rounds()
-          .add(Command.newBuilder().setConversation(lack.conversation).setResume(false).build());
-    }
-    if (lack.inquiry || lack.stalled()) {
-      lacks.pull(lack);
-    }
-    lacks.closeIfSatisfied(lack);
+  private void dropBeyond(Fetch fetch, long version) {
+    var beyond = fetch.arrived.tailMap(version, true);
+    beyond.values().forEach(arrival -> waiting.release(link.peer(), arrival));
+    beyond.clear();
   }
 
   /** Whether the host still has what we held when we asked. If not, it is asked again later. */
-  private boolean agrees(Pulls.Outcome outcome, Head head) {
-    Lack lack = outcome.lack();
-    Book book = office.book(lack.conversation);
-    long version = head.getVersion();
-    lack.disputed = forks.contradicts(book, head) ? version : 0;
-    if (lack.disputed > 0) {
-      fail(lack, host + " has another history up to version " + version);
-    } else if (version >= Math.min(outcome.proposedAsked(), book.version())) {
+  private boolean agrees(Fetch fetch, Book book, Question question, Answer answer) {
+    long version = answer.getHead().getVersion();
+    fetch.disputed = appender.contradicts(book, answer.getHead()) ? version : 0;
+    if (fetch.disputed > 0) {
+      fail(fetch, book, host + " has another history up to version " + version);
+    } else if (version >= Math.min(question.after(), book.version())) {
       return true;
-    } else if (outcome.recovering()) {
-      lack.failures++;
-      lacks.retryLater(lack);
+    } else if (answer.getRecovering()) {
+      fetch.failures++;
+      wants.rest(fetch);
     } else {
-      fail(lack, host + " has lost the versions after " + version);
+      fail(fetch, book, host + " has lost the versions after " + version);
     }
     return false;
+  }
+
+  private void fail(Fetch fetch, Book book, String problem) {
+    link.blame(book.id() + ": " + problem);
+    fetch.failures++;
+    fetch.problem = problem;
+    if (!book.hosted() && book.stop() == null) {
+      Stop.Builder stop = Stop.newBuilder().setReason(problem);
+      office.rounds().add(Command.newBuilder().setConversation(book.id()).setStop(stop).build());
+    }
+    wants.rest(fetch);
+  }
+
+  private long reached(Fetch fetch) {
+    return fetch.reachedFrom(appender.proposed(office.book(fetch.conversation)));
+  }
+
+  private @Nullable Fetch fetchOf(Book book) {
+    Fetch fetch = fetches.get(book.id());
+    if (fetch != null || book.forked()) {
+      return fetch;
+    }
+    if (fetches.size() >= MOST_FETCHES) {
+      owner.overflowed();
+      return null;
+    }
+    fetch = new Fetch(book.id(), owner.sinceIndex(), office.loop().nanos());
+    fetch.target = appender.proposed(book);
+    fetch.urgent = owner.isWatched(book);
+    fetches.put(book.id(), fetch);
+    return fetch;
+  }
+
+  private void endIfComplete(Fetch fetch, Book book) {
+    boolean settled =
+        fetch.state != State.ASKED && !(fetch.state == State.RESTING && fetch.failures > 0);
+    if (fetch.state != State.DONE
+        && settled
+        && !fetch.check
+        && fetch.arrived.isEmpty()
+        && appender.proposed(book) >= fetch.target) {
+      end(fetch);
+      if (fetch.noted) {
+        owner.completed(fetch.conversation);
+      }
+    }
+  }
+
+  private void end(Fetch fetch) {
+    wants.end(fetch);
+    signerWait.remove(fetch);
+    dropBeyond(fetch, -1);
+    fetches.remove(fetch.conversation);
   }
 
   private boolean belongs(String conversation) {

@@ -16,7 +16,7 @@ import org.lattice.domain.link.Links;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.proto.FederationProto.ListRequest;
+import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
 /**
@@ -26,39 +26,64 @@ import org.lattice.protocol.proto.FederationProto.Packet;
  */
 public final class Recovery implements Ledger.Listener {
   private static final long LOOK_NANOS = 100 * MILLI;
-  private static final int LIST_WHILE_LACKS_BELOW = 4096;
+  private static final int LIST_WHILE_FETCHES_BELOW = 4096;
 
   private final Office office;
   private final Links links;
-  private final Holding holding;
+  private final WaitingHistory waiting;
   private final Alarm look;
   private final Map<String, Witness> witnesses = new LinkedHashMap<>();
   private boolean active;
 
   /** One follower's report: its list, page by page, and the history that the list shows we lack. */
-  private final class Witness {
+  private final class Witness implements Fetcher.Owner {
+    final Link link;
     final Fetcher fetcher;
-    final Question question;
     String after = "";
+    boolean asking;
     boolean listed;
     boolean logged;
 
     Witness(Link link) {
-      fetcher = new Fetcher(office, link, office.ledger().domain(), holding, _ -> {});
-      question = new Question(office.loop(), link);
+      this.link = link;
+      this.fetcher = new Fetcher(office, link, office.ledger().domain(), waiting, this);
     }
 
     void askForMore() {
-      if (!listed && !question.isOpen() && fetcher.missing() < LIST_WHILE_LACKS_BELOW) {
-        question.ask(ListRequest.newBuilder().setRecoverAfter(after));
+      if (!link.isConnected()) {
+        link.wantConnection();
+      } else if (!listed && !asking && fetcher.fetches().size() < LIST_WHILE_FETCHES_BELOW) {
+        asking = true;
+        link.out().setReportAfter(after);
       }
+    }
+
+    @Override
+    public boolean isWatched(Book book) {
+      return true; // No conversation takes edits until this is over.
+    }
+
+    @Override
+    public long sinceIndex() {
+      return 0;
+    }
+
+    @Override
+    public void reached(Head head) {}
+
+    @Override
+    public void completed(String conversation) {}
+
+    @Override
+    public void overflowed() {
+      link.blame("reports more conversations at once than it was asked for");
     }
   }
 
-  public Recovery(Office office, Links links, Holding holding) {
+  public Recovery(Office office, Links links, WaitingHistory waiting) {
     this.office = office;
     this.links = links;
-    this.holding = holding;
+    this.waiting = waiting;
     this.look = new Alarm(office.loop(), this::look);
     this.active = office.ledger().isRecovering();
     if (active) {
@@ -75,45 +100,74 @@ public final class Recovery implements Ledger.Listener {
     return active ? office.ledger().unreported() : List.of();
   }
 
+  /** Takes a segment of one of our own conversations. Returns false if none is expected. */
+  public boolean segment(Link link, Segment segment) {
+    Witness witness = witnesses.get(link.peer());
+    if (witness != null) {
+      witness.fetcher.segment(segment, false);
+    }
+    return witness != null;
+  }
+
+  /** The rest of a packet, after its segments. */
   public void receive(Link link, Packet packet) {
     Witness witness = witnesses.get(link.peer());
     if (witness == null) {
       return;
     }
-    if (packet.hasListing() && witness.question.answeredBy(packet.getListing())) {
-      for (var head : packet.getListing().getHeadsList()) {
-        if (witness.fetcher.announced(head, false)) {
+    if (packet.hasReport() && witness.asking) {
+      witness.asking = false;
+      for (Head head : packet.getReport().getHeadsList()) {
+        if (witness.fetcher.named(head, false)) {
           witness.after = head.getConversation();
         }
       }
-      witness.listed = !packet.getListing().getMore();
+      witness.listed = !packet.getReport().getMore();
       witness.askForMore();
     }
-    packet.getHistoriesList().forEach(witness.fetcher::history);
-    if (packet.getSignerInfosCount() > 0) {
+    if (packet.getAnswersCount() > 0) {
+      link.afterEarlierPackets(() -> packet.getAnswersList().forEach(witness.fetcher::answered));
+    }
+  }
+
+  public void signersArrived(Link link) {
+    Witness witness = witnesses.get(link.peer());
+    if (witness != null) {
       witness.fetcher.signersArrived();
     }
   }
 
-  public void back(Link link) {
+  public void connected(Link link) {
     Witness witness = witnesses.get(link.peer());
     if (witness != null) {
-      witness.question.askAgain();
-      witness.fetcher.back();
+      witness.fetcher.connected();
+      witness.askForMore();
+    }
+  }
+
+  public void disconnected(Link link) {
+    Witness witness = witnesses.get(link.peer());
+    if (witness != null) {
+      witness.asking = false;
+      witness.fetcher.disconnected();
     }
   }
 
   @Override
   public void appended(Book book, Segment segment) {
-    if (book.hosted()) {
+    if (active && book.hosted()) {
       witnesses.values().forEach(witness -> witness.fetcher.appended(book));
     }
   }
 
   @Override
   public void misfit(Book book) {
-    if (book.hosted()) {
-      witnesses.values().forEach(witness -> witness.fetcher.misfit(book));
+    for (Witness witness : witnesses.values()) {
+      if (book.hosted() && witness.fetcher.hasProposed(book)) {
+        witness.link.blame(
+            book.id() + ": the history after version " + book.version() + " does not apply");
+        var _ = witness.fetcher.dropped(book, null, true);
+      }
     }
   }
 
@@ -122,7 +176,7 @@ public final class Recovery implements Ledger.Listener {
   public void applied(Command command) {
     if (active && !office.ledger().isRecovering()) {
       active = false;
-      witnesses.values().forEach(this::dismiss);
+      witnesses.values().forEach(witness -> witness.fetcher.close());
       witnesses.clear();
     }
   }
@@ -135,7 +189,7 @@ public final class Recovery implements Ledger.Listener {
     for (String peer : unreported) {
       Witness witness = witnesses.computeIfAbsent(peer, _ -> new Witness(links.to(peer)));
       witness.askForMore();
-      if (witness.listed && witness.fetcher.missing() == 0 && !witness.logged) {
+      if (witness.listed && witness.fetcher.isIdle() && !witness.logged) {
         witness.logged = true;
         office.rounds().add(Stored.write(Stored.put(Keys.RECOVERY.of(peer), ByteString.EMPTY)));
       }
@@ -145,10 +199,5 @@ public final class Recovery implements Ledger.Listener {
     } else {
       look.after(LOOK_NANOS);
     }
-  }
-
-  private void dismiss(Witness witness) {
-    witness.question.withdraw();
-    witness.fetcher.reset();
   }
 }

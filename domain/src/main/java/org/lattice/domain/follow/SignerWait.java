@@ -3,48 +3,52 @@ package org.lattice.domain.follow;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.lattice.domain.ledger.Office;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.schedule.Alarm;
-import org.lattice.platform.Loop;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Signatures;
 
-/** The conversations whose next segment names signer info that must be fetched from one peer. */
+/** The fetches whose next segment names signer info that one peer must supply. */
 final class SignerWait {
-  private static final int MOST_WAITS = 4;
   private static final long PATIENCE_NANOS = 15 * SECOND;
+  private static final int ASKS_PER_SEGMENT = 4;
 
-  private final Loop loop;
+  private final Office office;
   private final Link link;
-  private final Holding holding;
-  private final Consumer<Lack> retry;
+  private final Consumer<Fetch> retry;
+  private final Consumer<Fetch> wantAgain;
   private final Alarm again;
-  private final Set<Lack> waiting = new LinkedHashSet<>();
 
-  SignerWait(Loop loop, Link link, Holding holding, Consumer<Lack> retry) {
-    this.loop = loop;
+  /** Since when each has waited, during this connection. */
+  private final Map<Fetch, Long> sinceNanos = new LinkedHashMap<>();
+
+  private final Set<Fetch> blocked = new LinkedHashSet<>();
+  private final Set<ByteString> asked = new HashSet<>();
+  private int asks;
+
+  SignerWait(Office office, Link link, Consumer<Fetch> retry, Consumer<Fetch> wantAgain) {
+    this.office = office;
     this.link = link;
-    this.holding = holding;
     this.retry = retry;
-    this.again = new Alarm(loop, this::overdue);
+    this.wantAgain = wantAgain;
+    this.again = new Alarm(office.loop(), this::overdue);
   }
 
   /** Asks for the claims' signers, unless one has been turned down or never comes. */
-  void add(Lack lack, List<Signatures.Claim> claims) throws BadHistoryException {
-    long now = loop.nanos();
-    Long since = lack.signersAskedNanos;
-    // Time for which the peer was away does not count against it.
-    if (since == null || !link.reachable() || link.cameBackAfter(since)) {
-      since = now;
-    }
-    lack.signersAskedNanos = since;
+  void add(Fetch fetch, List<Signatures.Claim> claims) throws BadHistoryException {
+    long now = office.loop().nanos();
+    long since = sinceNanos.computeIfAbsent(fetch, _ -> now);
     for (Signatures.Claim claim : claims) {
       ByteString id = claim.proof().getSigner();
-      String fault = holding.untrusted(link.peer(), id);
+      String fault = office.admissions().turnedDown(link.peer(), id);
       if (fault == null && now - since > PATIENCE_NANOS) {
         fault = "a key that " + link.peer() + " does not supply";
       }
@@ -52,32 +56,44 @@ final class SignerWait {
         throw new BadHistoryException(
             "version " + claim.version().number() + " is signed with " + fault);
       }
-      if (holding.shouldAskFor(id, link.roundTripNanos())) {
+      if (asked.add(id)) {
         link.out().addSignerRequests(id);
-        link.expectReply();
       }
     }
-    waiting.add(lack);
-    again.within(link.timeoutNanos() * (link.reachable() ? 2 : 50));
+    blocked.add(fetch);
+    again.within(2 * link.timeoutNanos());
+  }
+
+  void remove(Fetch fetch) {
+    if (!sinceNanos.isEmpty()) {
+      sinceNanos.remove(fetch);
+      blocked.remove(fetch);
+    }
+  }
+
+  /** Time for which the peer is away does not count against it. */
+  void clear() {
+    sinceNanos.clear();
+    blocked.clear();
+    asked.clear();
   }
 
   void retryAll() {
-    List<Lack> due = List.copyOf(waiting);
-    waiting.clear();
-    due.forEach(retry);
+    takeBlocked().forEach(retry);
   }
 
   /**
    * The peer may never know a signer: one node signed with a key that was then replaced, and that
-   * node no longer leads. So a segment waits only so long, and is then pulled again, signed afresh.
+   * node no longer leads. So now and then the segments are wanted again, to be signed afresh.
    */
   private void overdue() {
-    for (Lack lack : waiting) {
-      if (link.reachable() && !lack.arrived.isEmpty() && ++lack.signerWaits >= MOST_WAITS) {
-        lack.signerWaits = 0;
-        holding.release(link.peer(), lack.arrived.pollFirstEntry().getValue());
-      }
-    }
-    retryAll();
+    asked.clear();
+    takeBlocked().forEach(++asks % ASKS_PER_SEGMENT == 0 ? wantAgain : retry);
+  }
+
+  private List<Fetch> takeBlocked() {
+    List<Fetch> due = List.copyOf(blocked);
+    blocked.clear();
+    return due;
   }
 }

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.schedule.Alarm;
@@ -21,7 +22,7 @@ final class Survey {
   private final Link link;
   private final Fetcher fetcher;
   private final Alarm look;
-  private final List<Lack> asked = new ArrayList<>();
+  private final List<Fetch> asked = new ArrayList<>();
 
   /** The last conversation asked about, or null once there are no more. */
   private @Nullable String after;
@@ -30,37 +31,34 @@ final class Survey {
     this.office = office;
     this.link = link;
     this.fetcher = fetcher;
-    this.look = new Alarm(office.loop(), this::look);
+    this.look = new Alarm(office.loop(), this::resume);
   }
 
   void start() {
     after = "";
-    look();
+    resume();
   }
 
-  void back() {
-    look();
-  }
-
-  void close() {
-    after = null;
-    asked.clear();
-  }
-
-  /** Whether each conversation agrees with the host's, or is stopped in the log. */
+  /** Whether each conversation agrees with the host's, or is noted in the log. */
   boolean isDone() {
     return after == null && asked.isEmpty();
   }
 
-  private void look() {
-    asked.removeIf(lack -> lack.closed || lack.recorded || !lack.inquiry);
+  void resume() {
+    asked.removeIf(fetch -> fetch.state == Fetch.State.DONE || fetch.noted || !fetch.check);
     int room = MOST_ASKED - asked.size();
-    if (after != null && room > 0 && !fetcher.isFull()) {
+    if (after != null && room > 0 && fetcher.fetches().size() + room <= Fetcher.MOST_FETCHES) {
       List<String> ids = office.ledger().library().ids(link.peer() + "/", after, room);
-      ids.stream().map(office::book).forEach(book -> fetcher.recheck(book, asked::add));
+      for (String id : ids) {
+        Book book = office.book(id);
+        Fetch fetch = book.version() > 0 ? fetcher.check(book, false) : null;
+        if (fetch != null) {
+          asked.add(fetch);
+        }
+      }
       after = ids.size() < room ? null : ids.getLast();
     }
-    if (!isDone() && link.reachable()) {
+    if (!isDone() && link.isConnected()) {
       look.after(LOOK_NANOS);
     }
   }

@@ -1,182 +1,430 @@
 package org.lattice.domain.host;
 
+import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.host.Unsent.Urgency;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.link.Interest;
 import org.lattice.domain.link.Link;
+import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Allowance;
-import org.lattice.domain.schedule.Nanos;
-import org.lattice.protocol.proto.FederationProto.Position;
-import org.lattice.protocol.proto.FederationProto.Push;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Answer;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.Listing;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Traffic;
+import org.lattice.protocol.proto.FederationProto.Want;
 
 /**
- * What one peer has been told. Each push says which stretch of the log it covers, and the last
- * position is repeated until the peer confirms it. A peer that sees a hole asks what changed.
- *
- * <p>That takes two round trips and whole blocks, so the last moments' pushes are kept. They are
- * sent again to fill such a hole, and when either side has a new leader. Nothing is kept for a
- * longer absence.
+ * All history that goes to one peer during one connection. It queues no bytes: it knows which
+ * conversations have versions that it has not sent, and whenever the link has room it sends the
+ * most urgent, from there to the head. Keystrokes, gathered changes, repairs and backfill differ
+ * only in urgency, and a slow peer gets larger segments, not holes.
  */
 final class Feed {
-  private static final int REPEATED_BYTES = 4 << 10;
+  private static final long GATHER_NANOS = 2 * SECOND;
 
-  /** A follower stores and confirms its position about once a second. */
-  private static final long CONFIRM_NANOS = 1300 * MILLI;
+  /** For each millisecond of gathering that either side asks for, the unwatched wait this many. */
+  private static final int UNWATCHED_STRETCH = 4;
 
-  private static final long LONGEST_REPEAT_NANOS = 10 * SECOND;
-  private static final int RECENT_BYTES = 512 << 10;
-  private static final long RECENT_NANOS = 3 * SECOND;
+  /** The watched wait this fraction of it, since their typists are gathering too. */
+  private static final int WATCHED_FRACTION = 12;
 
-  /** More than this is pulled, at a safe pace. */
-  private static final int REFILL_BYTES = 128 << 10;
+  /** Past this many, further changes are left in the store's index, and listed later. */
+  private static final int MOST_UNSENT = 16_384;
 
-  private static final int BYTES_PER_FAVOUR = 8 << 10;
+  /** An honest follower has far fewer wants open. */
+  private static final int MOST_WANTS = 4096;
 
   /** How long before it fell silent the peer's leader may have received what it never committed. */
   private static final long COMMIT_NANOS = 40 * MILLI;
 
-  private final Office office;
+  private static final int LIVE_SEGMENT_BYTES = 8 << 10;
+  private static final int LIVE_PACKET_BYTES = 15 << 10;
+
+  /** A larger segment may be long on its way, so its readers are told that they are behind. */
+  private static final int ANNOUNCED_BYTES = 128 << 10;
+
+  private static final int CONVERSATIONS_PER_PACKET = 128;
+
+  private final Loop loop;
+  private final Ledger ledger;
   private final Link link;
-  private final Allowance earlyRepeats;
-  private final Alarm repeat;
-  private final ArrayDeque<Made> recent = new ArrayDeque<>();
-  private int recentBytes;
+  private final Publisher publisher;
+  private final RecentChanges recent;
+  private final Interest interest;
+  private final Map<String, Unsent> unsent = new HashMap<>();
+  private final Map<Urgency, LinkedHashSet<Unsent>> queues = new EnumMap<>(Urgency.class);
 
-  /** When the newest push was made that is neither confirmed nor kept. */
-  private @Nullable Long droppedNanos;
+  /** Those with changes that the peer has not been told of, oldest first. */
+  private final LinkedHashSet<Unsent> unnamed = new LinkedHashSet<>();
 
-  private long toldIndex;
+  private final Alarm gathered;
+  private final Alarm liveGap;
+  private final PacedSender.Source urgentSource = bytes -> sendPaced(Traffic.URGENT, bytes);
+  private final PacedSender.Source bulkSource = bytes -> sendPaced(Traffic.BULK, bytes);
+
+  private final PacedSender.Source listingSource = _ -> list(Traffic.BULK);
+
+  /** Null until the peer subscribes. */
+  private @Nullable ChangeListing listing;
+
+  private long listLimit;
+  private int wants;
+  private long toldIndex = -1;
   private long confirmedIndex = -1;
-  private int repeats;
-  private long sentNanos;
-  private @Nullable Push last;
+  private long confirmedInPacket;
+  private int stopped;
+  private long liveSentNanos;
 
-  /** The round's push, while {@link Pusher} gathers it. */
-  Push.@Nullable Builder next;
-
-  int nextBytes;
-
-  private record Made(Push push, long nanos) {}
-
-  Feed(Office office, Link link, long startIndex, Allowance earlyRepeats) {
-    this.office = office;
+  Feed(
+      Loop loop,
+      Ledger ledger,
+      Link link,
+      Publisher publisher,
+      RecentChanges recent,
+      Interest interest) {
+    this.loop = loop;
+    this.ledger = ledger;
     this.link = link;
-    this.earlyRepeats = earlyRepeats;
-    this.repeat = new Alarm(office.loop(), this::unconfirmed);
-    this.toldIndex = startIndex;
+    this.publisher = publisher;
+    this.recent = recent;
+    this.interest = interest;
+    this.gathered = new Alarm(loop, this::releaseGathered);
+    this.liveGap = new Alarm(loop, this::sendLive);
+    this.liveSentNanos = loop.nanos() - SECOND;
+    for (Urgency urgency : Urgency.values()) {
+      queues.put(urgency, new LinkedHashSet<>());
+    }
   }
 
-  Link link() {
-    return link;
+  /** Members read a hosted conversation. A host may read its own back from a follower. */
+  static long readable(Book book, String peer) {
+    if (book.hosted()) {
+      return book.members().readable(peer, book.version());
+    }
+    return book.host().equals(peer) ? book.version() : 0;
   }
 
+  Interest interest() {
+    return interest;
+  }
+
+  int unsent() {
+    return unsent.size();
+  }
+
+  /** How many of this domain's conversations the peer says that it has stopped. */
+  int stopped() {
+    return stopped;
+  }
+
+  /** Whether the peer has stored everything that this domain has for it. */
   boolean isCaughtUp() {
-    return confirmedIndex >= toldIndex;
+    return listing != null && listing.isDone() && unsent.isEmpty() && confirmedIndex >= toldIndex;
   }
 
-  void send(Push.Builder changes, long index) {
-    Push push = covering(changes, index);
-    long now = office.loop().nanos();
-    recent.add(new Made(push, now));
-    recentBytes += push.getSerializedSize();
-    while (!recent.isEmpty()
-        && (recentBytes > RECENT_BYTES || now - recent.getFirst().nanos() > RECENT_NANOS)) {
-      droppedNanos = forgetOldest().nanos();
-    }
-    repeats = 0;
-    transmit(push);
-  }
-
-  void confirmed(long index) {
-    confirmedIndex = Math.max(confirmedIndex, index);
-    while (!recent.isEmpty() && recent.getFirst().push().getTo().getIndex() <= index) {
-      forgetOldest();
-    }
-  }
-
-  /** Sends the pushes between two indexes again. Returns false, having sent none, if it cannot. */
-  boolean refill(long since, long until) {
-    List<Push> missed =
-        recent.stream()
-            .map(Made::push)
-            .filter(push -> push.getTo().getIndex() > since && push.getTo().getIndex() <= until)
-            .toList();
-    int bytes = missed.stream().mapToInt(Push::getSerializedSize).sum();
-    if (missed.isEmpty()
-        || missed.getFirst().getFrom() > since
-        || bytes > REFILL_BYTES
-        || !link.grants(1 + bytes / BYTES_PER_FAVOUR)) {
-      return false;
-    }
-    // They are consecutive, so one frame can stand for them all.
-    Push.Builder joined = Push.newBuilder();
-    missed.forEach(joined::mergeFrom);
-    link.flush();
-    link.out().setPush(joined.setFrom(missed.getFirst().getFrom()));
-    return true;
-  }
-
-  /** The peer may have a new leader, or have been restored from a backup. */
-  void back() {
-    confirmedIndex = -1;
-    repeats = 0;
-    long missedSince = link.heardBeforeReturnNanos() - link.roundTripNanos() - COMMIT_NANOS;
-    if (droppedNanos == null || droppedNanos - missedSince < 0) {
-      List.copyOf(recent).stream()
-          .filter(made -> made.nanos() - missedSince >= 0)
-          .forEach(made -> transmit(made.push()));
-    }
-    last = null;
-    announce();
+  void close() {
+    gathered.clear();
+    liveGap.clear();
   }
 
   /**
-   * Until the confirmation is due, a repeat only insures against the loss of every copy. With
-   * hundreds of quiet links such repeats would be half of all frames, so they are rationed.
+   * The peer's last leader may have taken the last moments' changes with it. Sending the watched
+   * ones again unasked saves their readers two round trips.
    */
-  private void unconfirmed() {
-    long now = office.loop().nanos();
-    long untilDue = sentNanos + CONFIRM_NANOS + link.roundTripNanos() - now;
-    if (isCaughtUp() || untilDue <= 0 || link.losesCopiesTogether() || earlyRepeats.take(1, now)) {
-      announce();
-    } else {
-      repeat.after(untilDue);
+  void resendRecent() {
+    if (loop.nanos() - link.heardBeforeNanos() > Interest.REPEAT_NANOS * 3 / 2) {
+      return; // It was away for longer than an idle peer is silent, and has missed much more.
+    }
+    long missedSince = link.heardBeforeNanos() - link.roundTripNanos() - COMMIT_NANOS;
+    for (Segment segment : recent.since(missedSince)) {
+      String id = segment.conversation();
+      if (interest.contains(id)
+          && readable(ledger.library().get(id), link.peer()) >= segment.end()) {
+        Unsent entry = unsent.computeIfAbsent(id, _ -> new Unsent(id, segment.after()));
+        entry.sent = segment.after();
+        raise(entry, Urgency.LIVE, false);
+      }
+    }
+    sendLive();
+  }
+
+  /** The peer is to be told of every change after this index. */
+  void subscribe(long index, long epoch) {
+    if (listing == null) {
+      listing = new ChangeListing(ledger, link.peer(), index);
+      link.out().setEpoch(epoch);
+      link.flush(); // Its number must be below that of any position.
+      link.addSource(_ -> sendFirstPage(), Traffic.URGENT);
     }
   }
 
-  private void announce() {
-    if (confirmedIndex < toldIndex && link.reachable()) {
-      // If the last push was lost, its copy saves the peer a listing and a pull.
-      transmit(repeats++ == 0 && last != null ? last : covering(Push.newBuilder(), toldIndex));
+  void allowListing(long limit) {
+    listLimit = Math.max(listLimit, limit);
+    if (listing != null && !listing.isDone()) {
+      link.addSource(listingSource, Traffic.BULK);
     }
   }
 
-  private Push covering(Push.Builder push, long index) {
-    push.setFrom(toldIndex).setTo(Position.newBuilder().setEpoch(office.epoch()).setIndex(index));
-    toldIndex = index;
-    return push.build();
+  void confirmed(long index, int stoppedThere) {
+    if (link.packetNumber() > confirmedInPacket) {
+      confirmedInPacket = link.packetNumber();
+      confirmedIndex = index;
+      stopped = stoppedThere;
+    }
   }
 
-  private void transmit(Push push) {
-    last = null;
-    if (link.reachable()) {
-      last = push.getSerializedSize() <= REPEATED_BYTES ? push : null;
-      link.out().setPush(push);
+  /** Returns whether {@link #sendLive} has something new to do. */
+  boolean changed(Segment segment, RecentChanges.Kind kind, long index) {
+    boolean watched = interest.contains(segment.conversation());
+    if (listing == null && (!watched || unsent.size() >= MOST_UNSENT)) {
+      return false; // The listing will start before this change.
+    }
+    Unsent entry = unsent.get(segment.conversation());
+    if (entry == null) {
+      if (listing != null && unsent.size() >= (watched ? 2 * MOST_UNSENT : MOST_UNSENT)) {
+        listing.reopenAt(index - 1);
+        link.addSource(listingSource, Traffic.BULK);
+        return false;
+      }
+      entry = new Unsent(segment.conversation(), segment.after());
+      unsent.put(entry.conversation, entry);
+    }
+    if (entry.unnamedIndex == 0) {
+      entry.unnamedIndex = index;
+      unnamed.add(entry);
+    }
+    if (!watched) {
+      raise(entry, kind == RecentChanges.Kind.NEWS ? Urgency.DUE : Urgency.GATHERING, true);
+      return false;
+    }
+    if (kind == RecentChanges.Kind.HEAVY || entry.urgency == Urgency.URGENT) {
+      raise(entry, Urgency.URGENT, false);
+      return false;
+    }
+    boolean first = queue(Urgency.LIVE).isEmpty();
+    raise(entry, Urgency.LIVE, false);
+    return first;
+  }
+
+  void want(Want want) {
+    Unsent entry = unsent.get(want.getConversation());
+    if (entry == null || entry.want == null) {
+      if (wants >= MOST_WANTS) {
+        link.blame("wants more conversations at once than it may");
+        return;
+      }
+      wants++;
+    } else if (entry.want.getId() > want.getId()) {
+      return;
+    }
+    if (entry == null) {
+      entry = new Unsent(want.getConversation(), 0);
+      unsent.put(entry.conversation, entry);
+    }
+    entry.sent = want.getAfter();
+    entry.want = want;
+    raise(entry, want.getUrgent() ? Urgency.URGENT : Urgency.DUE, false);
+  }
+
+  /** Sends the small changes that someone waits for, as far as the peer's credit goes. */
+  void sendLive() {
+    SequencedSet<Unsent> live = queue(Urgency.LIVE);
+    if (live.isEmpty()) {
+      return;
+    }
+    long wait = liveSentNanos + gatherNanos() / WATCHED_FRACTION - loop.nanos();
+    if (wait > 0) {
+      liveGap.within(wait);
+      return;
+    }
+    liveSentNanos = loop.nanos();
+    while (!live.isEmpty() && link.hasRoom(Traffic.LIVE)) {
+      Packet.Builder packet = link.out();
+      for (int bytes = 0; !live.isEmpty() && bytes < LIVE_PACKET_BYTES; ) {
+        bytes += addLive(live.getFirst(), packet);
+      }
+      addPosition(packet);
       link.flush();
-      sentNanos = office.loop().nanos();
-      repeat.after(Nanos.backoff(link.timeoutNanos(), 2 * repeats, LONGEST_REPEAT_NANOS));
     }
-    link.expectReply();
   }
 
-  private Made forgetOldest() {
-    Made oldest = recent.remove();
-    recentBytes -= oldest.push().getSerializedSize();
-    return oldest;
+  private int addLive(Unsent entry, Packet.Builder packet) {
+    Segment segment = recent.recentAfter(entry.conversation, entry.sent);
+    Book book = ledger.library().get(entry.conversation);
+    if (segment == null
+        || segment.entryBytes() > LIVE_SEGMENT_BYTES
+        || segment.end() > readable(book, link.peer())) {
+      move(entry, Urgency.URGENT, false);
+      return 0;
+    }
+    packet.addSegments(segment.bytes());
+    publisher.sent(segment.size(), true);
+    entry.sent = segment.end();
+    finishIfSent(entry, book, packet);
+    return segment.bytes().size();
+  }
+
+  private boolean sendPaced(Traffic traffic, int packetBytes) {
+    SequencedSet<Unsent> queue = queue(traffic == Traffic.BULK ? Urgency.DUE : Urgency.URGENT);
+    Packet.Builder packet = Packet.newBuilder();
+    int bytes = 0;
+    int steps = 0;
+    for (; steps < CONVERSATIONS_PER_PACKET && bytes < packetBytes && !queue.isEmpty(); steps++) {
+      Unsent entry = queue.getFirst();
+      bytes += addNext(entry, packet);
+      if (queue.contains(entry)) {
+        // A long history takes turns with the others, so that it hides no short one.
+        queue.addLast(entry);
+      }
+    }
+    if (steps > 0) {
+      addPosition(packet);
+      link.sendPaced(packet, traffic);
+    }
+    return !queue.isEmpty();
+  }
+
+  private int addNext(Unsent entry, Packet.Builder packet) {
+    Book book = ledger.library().get(entry.conversation);
+    long readable = readable(book, link.peer());
+    int bytes = 0;
+    if (entry.sent < readable) {
+      // Segments end at removals, so this one holds nothing past what the peer may read.
+      Histories.Block block = recent.after(book, entry.sent);
+      packet.addSegments(block.bytes());
+      publisher.sent(block.end() - entry.sent, entry.urgency == Urgency.URGENT);
+      bytes = block.bytes().size();
+      if (bytes > ANNOUNCED_BYTES && entry.urgency == Urgency.URGENT) {
+        link.out().addHeadsBuilder().setConversation(book.id()).setVersion(readable);
+        link.flush();
+      }
+      entry.sent = block.end();
+    }
+    if (!finishIfSent(entry, book, packet)) {
+      packet.addHeadsBuilder().setConversation(book.id()).setVersion(readable);
+      named(entry);
+    }
+    return bytes;
+  }
+
+  private boolean finishIfSent(Unsent entry, Book book, Packet.Builder packet) {
+    long readable = readable(book, link.peer());
+    if (entry.sent < readable) {
+      return false;
+    }
+    if (entry.want != null) {
+      wants--;
+      packet.addAnswers(answer(entry.want, book, readable));
+    }
+    named(entry);
+    queue(entry.urgency).remove(entry);
+    unsent.remove(entry.conversation);
+    return true;
+  }
+
+  private Answer.Builder answer(Want want, Book book, long readable) {
+    Head.Builder head = Head.newBuilder().setConversation(book.id()).setVersion(readable);
+    if (readable > 0 && want.getWantsHash()) {
+      head.setHash(ledger.histories().hashAt(book, readable));
+    }
+    boolean recovering = readable < want.getAfter() && ledger.isRecovering();
+    if (readable == 0 && !recovering) {
+      link.blame("asked for history that it may not read");
+    }
+    return Answer.newBuilder().setWant(want.getId()).setHead(head).setRecovering(recovering);
+  }
+
+  private void named(Unsent entry) {
+    entry.unnamedIndex = 0;
+    unnamed.remove(entry);
+  }
+
+  /** After a failover the first page is all there is, and some of it is being typed in. */
+  private boolean sendFirstPage() {
+    if (list(Traffic.URGENT)) {
+      link.addSource(listingSource, Traffic.BULK);
+    }
+    return false;
+  }
+
+  private boolean mayList() {
+    return listing != null && !listing.isDone() && listing.listed() < listLimit;
+  }
+
+  private boolean list(Traffic traffic) {
+    if (listing != null && mayList()) {
+      List<Head> heads = listing.next();
+      if (!heads.isEmpty() || listing.isDone()) {
+        Packet.Builder packet =
+            Packet.newBuilder()
+                .setListing(Listing.newBuilder().addAllHeads(heads).setMore(!listing.isDone()));
+        addPosition(packet);
+        link.sendPaced(packet, traffic);
+      }
+    }
+    return mayList();
+  }
+
+  private void addPosition(Packet.Builder packet) {
+    if (listing == null) {
+      return;
+    }
+    long index = Math.min(publisher.publishedIndex(), listing.through());
+    if (!unnamed.isEmpty()) {
+      index = Math.min(index, unnamed.getFirst().unnamedIndex - 1);
+    }
+    if (index > toldIndex) {
+      toldIndex = index;
+      packet.setThrough(index);
+    }
+  }
+
+  private void raise(Unsent entry, Urgency urgency, boolean ahead) {
+    if (urgency.compareTo(entry.urgency) > 0) {
+      move(entry, urgency, ahead && urgency == Urgency.DUE);
+    }
+  }
+
+  private void move(Unsent entry, Urgency urgency, boolean ahead) {
+    queue(entry.urgency).remove(entry);
+    entry.urgency = urgency;
+    if (ahead) {
+      queue(urgency).addFirst(entry);
+    } else {
+      queue(urgency).add(entry);
+    }
+    switch (urgency) {
+      case GATHERING -> gathered.roughlyWithin(GATHER_NANOS + UNWATCHED_STRETCH * gatherNanos());
+      case DUE -> link.addSource(bulkSource, Traffic.BULK);
+      case URGENT -> link.addSource(urgentSource, Traffic.URGENT);
+      case LIVE, NONE -> {}
+    }
+  }
+
+  private void releaseGathered() {
+    List.copyOf(queue(Urgency.GATHERING)).forEach(entry -> move(entry, Urgency.DUE, false));
+  }
+
+  private long gatherNanos() {
+    return Math.max(link.gatherMillis(), publisher.gatherMillis()) * MILLI;
+  }
+
+  private SequencedSet<Unsent> queue(Urgency urgency) {
+    return requireNonNull(queues.get(urgency));
   }
 }

@@ -18,7 +18,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
-import org.lattice.domain.link.Bulk;
+import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.schedule.Alarm;
@@ -49,7 +49,7 @@ final class Intake implements Rounds.Source {
   private static final long IDLE_NANOS = 10 * SECOND;
 
   private final Office office;
-  private final Bulk bulk;
+  private final PacedSender paced;
   private final BooleanSupplier takesEdits;
   private final Map<String, Sender> senders = new LinkedHashMap<>();
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
@@ -81,7 +81,6 @@ final class Intake implements Rounds.Source {
     private long proposed;
     private long received;
     private long progressNanos;
-    boolean gapWatched;
 
     /** How many deltas of a backlog may go in the next round, whatever the pace. */
     private int earned;
@@ -101,14 +100,10 @@ final class Intake implements Rounds.Source {
     private long dueNanos() {
       return progressNanos + Math.min(received - proposed, 100) * 20 * MILLI;
     }
-
-    boolean hasGap() {
-      return !waiting.isEmpty() && waiting.lastKey() > received;
-    }
   }
 
-  Intake(Office office, Bulk bulk, BooleanSupplier takesEdits) {
-    this.bulk = bulk;
+  Intake(Office office, PacedSender paced, BooleanSupplier takesEdits) {
+    this.paced = paced;
     this.office = office;
     this.takesEdits = takesEdits;
     this.sweep = new Alarm(office.loop(), this::sweep);
@@ -122,7 +117,7 @@ final class Intake implements Rounds.Source {
   }
 
   /** Returns the writer's lane, or null if the delta must wait for now. */
-  @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof, boolean bulk) {
+  @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof, boolean backlog) {
     boolean now = isOpen() && office.ledger().library().mayLoad(book, delta.writer().author());
     Lane lane = now ? lane(new Key(book.id(), delta.writer())) : null;
     if (lane == null) {
@@ -145,7 +140,7 @@ final class Intake implements Rounds.Source {
       }
       lane.waiting.put(number, order.build());
       count(lane, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
-      if (!bulk && delta.bytes().size() <= KEYSTROKE_BYTES) {
+      if (!backlog && delta.bytes().size() <= KEYSTROKE_BYTES) {
         // A backlog must shrink faster than its writer types, however low the pace falls.
         lane.earned = Math.min(LIVE_DELTAS, lane.earned + 2);
       }
@@ -236,21 +231,19 @@ final class Intake implements Rounds.Source {
     return added;
   }
 
-  /** Each delta is pushed to every member, twice, so backlogs go at the pace of bulk traffic. */
+  /** Keystrokes in the same conversation queue behind a backlog, so it goes only as it is sent. */
   private void addBacklogs(List<Lane> backlogs, long budget) {
     backlogs.sort((a, b) -> Long.signum(a.dueNanos() - b.dueNanos()));
     // However many are behind, they must gain on what is being typed.
     long left = Math.max(SLICE_DELTAS, 3L * backlogs.size() / 2);
     for (Lane lane : backlogs) {
-      if (left <= 0 || budget <= 0 || !bulk.hasRoom(office.rounds().gapNanos())) {
+      if (left <= 0 || budget <= 0 || !paced.hasRoom()) {
         return;
       }
       long before = lane.proposed;
       long added = propose(lane, SLICE_DELTAS, budget);
       left -= lane.proposed - before;
       budget -= added;
-      bulk.spend(
-          2 * added * Math.max(0, office.book(lane.conversation).members().domains().size() - 1));
     }
   }
 

@@ -22,7 +22,6 @@ import org.lattice.domain.schedule.Batcher;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
-import org.lattice.protocol.proto.FederationProto.Receipt;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
@@ -32,7 +31,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Takes deltas for hosted conversations: authenticates those from other domains, and tells their
- * senders about gaps, repeats and refusals. The acknowledgement itself is the pushed entry.
+ * senders about refusals. The acknowledgement itself is the pushed entry.
  */
 public final class Reception implements Ledger.Listener {
   private static final int SUBMISSION_DELTAS = 1024;
@@ -51,7 +50,7 @@ public final class Reception implements Ledger.Listener {
   public Reception(Office office, Links links, BooleanSupplier takesEdits) {
     this.office = office;
     this.links = links;
-    this.intake = new Intake(office, links.bulk(), takesEdits);
+    this.intake = new Intake(office, links.paced(), takesEdits);
     this.creations = new Creations(office, intake);
     this.refusalSender = new Batcher(office.loop(), 0, this::sendRefusals);
   }
@@ -67,8 +66,8 @@ public final class Reception implements Ledger.Listener {
     }
   }
 
-  /** Deltas from a peer. {@code bulk} marks a slice of a backlog, whose sender wants receipts. */
-  public void submit(Link link, Submission submission, boolean bulk) {
+  /** Deltas from a peer. */
+  public void submit(Link link, Submission submission) {
     int count = submission.getDeltasCount();
     if (count == 0 || count > SUBMISSION_DELTAS) {
       link.blame("submitted " + count + " deltas under one signature");
@@ -79,11 +78,11 @@ public final class Reception implements Ledger.Listener {
       return;
     }
     List<Delta> deltas = read(link, submission);
-    if (deltas.isEmpty() || answersRepeat(link, submission, deltas)) {
+    if (deltas.isEmpty() || isRepeat(link, submission, deltas)) {
       return;
     }
     List<Proof> proofs = authenticate(link, submission, deltas);
-    Set<Intake.Lane> receipts = new LinkedHashSet<>();
+
     for (int i = 0; i < proofs.size(); i++) {
       Book book = office.book(submission.getDeltas(i).getConversation());
       Delta delta = deltas.get(i);
@@ -97,15 +96,9 @@ public final class Reception implements Ledger.Listener {
         send(refusal);
         continue;
       }
-      Intake.Lane lane = intake.offer(book, delta, proofs.get(i), bulk);
-      if (lane != null) {
-        if (bulk || delta.number() < lane.received()) {
-          receipts.add(lane);
-        }
-        watchGap(link, lane);
-      }
+      boolean backlog = i + 1 < count && deltas.get(i + 1).writer().equals(delta.writer());
+      intake.offer(book, delta, proofs.get(i), backlog);
     }
-    acknowledge(link, receipts);
   }
 
   /** Only makes a later {@link #submit} cheaper. For any thread. */
@@ -167,11 +160,12 @@ public final class Reception implements Ledger.Listener {
   }
 
   /**
-   * Answers a submission that brings nothing new, without checking its signature. A host that falls
-   * behind is sent everything again, and would otherwise fall further behind for checking it twice.
+   * Whether a submission brings nothing new, so that its signature need not be checked. A host that
+   * falls behind is sent deltas again, and would otherwise fall further behind for checking it
+   * twice.
    */
-  private boolean answersRepeat(Link link, Submission submission, List<Delta> deltas) {
-    Set<Intake.Lane> lanes = new LinkedHashSet<>();
+  private boolean isRepeat(Link link, Submission submission, List<Delta> deltas) {
+
     for (int i = deltas.size() - 1; i >= 0; i--) {
       Delta delta = deltas.get(i);
       Intake.Lane lane =
@@ -179,9 +173,8 @@ public final class Reception implements Ledger.Listener {
       if (lane == null || delta.number() > lane.received()) {
         return false;
       }
-      lanes.add(lane);
     }
-    acknowledge(link, lanes);
+
     return true;
   }
 
@@ -221,25 +214,6 @@ public final class Reception implements Ledger.Listener {
     return signatures.signed(peer, leaves.getFirst(), proofs.getFirst()) ? proofs : List.of();
   }
 
-  private void watchGap(Link link, Intake.Lane lane) {
-    if (lane.hasGap() && !lane.gapWatched) {
-      lane.gapWatched = true;
-      long before = lane.received();
-      office
-          .loop()
-          .schedule(
-              link.reorderNanos(),
-              () -> {
-                lane.gapWatched = false;
-                if (lane.received() > before) {
-                  watchGap(link, lane);
-                } else if (lane.hasGap()) {
-                  link.out().addReceipts(receipt(lane, true));
-                }
-              });
-    }
-  }
-
   private void send(Refusal refusal) {
     if (!Names.domainOf(refusal.getAuthor()).equals(office.ledger().domain())) {
       unsent.add(refusal);
@@ -267,20 +241,6 @@ public final class Reception implements Ledger.Listener {
         _ ->
             new Allowance(
                 DOMAIN_DELTAS_PER_SECOND, DOMAIN_DELTAS_PER_SECOND, office.loop().nanos()));
-  }
-
-  private static void acknowledge(Link link, Set<Intake.Lane> lanes) {
-    lanes.forEach(lane -> link.out().addReceipts(receipt(lane, false)));
-  }
-
-  private static Receipt receipt(Intake.Lane lane, boolean gap) {
-    return Receipt.newBuilder()
-        .setConversation(lane.conversation)
-        .setAuthor(lane.writer.author())
-        .setWriter(lane.writer.id())
-        .setNumber(lane.received())
-        .setGap(gap)
-        .build();
   }
 
   private static <T> List<T> reject(Link link, String error) {

@@ -1,29 +1,16 @@
 package org.lattice.domain.lead;
 
-import static org.lattice.domain.schedule.Nanos.SECOND;
-
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntSupplier;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Settings;
-import org.lattice.domain.follow.Comparisons;
-import org.lattice.domain.follow.Courier;
-import org.lattice.domain.follow.Fetcher;
-import org.lattice.domain.follow.Holding;
-import org.lattice.domain.follow.Recovery;
 import org.lattice.domain.follow.RootConflicts;
-import org.lattice.domain.follow.Tracker;
-import org.lattice.domain.host.ListAnswer;
-import org.lattice.domain.host.PullAnswer;
-import org.lattice.domain.host.Pusher;
-import org.lattice.domain.host.Reception;
+import org.lattice.domain.follow.Subscription;
+import org.lattice.domain.host.Publisher;
 import org.lattice.domain.ledger.Admissions;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
@@ -34,103 +21,84 @@ import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Timekeeper;
-import org.lattice.domain.link.Link;
-import org.lattice.domain.link.Links;
 import org.lattice.domain.presence.Exchange;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.proto.LedgerProto.Watched;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.RelayPort;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Head;
-import org.lattice.protocol.proto.FederationProto.ListRequest;
-import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Position;
-import org.lattice.protocol.proto.FederationProto.Refusal;
-import org.lattice.protocol.proto.FederationProto.Submission;
-import org.lattice.trust.Signer;
 
 /**
  * The node that leads, for one term: the only one that proposes to the log or talks to other
  * domains. All its state is a cache of the ledger or a hint, and is thrown away when the term ends.
  * This class only routes; the decisions are in the host and follow packages.
  */
-public final class Leader implements Ledger.Listener, Links.Handler {
+public final class Leader implements Ledger.Listener {
   private static final double CHORE_SHARE = 0.5;
-  private static final int MOST_TARGETS = 256;
-
-  private static final long SWEEP_NANOS = 60 * SECOND;
 
   private final Scope scope;
   private final RelayPort relay;
   private final Ledger ledger;
+  private final Consumer<Note.Builder> nodes;
   private final Office office;
-  private final Links links;
-  private final Holding holding;
-  private final Recovery recovery;
-  private final Reception reception;
-  private final Pusher pusher;
-  private final Comparisons comparisons;
-  private final Exchange exchange;
+  private final Peers peers;
   private final Doorman doorman;
   private final Lease lease;
-  private final @Nullable Lookahead lookahead;
-  private final Consumer<Head> reached;
-  private final Map<String, Host> hosts = new LinkedHashMap<>();
 
-  /** Our side of the conversations that one peer hosts. */
-  private record Host(Link link, Courier courier, Fetcher fetcher, Tracker tracker) {}
-
-  /** {@code nodes} takes a note for every node, this one included. */
+  /**
+   * @param nodes takes a note for every node, this one included
+   * @param gatherMillis for how long this domain asks that changes be gathered
+   */
   public Leader(
-      Settings settings, Domain.Parts parts, Ledger ledger, Consumer<Note.Builder> nodes) {
+      Settings settings,
+      Domain.Parts parts,
+      Ledger ledger,
+      Consumer<Note.Builder> nodes,
+      IntSupplier gatherMillis) {
     this.scope = new Scope(parts.loop());
     this.relay = parts.relay();
     this.ledger = ledger;
-    this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
+    this.nodes = nodes;
     Rounds rounds = new Rounds(scope, parts.log(), settings.roundNanos());
     Admissions admissions = new Admissions(scope, ledger, parts.keyring(), rounds);
-    Chores chores = new Chores(scope, CHORE_SHARE);
     Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
-    // An operator's override may lose history as a restore does, and followers must hear of it.
-    long epoch = epoch(rounds) + parts.log().status().era();
+    Timekeeper time = new Timekeeper(scope, ledger, rounds);
     this.office =
         new Office(
-            scope,
-            ledger,
-            rounds,
-            signing,
-            admissions,
-            new Timekeeper(scope, ledger, rounds),
-            chores,
-            epoch);
-    this.links = new Links(scope, relay, parts.keyring(), chores, this);
+            scope, ledger, rounds, signing, admissions, time, new Chores(scope, CHORE_SHARE));
     this.doorman = new Doorman(ledger.store(), rounds);
     this.lease = new Lease(scope, parts.log());
-    this.lookahead = parts.spareCore() == null ? null : new Lookahead(ledger, parts.spareCore());
-    this.holding = new Holding(office);
-    this.recovery = new Recovery(office, links, holding);
-    this.reception = new Reception(office, links, recovery::takesEdits);
-    this.pusher = new Pusher(office, links);
-    this.comparisons = new Comparisons(office, links);
-    this.exchange =
-        new Exchange(office, links, shown -> nodes.accept(Note.newBuilder().addAllShown(shown)));
+    // An operator's override may lose history as a restore does, and followers must hear of it.
+    long epoch = epoch(rounds) + parts.log().status().era();
+    this.peers =
+        new Peers(
+            office,
+            relay,
+            parts.keyring(),
+            new Publisher.Term(epoch, lease::confirm, gatherMillis),
+            parts.spareCore() == null ? null : new Lookahead(ledger, parts.spareCore()),
+            nodes);
   }
 
   public void start(long term) {
     listeners().forEach(ledger::listen);
-    ledger.signers().inMemory().forEach(links::learn);
-    relay.claim(term, links);
-    lease.keepRenewing(term);
+    peers.start();
+    relay.claim(term, peers.links());
+    lease.keepRenewing();
     new RootConflicts(office).start();
-    ledger.peers().forEach(this::host);
     for (Book book : ledger.booksWithOutbox()) {
       book.outbox().writers().forEach(writer -> held(book, writer));
     }
+    for (String id : Stored.names(ledger.store(), Keys.LACKING.of())) {
+      Book book = office.book(id);
+      subscription(book).resumeNoted(book);
+    }
     Stored.names(ledger.store(), Keys.STOPPED.of()).forEach(id -> stopChanged(office.book(id)));
-    scope.schedule(SWEEP_NANOS, this::sweep);
   }
 
   public void close() {
@@ -140,7 +108,12 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   }
 
   public Exchange exchange() {
-    return exchange;
+    return peers.exchange();
+  }
+
+  /** How long the oldest live work has waited for the loop or the log. */
+  long queueNanos() {
+    return Math.max(peers.links().inbound().waitNanos(), office.rounds().waitNanos());
   }
 
   /** The ledger has applied this leader's oldest round. */
@@ -156,8 +129,11 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     }
     switch (command.getKindCase()) {
       case ORDER ->
-          reception.submit(
-              office.book(command.getConversation()), Stored.delta(command.getOrder().getDelta()));
+          peers
+              .reception()
+              .submit(
+                  office.book(command.getConversation()),
+                  Stored.delta(command.getOrder().getDelta()));
       case HOLD -> hold(command.toBuilder().clearToken().build());
       case CHECKED -> office.rounds().addUnhurried(command, null);
       case ROWS -> doorman.write(command);
@@ -175,208 +151,78 @@ public final class Leader implements Ledger.Listener, Links.Handler {
     Book book = office.book(command.getConversation());
     Delta delta = Stored.delta(command.getHold().getDelta());
     if (ledger.refusals().covering(book, delta) == null) {
-      host(book.host()).courier().hurry(book, delta);
+      peers.host(book.host()).submitter().hurry(book, delta);
     }
   }
 
-  /** Someone on one of this domain's nodes is waiting for a followed conversation. */
-  public void wanted(String conversation) {
+  /** Someone on one of this domain's nodes waits to hear how far a conversation's host has it. */
+  void wanted(String conversation) {
     Book book = office.book(conversation);
-    if (ledger.trusts(book.host()) || ledger.isPeer(book.host())) {
-      host(book.host()).fetcher().inquire(book);
+    if (mayCall(book.host())) {
+      subscription(book).inquire(book);
     } else {
-      reached.accept(Head.newBuilder().setConversation(conversation).build());
+      nodes.accept(Note.newBuilder().addReached(Head.newBuilder().setConversation(conversation)));
     }
   }
 
-  @Override
-  public void receive(Link link, Packet packet) {
-    Host host = host(link.peer());
-    office.time().heard(link.peer(), packet.getClockMs());
-    int infos =
-        Math.min(
-            Math.max(packet.getSignerInfosCount(), packet.getVouchingsCount()),
-            Admissions.MOST_PER_PACKET);
-    if (infos > 0 && link.grants(infos)) {
-      office.admissions().receive(link.peer(), packet);
-      host.fetcher().signersArrived();
-    }
-    // As host.
-    if (packet.hasSubmission()) {
-      submit(link, packet.getSubmission(), packet.getMeasures().getCopies() == 0);
-    }
-    if (packet.hasConfirmed()) {
-      pusher.confirmed(link, packet.getConfirmed());
-    }
-    if (packet.hasListRequest()) {
-      list(host, packet.getListRequest());
-    }
-    packet.getPullsList().forEach(pull -> PullAnswer.start(office, link, pull));
-    if (packet.getSignerRequestsCount() > 0) {
-      sendSigners(link, packet.getSignerRequestsList());
-    }
-    // As follower.
-    if (packet.hasPush()) {
-      host.tracker().pushed(packet.getPush());
-    }
-    if (packet.hasListing()) {
-      host.tracker().listed(packet.getListing());
-    }
-    packet.getHistoriesList().forEach(host.fetcher()::history);
-    packet.getReceiptsList().forEach(host.courier()::receipt);
-    for (Refusal refusal : packet.getRefusalsList()) {
-      if (!host.courier().refused(refusal)) {
-        break;
-      }
-    }
-    packet.getComparisonsList().forEach(head -> comparisons.receive(link, head));
-    recovery.receive(link, packet);
-    if (packet.getCursorsCount() > 0) {
-      exchange.fromPeer(link, packet.getCursorsList());
+  /** Someone on one of this domain's nodes has opened or read a followed conversation. */
+  void opened(String conversation) {
+    Book book = office.book(conversation);
+    if (mayCall(book.host())) {
+      subscription(book).watch(book);
     }
   }
 
-  @Override
-  public void met(Signer signer) {
-    office.admissions().log(signer);
-  }
-
-  @Override
-  public void back(Link link) {
-    Host host = host(link.peer());
-    host.courier().back();
-    host.fetcher().back();
-    host.tracker().back();
-    recovery.back(link);
-    pusher.back(link);
+  void watched(Watched watched) {
+    if (mayCall(watched.getHost())) {
+      peers.host(watched.getHost()).subscription().watchAll(watched.getHashesList());
+    }
   }
 
   @Override
   public void appended(Book book, Segment segment) {
     if (!book.hosted()) {
-      Host host = host(book.host());
-      host.fetcher().appended(book);
-      host.courier().appended(book, segment);
+      Peers.Host host = peers.host(book.host());
+      host.subscription().appended(book);
+      host.submitter().appended(book, segment);
     }
   }
 
   @Override
   public void misfit(Book book) {
     if (!book.hosted()) {
-      host(book.host()).fetcher().misfit(book);
+      subscription(book).misfit(book);
     }
   }
 
   @Override
   public void held(Book book, WriterId writer) {
-    host(book.host()).courier().held(book, writer);
+    peers.host(book.host()).submitter().held(book, writer);
   }
 
   @Override
   public void stopChanged(Book book) {
     if (!book.hosted()) {
-      host(book.host()).fetcher().stopChanged(book);
+      subscription(book).stopChanged(book);
     }
   }
 
   /** What users should be told. */
   public Health health() {
-    Health.Builder health = Health.newBuilder().addAllUnreported(recovery.unreported());
-    List<Head> targets = new ArrayList<>();
-    for (Host host : hosts.values()) {
-      if (host.link().lost()) {
-        health.addUnreachable(host.link().peer());
-      } else if (host.tracker().behind()) {
-        health.addBehind(host.link().peer());
-      }
-      host.fetcher().addTargets(targets, MOST_TARGETS);
-    }
-    return health.addAllTargets(targets).build();
+    return peers.health();
   }
 
   /** What operators should be told. */
   public List<PeerStatus> peers() {
-    List<PeerStatus> peers = new ArrayList<>();
-    for (Host host : hosts.values()) {
-      Link link = host.link();
-      long outbox = host.courier().waitingDeltas();
-      peers.add(
-          new PeerStatus(
-              link.peer(),
-              link.reachable(),
-              link.roundTripNanos() / 1e6,
-              link.lossRate(),
-              outbox,
-              host.fetcher().missing(),
-              outbox == 0 && host.tracker().isCaughtUp() && pusher.isCaughtUp(link.peer()),
-              link.lastError()));
-    }
-    links
-        .rejected()
-        .forEach(
-            (peer, reason) -> peers.add(new PeerStatus(peer, false, 0, 0, 0, 0, false, reason)));
-    return peers;
+    return peers.statuses();
   }
 
-  private void submit(Link link, Submission submission, boolean bulk) {
-    if (lookahead == null) {
-      reception.submit(link, submission, bulk);
-      return;
-    }
-    // The spare core checks it while the loop reads the frames that came with it.
-    lookahead.check(signatures -> Reception.checkAhead(signatures, link.peer(), submission));
-    scope.execute(() -> reception.submit(link, submission, bulk));
+  private Subscription subscription(Book book) {
+    return peers.host(book.host()).subscription();
   }
 
-  private void list(Host host, ListRequest request) {
-    Link link = host.link();
-    if (request.hasSince()) {
-      if (!pusher.refill(link, request)) {
-        ListAnswer.start(office, link, request.getId(), request.getSince());
-      }
-      return;
-    }
-    Runnable report =
-        () -> ListAnswer.report(office, link, request.getId(), request.getRecoverAfter());
-    if (request.getRecoverAfter().isEmpty()) {
-      host.tracker().fence(report);
-    } else {
-      report.run();
-    }
-  }
-
-  private void sendSigners(Link link, List<ByteString> ids) {
-    if (link.grants(Math.min(ids.size(), Admissions.MOST_PER_PACKET))) {
-      office.admissions().answer(ids, link.out());
-    }
-  }
-
-  private Host host(String peer) {
-    Host host = hosts.get(peer);
-    if (host == null) {
-      Link link = links.to(peer);
-      Fetcher fetcher = new Fetcher(office, link, peer, holding, reached);
-      host = new Host(link, new Courier(office, link), fetcher, new Tracker(office, link, fetcher));
-      hosts.put(peer, host);
-    }
-    return host;
-  }
-
-  /** Calls peers that are newly trusted, and forgets silent domains that we share nothing with. */
-  private void sweep() {
-    ledger.peers().forEach(this::host);
-    List<String> awaited = recovery.unreported();
-    for (Link link : List.copyOf(links.all())) {
-      if (link.lost() && !ledger.isPeer(link.peer()) && !awaited.contains(link.peer())) {
-        Host host = hosts.remove(link.peer());
-        if (host != null) {
-          host.tracker().close();
-        }
-        pusher.forget(link.peer());
-        links.drop(link);
-      }
-    }
-    scope.schedule(SWEEP_NANOS, this::sweep);
+  private boolean mayCall(String host) {
+    return ledger.trusts(host) || ledger.isPeer(host);
   }
 
   /** A domain's first leader, and the first after a restore, names the epoch. */
@@ -394,6 +240,8 @@ public final class Leader implements Ledger.Listener, Links.Handler {
   }
 
   private List<Ledger.Listener> listeners() {
-    return List.of(pusher, this, reception, recovery, comparisons);
+    List<Ledger.Listener> listeners = new ArrayList<>(peers.listeners());
+    listeners.add(this);
+    return listeners;
   }
 }

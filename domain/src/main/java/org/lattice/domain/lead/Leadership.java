@@ -17,6 +17,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.proto.LedgerProto.Watched;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Loop;
@@ -41,6 +42,8 @@ public final class Leadership implements Ledger.Listener {
   private final Ledger ledger;
   private final Batcher sender;
   private final Alarm healthCheck;
+  private final Watches watches;
+  private final DomainPressure pressure;
   private final Map<Long, CompletableFuture<Boolean>> requests = new HashMap<>();
   private final List<Command> awaitingLeader = new ArrayList<>();
 
@@ -76,6 +79,13 @@ public final class Leadership implements Ledger.Listener {
     this.ledger = ledger;
     this.sender = new Batcher(loop, settings.roundNanos() / 2, this::flush);
     this.healthCheck = new Alarm(loop, this::checkHealth);
+    this.watches = new Watches(loop, this::opened, this::watched);
+    this.pressure =
+        new DomainPressure(
+            loop,
+            parts.log(),
+            () -> leader == null ? 0 : leader.queueNanos(),
+            millis -> tellSiblings(Note.newBuilder().setGatherMs(millis)));
     ledger.listen(this);
   }
 
@@ -90,6 +100,15 @@ public final class Leadership implements Ledger.Listener {
 
   public Health health() {
     return health;
+  }
+
+  public Watches watches() {
+    return watches;
+  }
+
+  /** For how long those who type in a host's conversations should gather their keystrokes. */
+  public int gatherMillis(String host) {
+    return Math.max(pressure.gatherMillis(), health.getGatherMsOrDefault(host, 0));
   }
 
   /** Sends a command that the caller repeats until it sees the effect. */
@@ -194,19 +213,34 @@ public final class Leadership implements Ledger.Listener {
     if (moved && leaderNode != ReplicatedLog.NO_LEADER) {
       List.copyOf(awaitingLeader).forEach(this::send);
       awaitingLeader.clear();
+      watches.repeat();
       listeners.forEach(Listener::newLeader);
     }
   }
 
-  public void receive(Note note) {
+  public void receive(int sibling, Note note) {
+    if (note.hasGatherMs()) {
+      pressure.heard(sibling, note.getGatherMs());
+    } else {
+      receive(note);
+    }
+  }
+
+  private void receive(Note note) {
     if (note.getTerm() < term) {
       return; // Its sender repeats what still matters; a late write could undo a newer one.
     }
     if (leader != null) {
       note.getCommandsList().forEach(leader::command);
       note.getWantedList().forEach(leader::wanted);
+      note.getOpenedList().forEach(leader::opened);
+      note.getWatchedList().forEach(leader::watched);
       note.getSharedList().forEach(leader.exchange()::fromNode);
-    } else if (note.getCommandsCount() + note.getWantedCount() > 0
+    } else if (note.getCommandsCount()
+                + note.getWantedCount()
+                + note.getOpenedCount()
+                + note.getWatchedCount()
+            > 0
         && early.size() < MOST_EARLY_NOTES) {
       early.add(note);
     }
@@ -231,8 +265,26 @@ public final class Leadership implements Ledger.Listener {
             done.completeExceptionally(new UnavailableException("the node is repairing itself")));
   }
 
+  private void opened(String conversation) {
+    if (leader != null) {
+      leader.opened(conversation);
+    } else {
+      next.addOpened(conversation);
+      added(conversation.length());
+    }
+  }
+
+  private void watched(Watched watched) {
+    if (leader != null) {
+      leader.watched(watched);
+    } else {
+      next.addWatched(watched);
+      added(watched.getSerializedSize());
+    }
+  }
+
   private void lead() {
-    leader = new Leader(settings, parts, ledger, this::broadcast);
+    leader = new Leader(settings, parts, ledger, this::broadcast, pressure::gatherMillis);
     leader.start(term);
     List<Note> notes = List.copyOf(early);
     early.clear();

@@ -17,11 +17,13 @@ final class Lease {
 
   private final Scope scope;
   private final ReplicatedLog log;
+  private final long term;
   private long endNanos;
 
   Lease(Scope scope, ReplicatedLog log) {
     this.scope = scope;
     this.log = log;
+    this.term = log.status().term();
     this.endNanos = scope.nanos();
   }
 
@@ -29,15 +31,23 @@ final class Lease {
     return scope.nanos() - endNanos < 0;
   }
 
-  void keepRenewing(long term) {
-    long askedNanos = scope.nanos();
+  /** Runs a task once a sibling has confirmed that no other node has led since this call. */
+  void confirm(Runnable task) {
     log.barrier(
         scope.guard(
             () -> {
               if (log.status().term() == term) {
-                endNanos = askedNanos + NANOS;
-                scope.schedule(RENEW_NANOS, () -> keepRenewing(term));
+                task.run();
               }
             }));
+  }
+
+  void keepRenewing() {
+    long askedNanos = scope.nanos();
+    confirm(
+        () -> {
+          endNanos = askedNanos + NANOS;
+          scope.schedule(RENEW_NANOS, this::keepRenewing);
+        });
   }
 }

@@ -2,11 +2,13 @@ package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
+import java.util.function.Consumer;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Store;
+import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
 
@@ -18,11 +20,13 @@ public final class Acquaintances implements Ledger.Listener {
   private static final double SHARE = 0.05;
   private static final ByteString PREFIX = ByteString.copyFrom(Keys.SIGNER.of());
 
+  private final Consumer<Signer> trusted;
   private final Trust trust;
   private final Chores chores;
   private final LinkedHashSet<ByteString> unchecked = new LinkedHashSet<>();
 
-  public Acquaintances(Loop loop, Store store, Trust trust) {
+  public Acquaintances(Loop loop, Store store, Trust trust, Consumer<Signer> trusted) {
+    this.trusted = trusted;
     this.trust = trust;
     this.chores = new Chores(loop, SHARE);
     byte[] table = Keys.SIGNER.of();
@@ -51,7 +55,7 @@ public final class Acquaintances implements Ledger.Listener {
 
   private boolean checkNext() {
     try {
-      var _ = trust.admit(unchecked.removeFirst());
+      trusted.accept(trust.admit(unchecked.removeFirst()));
     } catch (UntrustedException _) {
       // That matters only once the signer is used, and is reported then.
     }

@@ -168,21 +168,7 @@ public final class Histories {
 
   /** The segments from an index on that make one block. */
   private static List<Segment> group(List<Segment> tail, int from) {
-    List<Segment> parts = new ArrayList<>(tail.size() - from);
-    int entries = 0;
-    long bytes = 0;
-    for (Segment next : tail.subList(from, tail.size())) {
-      entries += next.size();
-      bytes += next.entryBytes();
-      if (!parts.isEmpty() && Segment.isFull(entries, bytes)) {
-        break;
-      }
-      parts.add(next);
-      if (next.endsAtRemoval()) {
-        break;
-      }
-    }
-    return parts;
+    return Segment.firstBlock(tail.subList(from, tail.size()));
   }
 
   /** Searches backwards, since nearly every caller wants the newest entries. */

@@ -73,6 +73,8 @@ public enum Keys {
   RECENCY('Z'),
   /** No parts, if the domain has ever been restored from a backup: nothing. */
   RESTORED('R'),
+  /** Conversation that was stopped, and may lack history behind its host's cursor: nothing. */
+  LACKING('L'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

@@ -5,8 +5,6 @@ import org.lattice.platform.Loop;
 
 /**
  * What the parts of a leader share for one term. The loop and the chores stop when the term ends.
- *
- * @param epoch of this domain's log; it changes with each restore from backup
  */
 public record Office(
     Loop loop,
@@ -15,8 +13,7 @@ public record Office(
     Signing signing,
     Admissions admissions,
     Timekeeper time,
-    Chores chores,
-    long epoch) {
+    Chores chores) {
 
   public Book book(String conversation) {
     return ledger.library().get(conversation);

@@ -36,7 +36,7 @@ public final class Rounds {
   private static final int UNHURRIED_GAPS = 8;
 
   private static final int ROUND_BYTES = 2 << 20;
-  private static final int BUSY_BYTES = 128 << 10;
+  private static final int BULK_ROOM_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
 
   private final Loop loop;
@@ -89,7 +89,9 @@ public final class Rounds {
   /** For a command that no screen is waiting for. It lets a later one pay for the round. */
   public void addUnhurried(Command command, @Nullable Runnable applied) {
     enqueue(command, applied);
-    if (!wanted) {
+    if (waitingBytes >= BULK_ROOM_BYTES / 4) {
+      request();
+    } else if (!wanted) {
       unhurried.within(UNHURRIED_GAPS * gapNanos);
     }
   }
@@ -107,9 +109,27 @@ public final class Rounds {
     return gapNanos;
   }
 
-  /** The next round has all the bulk that it should carry. */
-  public boolean busy() {
-    return waitingBytes >= BUSY_BYTES;
+  /** Whether more of what peers have sent should be taken in. The rest waits, and holds credit. */
+  public boolean hasRoom(boolean bulk) {
+    return waitingBytes < (bulk ? BULK_ROOM_BYTES : ROUND_BYTES);
+  }
+
+  /** How long the oldest round has been under way, while the next waits for it. */
+  public long waitNanos() {
+    return !wanted || unapplied.isEmpty()
+        ? 0
+        : Math.max(0, loop.nanos() - unapplied.getFirst().nanos());
+  }
+
+  /** Runs a task once all the commands that have been added are applied. It starts no round. */
+  public void afterApplied(Runnable task) {
+    if (!waiting.isEmpty()) {
+      addUnhurried(Stored.write(List.of()), task);
+    } else if (!unapplied.isEmpty()) {
+      unapplied.getLast().callbacks().add(task);
+    } else {
+      task.run();
+    }
   }
 
   /** Even live input should be dropped. Its senders try again. */

@@ -4,16 +4,17 @@ import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import org.lattice.protocol.proto.FederationProto.Measures;
+import org.lattice.protocol.proto.FederationProto.Header;
 
 /**
- * Measures one link from the time stamps on its packets: the round trip, from which every timer
+ * Header one link from the time stamps on its packets: the round trip, from which every timer
  * follows, and how much of the delay towards us is queueing. The two clocks need not agree.
  */
 final class Delays {
   private static final long UNMEASURED_NANOS = 250 * MILLI;
   private static final long LONGEST_NANOS = 10 * SECOND;
   private static final long SLOWEST_EXTRA_NANOS = 200 * MILLI;
+  private static final int OVERLOADED_READ_MICROS = 50_000;
   private static final int NONE = Integer.MAX_VALUE;
 
   private boolean measured;
@@ -38,8 +39,14 @@ final class Delays {
     return roundTrip;
   }
 
-  long variationNanos() {
-    return variation;
+  /** When an answer that takes the peer a log round or two is overdue. */
+  long timeoutNanos() {
+    return roundTrip + 4 * variation + 50 * MILLI;
+  }
+
+  /** How long a frame may trail one that was sent after it. */
+  long reorderNanos() {
+    return Math.max(roundTrip / 4, 4 * variation) + 5 * MILLI;
   }
 
   /** The peer's stamps now come from another clock. */
@@ -51,14 +58,14 @@ final class Delays {
   }
 
   /** Returns the frame's one-way delay, less that of the session's first. */
-  long received(Measures measures, long now) {
-    int oneWay = micros(now) - measures.getSentUs();
+  long received(Header header, long now) {
+    int oneWay = micros(now) - header.getSentUs();
     if (!heard) {
       origin = oneWay;
       periodStartNanos = now;
     }
     heard = true;
-    peerSentMicros = measures.getSentUs();
+    peerSentMicros = header.getSentUs();
     peerSentAtNanos = now;
     // The least delay is forgotten after two periods, so that a longer path is not taken for a
     // queue.
@@ -72,27 +79,22 @@ final class Delays {
       periodStartNanos = now;
     }
     leastNow = Math.min(leastNow, oneWay - origin);
-    if (measures.getCopies() == 0 || measures.getWantsReport()) {
-      leastUnreported = Math.min(leastUnreported, oneWay - origin);
-    }
-    if (measures.getEchoUs() != 0) {
-      sample((micros(now) - measures.getEchoUs()) * MICRO);
+    leastUnreported = Math.min(leastUnreported, oneWay - origin);
+    if (header.getEchoUs() != 0) {
+      sample((micros(now) - header.getEchoUs()) * MICRO);
     }
     return (oneWay - origin) * MICRO;
   }
 
-  /** Whether bulk has arrived whose delay the peer has not been told. */
-  boolean hasReport() {
-    return leastUnreported != NONE;
-  }
-
-  void stamp(Measures.Builder measures, long now) {
-    measures.setSentUs(micros(now));
+  /** An {@code overloaded} node reads its frames late, which says nothing about the link. */
+  void stamp(Header.Builder header, boolean overloaded, long now) {
+    header.setSentUs(micros(now));
     if (heard && now - peerSentAtNanos < 60 * SECOND) {
-      measures.setEchoUs(peerSentMicros + micros(now - peerSentAtNanos));
+      header.setEchoUs(peerSentMicros + micros(now - peerSentAtNanos));
     }
-    if (hasReport()) {
-      measures.setQueueUs(Math.max(0, leastUnreported - Math.min(leastBefore, leastNow)));
+    if (leastUnreported != NONE) {
+      int excused = overloaded ? OVERLOADED_READ_MICROS : 0;
+      header.setQueueUs(Math.max(0, leastUnreported - Math.min(leastBefore, leastNow) - excused));
       leastUnreported = NONE;
     }
   }

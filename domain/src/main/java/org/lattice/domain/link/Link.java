@@ -1,66 +1,70 @@
 package org.lattice.domain.link;
 
-import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Allowance;
+import org.lattice.domain.schedule.Nanos;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Packets;
 import org.lattice.protocol.Protocols;
-import org.lattice.protocol.proto.FederationProto.Measures;
+import org.lattice.protocol.proto.FederationProto.Envelope;
+import org.lattice.protocol.proto.FederationProto.Header;
 import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Traffic;
 
 /**
- * The way to one peer. It retries nothing itself; its users do, by the timeouts that it measures.
+ * The way to one peer. It is <i>connected</i> or <i>absent</i>.
  *
- * <p>A link starts <i>absent</i>, and is <i>reachable</i> from the moment that it hears the peer.
- * It is absent again when an expected reply stays away. An absent link only probes, at a fraction
- * of the time that the peer has been silent, so a short outage ends promptly and a long one is
- * quiet.
+ * <p>While it is connected, every packet arrives once. A connection ends when either side has a new
+ * leader or falls silent, and its users then start again from what the ledger holds. An absent link
+ * drops what it is given, and only probes, at a fraction of the time that the peer has been silent.
+ * So a short outage ends promptly and a long one is quiet.
  */
 public final class Link {
-
-  private static final long ASK_AFTER_NANOS = 1500 * MILLI;
-  private static final long ABSENT_AFTER_NANOS = 3 * SECOND;
-  private static final int ASK_EVERY_BYTES = 12 << 10;
-  private static final int DOUBTFUL_BYTES = 64 << 10;
-  private static final int ABSENT_AFTER_BYTES = 128 << 10;
   private static final long LONGEST_PROBE_GAP_NANOS = 30 * SECOND;
   private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
-  private static final long REPORT_NANOS = 10 * MILLI;
   private static final int FAVOURS_PER_SECOND = 200;
   private static final int FAVOURS_AT_ONCE = 512;
+  private static final int OFFERS_PER_SECOND = 20;
+
+  /** A pace needs reports of the delay that it causes, but a trickle causes none. */
+  private static final int REPORT_EVERY_BYTES = 16 << 10;
 
   private final String peer;
   private final Links links;
   private final Loop loop;
+  private final Handshake handshake;
   private final Delays delays = new Delays();
-  private final Losses losses = new Losses();
   private final Congestion congestion;
   private final Pacer pacer;
-  private final Throughput answered;
-  private final Bulk.Queue urgentJobs;
-  private final Bulk.Queue ordinaryJobs;
-  private final Alarm silence;
-  private final Alarm report;
+  private final PacedSender.Queue urgentSources;
+  private final PacedSender.Queue bulkSources;
+  private final PacketQueue.Sender inbound = new PacketQueue.Sender();
+  private final Alarm probe;
   private final Allowance favours;
+  private final Allowance offers;
 
+  private @Nullable Connection connection;
   private Packet.@Nullable Builder next;
-  private int copies = 2;
+  private boolean flushRequested;
+  private boolean blocked;
   private long session;
-  private boolean reachable;
+  private long handling;
+  private int gatherMillis;
+  private long unreportedBytes;
   private boolean reportOwed;
-  private boolean expecting = true;
+  private long connectedNanos;
   private long silentSinceNanos;
-  private long unansweredBytes;
-  private long askedAtBytes;
-  private long askedNanos;
   private long lastProbeNanos;
   private long lastWantedNanos;
-  private long lastBackNanos;
-  private long heardNanos;
+  private int protocol = Protocols.FEDERATION;
   private String lastError = "";
 
   Link(String peer, Links links, Loop loop) {
@@ -68,83 +72,69 @@ public final class Link {
     this.links = links;
     this.loop = loop;
     long now = loop.nanos();
+    this.handshake = new Handshake(loop.random());
     this.congestion = new Congestion(now);
-    this.pacer = new Pacer(1 << 20, 0.5, now);
-    this.answered = new Throughput(SECOND, now);
-    this.urgentJobs = new Bulk.Queue(pacer, true);
-    this.ordinaryJobs = new Bulk.Queue(pacer, false);
-    this.silence = new Alarm(loop, this::stillSilent);
-    this.report = new Alarm(loop, this::report);
+    this.pacer = new Pacer(now);
+    this.urgentSources = new PacedSender.Queue(this, pacer, Traffic.URGENT);
+    this.bulkSources = new PacedSender.Queue(this, pacer, Traffic.BULK);
+    this.probe = new Alarm(loop, this::probe);
     this.favours = new Allowance(FAVOURS_PER_SECOND, FAVOURS_AT_ONCE, now);
+    this.offers = new Allowance(OFFERS_PER_SECOND, OFFERS_PER_SECOND / 4.0, now);
     this.silentSinceNanos = now;
-    this.heardNanos = now;
     this.lastProbeNanos = now;
     this.lastWantedNanos = now;
-    this.lastBackNanos = now - 60 * SECOND;
-    silence.after(0);
+    probe.after(0);
   }
 
   public String peer() {
     return peer;
   }
 
-  public boolean reachable() {
-    return reachable;
+  public boolean isConnected() {
+    return connection != null;
   }
 
   /** Absent for long enough to tell users, unlike a link that has only just been opened. */
-  public boolean lost() {
-    return !reachable && loop.nanos() - silentSinceNanos >= ABSENT_AFTER_NANOS;
+  public boolean isLost() {
+    return connection == null && silentNanos() >= Connection.ABSENT_AFTER_NANOS;
   }
 
-  /**
-   * So much has gone unanswered that more should not be sent unasked. A busy link gets more rope:
-   * it would use up a fixed amount within any hiccup, and what is held back must then be pulled.
-   */
-  public boolean doubtful() {
-    if (unansweredBytes < DOUBTFUL_BYTES) {
-      return false;
-    }
-    long now = loop.nanos();
-    long patience = timeoutNanos() + now - links.readUpToNanos();
-    return unansweredBytes >= DOUBTFUL_BYTES + 2 * answered.bytesPerSecond(now) * patience / SECOND;
+  /** For how long the peer has not been heard. */
+  public long silentNanos() {
+    return loop.nanos() - (connection == null ? silentSinceNanos : connection.heardNanos());
   }
 
-  /** Whether the peer has been away, or has had a new leader, since that time. */
-  public boolean cameBackAfter(long nanos) {
-    return lastBackNanos - nanos > 0;
+  /** When the peer was last heard before this connection began. */
+  public long heardBeforeNanos() {
+    return silentSinceNanos;
   }
 
-  /** While the peer's return is being handled: when it was last heard before. */
-  public long heardBeforeReturnNanos() {
-    return heardNanos;
+  /** How old the connection is, or 0 without one. */
+  public long connectedNanos() {
+    return connection == null ? 0 : loop.nanos() - connectedNanos;
+  }
+
+  /** The version of the federation protocol that the peer last spoke. */
+  public int protocol() {
+    return protocol;
+  }
+
+  /** For how long the peer asks that changes be gathered. 0 while it is within its capacity. */
+  public int gatherMillis() {
+    return gatherMillis;
   }
 
   public long roundTripNanos() {
     return delays.roundTripNanos();
   }
 
-  /**
-   * When to give up on an answer that takes the peer a log round or two. It also has to wait behind
-   * the frames that this node has yet to read.
-   */
+  /** When an answer that takes the peer a log round or two is overdue. */
   public long timeoutNanos() {
-    long unread = Math.max(0, loop.nanos() - links.readUpToNanos());
-    return delays.roundTripNanos() + 4 * delays.variationNanos() + 50 * MILLI + unread;
-  }
-
-  /** How long a frame may trail one that was sent after it. */
-  public long reorderNanos() {
-    return Math.max(delays.roundTripNanos() / 4, 4 * delays.variationNanos()) + 5 * MILLI;
-  }
-
-  /** Whether the peer reports bursts of loss, which a second copy does not survive. */
-  public boolean losesCopiesTogether() {
-    return copies > 2;
+    return delays.timeoutNanos();
   }
 
   public double lossRate() {
-    return losses.rate();
+    return connection == null ? 0 : connection.lossRate();
   }
 
   public String lastError() {
@@ -161,196 +151,321 @@ public final class Link {
 
   /**
    * Whether to do something for the peer that is costly, and rare between honest domains. Each
-   * favour stands for about a millisecond. What is turned down is as good as lost on the way.
+   * favour stands for about a millisecond.
    */
   public boolean grants(int count) {
     return favours.take(count, loop.nanos());
   }
 
+  /** Whether the peer has granted credit for such a packet. If not, the handler hears when. */
+  public boolean hasRoom(Traffic traffic) {
+    boolean room = connection != null && connection.hasRoom(traffic);
+    if (!room && !blocked && connection != null) {
+      blocked = true;
+      links.meters().creditWaits().add(1);
+    }
+    return room;
+  }
+
   /** The live packet that leaves at the end of this turn. */
   public Packet.Builder out() {
-    if (next == null) {
-      next = Packet.newBuilder();
+    if (!flushRequested) {
+      flushRequested = true;
       links.flushSoon(this);
     }
-    return next;
+    return next();
+  }
+
+  /** The next live packet, for what can wait until one goes anyway, or for half a second. */
+  public Packet.Builder later() {
+    if (connection != null) {
+      connection.sendLazily();
+    }
+    return next();
   }
 
   /** Sends the live packet now. */
   public void flush() {
-    Packet.Builder packet = next;
+    Packet.Builder builder = next;
     next = null;
-    if (packet != null) {
-      watchUnanswered(packet);
-      int bytes = transmit(packet, copies);
-      unansweredBytes += bytes;
-      earn(bytes);
+    flushRequested = false;
+    if (builder == null || connection == null) {
+      return;
+    }
+    Packet packet = builder.build();
+    if (Packets.holdsOnlyCursors(packet)) {
+      connection.sendUnnumbered(packet.toByteString());
+    } else {
+      connection.send(packet.toByteString(), Traffic.LIVE, false);
+      pacer.sentLive(packet.getSerializedSize(), loop.nanos());
+      links.paced().pacer().sentLive(packet.getSerializedSize(), loop.nanos());
+      restartIfOverfull();
     }
   }
 
-  /** Lets this much bulk go on top of the pace, for traffic that was or would have been live. */
-  public void earn(int bytes) {
-    pacer.sentLive(bytes, loop.nanos());
-    links.bulk().shared().sentLive(bytes, loop.nanos());
+  /** Has a source make packets at the link's pace, until it has no more or the connection ends. */
+  public void addSource(PacedSender.Source source, Traffic traffic) {
+    if (connection != null) {
+      links.paced().add(traffic == Traffic.BULK ? bulkSources : urgentSources, source);
+    }
   }
 
-  /** Queues paced work. */
-  public void addBulk(Bulk.Job job, boolean urgent) {
-    links.bulk().add(urgent ? urgentJobs : ordinaryJobs, job);
-  }
-
-  public int bulkJobs() {
-    return urgentJobs.jobs.size() + ordinaryJobs.jobs.size();
-  }
-
-  /** For a bulk job's step. */
-  public void sendBulk(Packet.Builder packet) {
-    int bytes = transmit(packet, 0);
-    reportOwed = true;
-    pacer.sent(bytes, loop.nanos());
-    links.bulk().shared().sent(bytes, loop.nanos());
-  }
-
-  /** Something was sent that the peer answers, or is waiting to be sent. */
-  public void expectReply() {
+  /** For a source. */
+  public void sendPaced(Packet.Builder builder, Traffic traffic) {
+    if (connection == null) {
+      return;
+    }
+    ByteString packet = builder.build().toByteString();
     long now = loop.nanos();
-    if (!reachable) {
+    long bytes = (long) packet.size() * Math.max(1, connection.copies(traffic, packet.size()));
+    Pacer shared = links.paced().pacer();
+    pacer.sent(bytes, now);
+    shared.sent(bytes, now);
+    unreportedBytes += bytes;
+    boolean report =
+        unreportedBytes >= REPORT_EVERY_BYTES
+            || pacer.isLimiting(roundTripNanos(), now)
+            || shared.isLimiting(roundTripNanos(), now);
+    if (report) {
+      unreportedBytes = 0;
+      reportOwed = true;
+    }
+    connection.send(packet, traffic, report);
+  }
+
+  /** The number of the packet that is being handled. */
+  public long packetNumber() {
+    return handling;
+  }
+
+  /**
+   * Runs a task once the packet that is being handled, and all that the peer sent before it, have
+   * been. It never runs if the connection ends first.
+   */
+  public void afterEarlierPackets(Runnable task) {
+    if (connection != null) {
+      connection.whenHandled(handling, task);
+    }
+  }
+
+  /** The task, made to do nothing once the present connection has ended. */
+  public Runnable whileConnected(Runnable task) {
+    Connection present = connection;
+    return () -> {
+      if (present != null && !present.isClosed()) {
+        task.run();
+      }
+    };
+  }
+
+  /** Something is waiting for a connection. */
+  public void wantConnection() {
+    if (connection == null) {
       // The first thing to send after a lull is worth a probe at once. A stream of them is not.
+      long now = loop.nanos();
       boolean lull = now - lastWantedNanos > LONGEST_PROBE_GAP_NANOS;
       lastWantedNanos = now;
-      silence.within(lull ? 0 : lastProbeNanos + probeGap(512) - now);
-    } else if (!expecting) {
-      expecting = true;
-      silentSinceNanos = now;
-      silence.after(ASK_AFTER_NANOS);
+      probe.within(lull ? 0 : lastProbeNanos + probeGap(512) - now);
     }
   }
 
-  void received(long fromSession, long sequence, Packet packet) {
-    long now = loop.nanos();
-    if (fromSession != session) {
-      session = fromSession;
-      delays.newSession();
-      losses.newSession();
-      congestion.newSession();
+  /** Ends the connection and asks for another. */
+  public void restart() {
+    if (connection != null) {
+      disconnect(loop.nanos());
     }
-    Measures measures = packet.getMeasures();
-    // Time spent waiting for this node says nothing about the link.
-    long arrived = links.readUpToNanos();
-    congestion.received(delays.received(measures, now) - (now - arrived), arrived);
-    losses.received(sequence, measures.getCopies(), roundTripNanos() / 2, arrived);
-    copies = Math.clamp(measures.getWantedCopies(), 1, Losses.MOST_COPIES);
-    if (measures.hasQueueUs()) {
-      long queue = Integer.toUnsignedLong(measures.getQueueUs()) * MICRO;
-      pacer.reported(queue, roundTripNanos(), now);
-      // Otherwise one peer's stream of false reports could slow the bulk of all the others.
-      if (reportOwed) {
-        reportOwed = false;
-        links.bulk().shared().reported(queue, roundTripNanos(), now);
+  }
+
+  void receive(long fromSession, long sequence, Envelope envelope) {
+    protocol = envelope.getProtocol();
+    if (protocol != Protocols.FEDERATION) {
+      blame(
+          "speaks federation protocol %d, not %d: edits are held until both run one release"
+              .formatted(protocol, Protocols.FEDERATION));
+      restart();
+      return;
+    }
+    Header header = envelope.getHeader();
+    if (header.getTraffic() == Traffic.UNRECOGNIZED) {
+      blame("sent a frame of an unknown kind");
+      return;
+    }
+    switch (handshake.judge(header.getFrom(), header.getTo())) {
+      case LATE -> {}
+      case UNKNOWN -> offer(header.getFrom());
+      case NEW -> {
+        session = fromSession;
+        connect(header, sequence, envelope.getPacket());
       }
+      case CURRENT -> accept(header, sequence, envelope.getPacket());
     }
-    if (delays.hasReport()) {
-      report.within(REPORT_NANOS);
-    }
-    if (packet.getWantsReply()) {
-      var _ = out();
-    }
-    heard(false);
   }
 
   void repeated(long fromSession, long sequence) {
-    if (fromSession == session) {
-      losses.repeated(sequence);
+    if (connection != null && fromSession == session) {
+      connection.repeated(sequence);
     }
   }
 
-  /** A greeting also means that the peer has a new leader, who knows nothing of what we sent. */
-  void heard(boolean greeting) {
-    expecting = false;
-    long now = loop.nanos();
-    answered.add(unansweredBytes, now);
-    unansweredBytes = 0;
-    askedAtBytes = 0;
-    silence.clear();
-    if (!reachable
-        || (greeting && links.readUpToNanos() - lastBackNanos > SHORTEST_PROBE_GAP_NANOS)) {
-      reachable = true;
-      lastBackNanos = loop.nanos();
-      links.back(this);
-    }
-    heardNanos = now;
-  }
-
-  /** Asks for a sign of life at once. */
-  void probe() {
-    lastProbeNanos = loop.nanos();
-    if (reachable) {
-      out().setWantsReply(true);
-    } else {
-      links.greet(peer);
+  /** Frames may have been lost, or the peer has shown a key that lets it be sent some. */
+  void check() {
+    if (connection == null) {
+      offer(0);
+    } else if (offers.take(1, loop.nanos())) {
+      connection.probe();
     }
   }
 
   void close() {
-    silence.clear();
-    report.clear();
+    endConnection();
+    probe.clear();
   }
 
-  /**
-   * Much traffic into an outage would crowd out other peers' long before the usual silence ends.
-   */
-  private void watchUnanswered(Packet.Builder packet) {
-    if (!reachable || unansweredBytes - askedAtBytes < ASK_EVERY_BYTES) {
+  private Packet.Builder next() {
+    if (next == null) {
+      next = Packet.newBuilder();
+    }
+    return next;
+  }
+
+  private void connect(Header header, long sequence, ByteString packet) {
+    silentSinceNanos = loop.nanos() - silentNanos();
+    endConnection();
+    probe.clear();
+    delays.newSession();
+    congestion.newSession();
+    connection = new Connection(loop, delays, congestion, links.meters().resent(), new Wire());
+    connectedNanos = loop.nanos();
+    links.meters().connections().add(1);
+    if (lastError.startsWith("speaks federation protocol")) {
+      lastError = "";
+    }
+    links.handler().connected(this);
+    accept(header, sequence, packet);
+  }
+
+  private void accept(Header header, long sequence, ByteString packet) {
+    Connection current = connection;
+    if (current == null) {
       return;
     }
-    if (askedAtBytes == 0) {
-      askedNanos = loop.nanos();
-      expectReply();
+    LinkMeters meters = links.meters();
+    (packet.isEmpty()
+            ? meters.bareFrames()
+            : header.getCopies() > 0 ? meters.liveFrames() : meters.otherFrames())
+        .add(1);
+    boolean fresh = current.receive(header, sequence);
+    links.handler().clock(this, header.getClockMs());
+    gatherMillis = Math.clamp(header.getGatherMs(), 0, Protocols.LONGEST_GATHER_MILLIS);
+    if (header.hasQueueUs()) {
+      report(Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO);
     }
-    askedAtBytes = unansweredBytes;
-    packet.setWantsReply(true);
-    // The answer may be among the frames that this node has yet to read.
-    long waited = links.readUpToNanos() - askedNanos;
-    if (unansweredBytes >= ABSENT_AFTER_BYTES && waited > 4 * timeoutNanos()) {
-      reachable = false;
-      silence.after(0);
+    if (blocked) {
+      blocked = false;
+      links.paced().resume(urgentSources);
+      links.paced().resume(bulkSources);
+      links.handler().granted(this);
+    }
+    long number = header.getNumber();
+    boolean bulk = header.getTraffic() == Traffic.BULK;
+    if (fresh && (number != 0 || !packet.isEmpty())) {
+      if (!links
+          .inbound()
+          .add(inbound, bulk, packet.size(), () -> handle(current, header, packet))) {
+        blame("sends more than it was granted");
+        restart();
+      }
     }
   }
 
-  private void stillSilent() {
-    long silent = links.readUpToNanos() - silentSinceNanos;
-    if (reachable && silent >= Math.max(ABSENT_AFTER_NANOS, 6 * timeoutNanos())) {
-      reachable = false;
+  private void report(long queueNanos) {
+    long now = loop.nanos();
+    pacer.reported(queueNanos, roundTripNanos(), now);
+    // Otherwise one peer's stream of false reports could slow what is sent to all the others.
+    if (reportOwed) {
+      reportOwed = false;
+      links.paced().pacer().reported(queueNanos, roundTripNanos(), now);
     }
-    probe();
-    silence.after(reachable ? timeoutNanos() : Math.max(2 * timeoutNanos(), probeGap(16)));
+  }
+
+  private void handle(Connection from, Header header, ByteString bytes) {
+    if (from.isClosed()) {
+      return;
+    }
+    handling = header.getNumber();
+    try {
+      CodedInputStream in = bytes.newCodedInput();
+      in.enableAliasing(true);
+      Packet packet = Packet.parseFrom(in);
+      if (Packets.isOversized(packet)) {
+        blame("sent an oversized packet");
+      } else if (handling != 0 || Packets.holdsOnlyCursors(packet)) {
+        links.handler().receive(this, packet, header.getTraffic() == Traffic.BULK);
+      }
+    } catch (IOException e) {
+      blame("sent a packet that cannot be read");
+    }
+    if (header.getNumber() != 0) {
+      from.handled(header.getNumber(), bytes.size(), header.getTraffic());
+      restartIfOverfull();
+    }
+  }
+
+  private void restartIfOverfull() {
+    if (connection != null && connection.isOverfull()) {
+      blame("leaves too much unacknowledged");
+      restart();
+    }
+  }
+
+  private void disconnect(long sinceNanos) {
+    endConnection();
+    handshake.disconnect();
+    silentSinceNanos = sinceNanos;
+    probe.after(0);
+  }
+
+  private void endConnection() {
+    next = null;
+    if (connection != null) {
+      connection.close();
+      connection = null;
+      gatherMillis = 0;
+      links.paced().clear(urgentSources);
+      links.paced().clear(bulkSources);
+      links.handler().disconnected(this);
+    }
+  }
+
+  private void probe() {
+    lastProbeNanos = loop.nanos();
+    links.greet(peer);
+    offer(0);
+    probe.after(Math.max(2 * timeoutNanos(), probeGap(16)));
   }
 
   private long probeGap(int fractionOfSilence) {
-    long silent = loop.nanos() - silentSinceNanos;
     return Math.clamp(
-        silent / fractionOfSilence, SHORTEST_PROBE_GAP_NANOS, LONGEST_PROBE_GAP_NANOS);
+        silentNanos() / fractionOfSilence, SHORTEST_PROBE_GAP_NANOS, LONGEST_PROBE_GAP_NANOS);
   }
 
-  private void report() {
-    if (delays.hasReport()) {
-      var _ = out();
+  private void offer(int to) {
+    if (offers.take(1, loop.nanos())) {
+      Header.Builder header = Header.newBuilder().setFrom(handshake.offer()).setTo(to);
+      header
+          .addAllCredits(Collections.nCopies(Credit.KINDS, (long) Credit.FIRST_BYTES))
+          .setWantedCopies(2);
+      send(header, ByteString.EMPTY, 2);
     }
   }
 
-  private int transmit(Packet.Builder packet, int times) {
-    int wanted = congestion.isCongested(loop.nanos()) ? 1 : losses.wantedCopies();
-    Measures.Builder measures = Measures.newBuilder().setCopies(times).setWantedCopies(wanted);
-    delays.stamp(measures, loop.nanos());
-    if (times > 0 && links.bulk().isWatching()) {
-      measures.setWantsReport(true);
-      reportOwed = true;
-    }
-    packet.setClockMs(loop.wallMillis());
-    byte[] frame =
-        links.seal(peer, packet.setProtocol(Protocols.FEDERATION).setMeasures(measures).build());
+  private void send(Header.Builder header, ByteString packet, int times) {
+    delays.stamp(header, links.gatherMillis() > 0, loop.nanos());
+    Envelope.Builder envelope =
+        Envelope.newBuilder().setProtocol(Protocols.FEDERATION).setHeader(header).setPacket(packet);
+    byte[] frame = links.seal(peer, envelope.build());
     if (frame == null) {
-      return 0;
+      return;
     }
     links.send(peer, frame);
     if (times >= 2) {
@@ -363,6 +478,31 @@ public final class Link {
     if (times >= 4) {
       loop.schedule(roundTripNanos() * 5 / 4, () -> links.send(peer, frame));
     }
-    return frame.length;
+  }
+
+  private final class Wire implements Connection.Owner {
+    @Override
+    public void transmit(Header.Builder header, ByteString packet, int times) {
+      if (connection != null) {
+        int gather = links.gatherMillis();
+        connection.stamp(header, links.mostWindowBytes(), Links.dropsCopies(gather));
+        header.setFrom(handshake.own()).setTo(handshake.peer()).setGatherMs(gather);
+        send(header.setClockMs(loop.wallMillis()), packet, times);
+      }
+    }
+
+    @Override
+    public void acknowledge() {
+      if (next != null) {
+        flush();
+      } else if (connection != null) {
+        connection.sendUnnumbered(ByteString.EMPTY);
+      }
+    }
+
+    @Override
+    public void silent(long sinceNanos) {
+      disconnect(sinceNanos);
+    }
   }
 }

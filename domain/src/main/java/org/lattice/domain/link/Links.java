@@ -2,7 +2,8 @@ package org.lattice.domain.link;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -16,8 +17,7 @@ import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.RelayPort;
-import org.lattice.protocol.Packets;
-import org.lattice.protocol.Protocols;
+import org.lattice.protocol.proto.FederationProto.Envelope;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Seals;
@@ -29,44 +29,70 @@ import org.slf4j.LoggerFactory;
 /** All of a leader's links. Only packets that a trusted peer sealed for us get past it. */
 public final class Links implements RelayPort.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
+
+  /** The memory for each kind of credit, which peers share equally. */
+  static final long ALL_WINDOWS_BYTES = 16 << 20;
+
+  static final long LARGEST_WINDOW_BYTES = 4 << 20;
+
+  /** A node that asks for this much gathering would rather have a repair than a second copy. */
+  private static final int ONE_COPY_FROM_MILLIS = 100;
+
   private static final int MOST_STRANGERS = 1024;
+  private static final int MOST_WAITING_HELLOS = 4096;
+  private static final int LONGEST_HELLO_BYTES = 16 << 10;
   private static final long GREETING_GAP_NANOS = 50 * MILLI;
-  private static final long REPLY_NANOS = 150 * MILLI;
 
   private final String domain;
   private final Loop loop;
+  private final Chores chores;
   private final RelayPort relay;
   private final Seals seals;
   private final Handler handler;
-  private final Bulk bulk;
-  private final Arrivals arrivals;
-  private final Unopened unopened = new Unopened();
+  private final PacedSender paced;
+  private final PacketQueue inbound;
+  private final LinkMeters meters;
   private final Batcher flusher;
   private final Allowance logLines;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<String, Long> greetedNanos = new LruMap<>(MOST_STRANGERS);
   private final Map<String, String> rejected = new LruMap<>(MOST_STRANGERS);
   private List<Link> unflushed = new ArrayList<>();
+  private int waitingHellos;
 
-  /** What happens on the links. */
-  public interface Handler {
-    void receive(Link link, Packet packet);
+  /** What happens on the links, and what they need to know of the node. */
+  public interface Handler extends PacketQueue.Log {
+    /** A connection has begun. The peer knows nothing that was sent before it. */
+    void connected(Link link);
+
+    void disconnected(Link link);
+
+    /** Nobody waits for a {@code bulk} packet. */
+    void receive(Link link, Packet packet, boolean bulk);
+
+    /** The peer's wall clock, before any packet that came with it. */
+    void clock(Link link, long wallMillis);
+
+    /** A link that had no credit may have some. */
+    void granted(Link link);
 
     /** A peer has shown trusted signer info. */
     void met(Signer signer);
 
-    /** The peer can be reached again, and may have missed anything sent before. */
-    void back(Link link);
+    /** For how long peers should gather changes. */
+    int gatherMillis();
   }
 
   public Links(Loop loop, RelayPort relay, Keyring keyring, Chores chores, Handler handler) {
     this.domain = keyring.own().domain();
     this.loop = loop;
+    this.chores = chores;
     this.relay = relay;
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
     this.handler = handler;
-    this.bulk = new Bulk(loop, chores);
-    this.arrivals = new Arrivals(loop, this::open);
+    this.meters = LinkMeters.of(loop.meters());
+    this.paced = new PacedSender(loop, chores);
+    this.inbound = new PacketQueue(loop, chores, handler);
     this.flusher = new Batcher(loop, 0, this::flush);
     this.logLines = new Allowance(1, 50, loop.nanos());
   }
@@ -99,52 +125,27 @@ public final class Links implements RelayPort.Receiver {
     link.close();
   }
 
-  @Override
-  public void receive(String from, byte[] frame) {
-    arrivals.add(from, frame);
+  public PacedSender paced() {
+    return paced;
   }
 
-  private void open(String from, byte[] frame) {
-    Link known = links.get(from);
-    if (known == null && (!Names.isDomain(from) || from.equals(domain))) {
-      return;
-    }
-    switch (seals.open(from, frame)) {
-      case Opened.Payload payload -> receive(to(from), payload);
-      case Opened.Repeat repeat -> {
-        if (known != null) {
-          known.repeated(repeat.session(), repeat.sequence());
-        }
-      }
-      case Opened.Met met -> {
-        rejected.remove(from);
-        handler.met(met.signer());
-        if (met.wantsReply()) {
-          sendTwice(from, seals.hello(false));
-        }
-        // A reply to a greeting that has been answered already is no reason to send all again.
-        Long greeted = greetedNanos.get(from);
-        Link link = to(from);
-        link.heard(met.wantsReply() || greeted == null || !link.cameBackAfter(greeted));
-        unopened.take(from).forEach(kept -> arrivals.add(from, kept.bytes()));
-      }
-      case Opened.Stranger _ -> {
-        if (known != null && !known.reachable()) {
-          unopened.keep(new Arrivals.Frame(from, frame, loop.nanos()));
-        }
-        // The reply to an earlier greeting may be on its way, or among the frames still unread.
-        Long greeted = greetedNanos.get(from);
-        if (greeted == null || readUpToNanos() - greeted >= REPLY_NANOS) {
-          greet(from);
-        }
-      }
-      case Opened.Rejected refusal -> {
-        if (known != null) {
-          known.blame(refusal.reason());
-        } else if (!refusal.reason().equals(rejected.put(from, refusal.reason()))) {
-          log(from, refusal.reason());
-        }
-      }
+  public PacketQueue inbound() {
+    return inbound;
+  }
+
+  @Override
+  public void receive(String from, byte[] frame) {
+    if (!Seals.isHello(frame)) {
+      open(from, frame);
+    } else if (waitingHellos < MOST_WAITING_HELLOS && frame.length <= LONGEST_HELLO_BYTES) {
+      // A new key takes milliseconds to check, and hundreds may come at once.
+      waitingHellos++;
+      chores.add(
+          () -> {
+            waitingHellos--;
+            open(from, frame);
+            return false;
+          });
     }
   }
 
@@ -152,19 +153,28 @@ public final class Links implements RelayPort.Receiver {
   public void reconnected() {
     for (Link link : List.copyOf(links.values())) {
       greet(link.peer());
+      link.check();
     }
   }
 
-  public Bulk bulk() {
-    return bulk;
+  LinkMeters meters() {
+    return meters;
   }
 
-  long readUpToNanos() {
-    return arrivals.readUpToNanos();
+  Handler handler() {
+    return handler;
   }
 
-  void back(Link link) {
-    handler.back(link);
+  int gatherMillis() {
+    return handler.gatherMillis();
+  }
+
+  static boolean dropsCopies(int gatherMillis) {
+    return gatherMillis >= ONE_COPY_FROM_MILLIS;
+  }
+
+  long mostWindowBytes() {
+    return Math.min(LARGEST_WINDOW_BYTES, ALL_WINDOWS_BYTES / Math.max(1, links.size()));
   }
 
   void flushSoon(Link link) {
@@ -180,8 +190,8 @@ public final class Links implements RelayPort.Receiver {
     }
   }
 
-  byte @Nullable [] seal(String peer, Packet packet) {
-    return seals.seal(peer, packet.toByteString());
+  byte @Nullable [] seal(String peer, Envelope envelope) {
+    return seals.seal(peer, envelope.toByteString());
   }
 
   void send(String peer, byte[] frame) {
@@ -194,24 +204,49 @@ public final class Links implements RelayPort.Receiver {
     }
   }
 
-  private void receive(Link link, Opened.Payload payload) {
-    Packet packet;
+  private void open(String from, byte[] frame) {
+    Link known = links.get(from);
+    if (known == null && (!Names.isDomain(from) || from.equals(domain))) {
+      return;
+    }
+    switch (seals.open(from, frame)) {
+      case Opened.Payload payload -> receive(known != null ? known : to(from), payload);
+      case Opened.Repeat repeat -> {
+        meters.copies().add(1);
+        if (known != null) {
+          known.repeated(repeat.session(), repeat.sequence());
+        }
+      }
+      case Opened.Met met -> {
+        rejected.remove(from);
+        handler.met(met.signer());
+        if (met.wantsReply()) {
+          sendTwice(from, seals.hello(false));
+        }
+        to(from).check();
+      }
+      case Opened.Stranger _ -> greet(from);
+      case Opened.Rejected refusal -> {
+        if (known != null) {
+          known.blame(refusal.reason());
+        } else if (!refusal.reason().equals(rejected.put(from, refusal.reason()))) {
+          log(from, refusal.reason());
+        }
+      }
+    }
+  }
+
+  private static void receive(Link link, Opened.Payload payload) {
+    Envelope envelope;
     try {
-      packet = Packet.parseFrom(payload.bytes());
-    } catch (InvalidProtocolBufferException e) {
-      link.blame("sent a packet that cannot be read");
+      CodedInputStream in = payload.bytes().newCodedInput();
+      in.enableAliasing(true);
+      envelope = Envelope.parseFrom(in);
+    } catch (IOException e) {
+      link.blame("sent a frame that cannot be read");
       return;
     }
-    if (packet.getProtocol() != Protocols.FEDERATION) {
-      link.blame("speaks protocol " + packet.getProtocol() + ", not " + Protocols.FEDERATION);
-      return;
-    }
-    if (Packets.isOversized(packet)) {
-      link.blame("sent an oversized packet");
-      return;
-    }
-    link.received(payload.session(), payload.sequence(), packet);
-    handler.receive(link, packet);
+    link.receive(payload.session(), payload.sequence(), envelope);
   }
 
   private void sendTwice(String peer, byte[] frame) {

@@ -31,7 +31,7 @@ final class Losses {
 
   private long newest;
   private long first;
-  private long lastBulk = Long.MIN_VALUE / 2;
+
   private int wanted = 2;
   private int judged;
   private long periodStartNanos;
@@ -42,6 +42,7 @@ final class Losses {
     int sent;
 
     int arrived;
+    long seal;
     long missedNanos;
     boolean late;
   }
@@ -59,25 +60,24 @@ final class Losses {
     return lossRate;
   }
 
-  void newSession() {
-    newest = 0;
-    lastBulk = Long.MIN_VALUE / 2;
-  }
-
   /**
    * The first copy of a frame.
    *
-   * @param copies 0 for bulk
+   * @param sequence counts live frames
+   * @param seal the number that its other copies can be told by, unopened
    * @param lateNanos trailing a later frame by this much is no better than being lost
    */
-  void received(long sequence, int copies, long lateNanos, long now) {
+  void received(long sequence, long seal, int copies, long lateNanos, long now) {
+    if (sequence <= 0) {
+      return;
+    }
     if (newest == 0 || sequence - newest > WINDOW) {
       // A start or an outage, which no number of copies would have crossed.
       first = sequence;
       newest = sequence - 1;
     }
     int sent = Math.clamp(copies, 1, MOST_COPIES);
-    while (newest < sequence) {
+    while (newest - sequence < 0) {
       Frame next = frame(++newest);
       if (newest - WINDOW >= first) {
         judge(next, now);
@@ -87,21 +87,23 @@ final class Losses {
       next.missedNanos = now;
       next.late = false;
     }
-    if (copies == 0) {
-      lastBulk = sequence;
-    }
+
     if (newest - sequence < WINDOW) {
       Frame frame = frame(sequence);
       frame.sent = sent;
       frame.arrived = 1;
+      frame.seal = seal;
       frame.late = now - frame.missedNanos > lateNanos;
     }
   }
 
-  void repeated(long sequence) {
-    if (sequence <= newest && newest - sequence < WINDOW) {
-      Frame frame = frame(sequence);
-      frame.arrived = Math.min(frame.sent, frame.arrived + 1);
+  void repeated(long seal) {
+    for (int back = 0; back < WINDOW; back++) {
+      Frame frame = frame(newest - back);
+      if (frame.seal == seal && frame.arrived > 0) {
+        frame.arrived = Math.min(frame.sent, frame.arrived + 1);
+        return;
+      }
     }
   }
 
@@ -109,9 +111,8 @@ final class Losses {
     int lost = frame.sent - frame.arrived;
     lossRate += ((lost > 0 ? 1 : 0) - lossRate) / 256;
     int needed = 1 + Math.max(lost, frame.late ? Math.min(frame.sent, 2) : 0);
-    // Bulk is sent once, so a hole near it proves nothing about second copies.
-    boolean maybeBulk = frame.arrived == 0 && newest - lastBulk <= 2 * WINDOW;
-    for (int copies = 2; copies <= Math.min(needed, maybeBulk ? 2 : MOST_COPIES); copies++) {
+
+    for (int copies = 2; copies <= Math.min(needed, MOST_COPIES); copies++) {
       if (++needing[copies] >= EVIDENCE[copies]) {
         wanted = Math.max(wanted, copies);
       }

@@ -23,7 +23,8 @@ final class Throughput {
   }
 
   private double faded(long now) {
-    // The same on every machine, unlike Math's, so that a simulation replays anywhere.
-    return bytes * StrictMath.exp((lastNanos - now) / memoryNanos);
+    double age = (now - lastNanos) / memoryNanos;
+    // The start of the series of e to the age. It is cheap, and the same on every machine.
+    return bytes / (1 + age * (1 + age * (0.5 + age / 6)));
   }
 }

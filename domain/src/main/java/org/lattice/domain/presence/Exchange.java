@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.lattice.document.Conversation;
@@ -23,12 +24,21 @@ public final class Exchange {
 
   private final Office office;
   private final Links links;
+  private final BiPredicate<String, String> watches;
   private final String domain;
   private final CursorQueue outward;
   private final CursorQueue inward;
 
-  /** {@code nodes} takes cursors for each of this domain's nodes to show. */
-  public Exchange(Office office, Links links, Consumer<List<Cursors>> nodes) {
+  /**
+   * @param watches whether a member watches a conversation
+   * @param nodes takes cursors for each of this domain's nodes to show
+   */
+  public Exchange(
+      Office office,
+      Links links,
+      BiPredicate<String, String> watches,
+      Consumer<List<Cursors>> nodes) {
+    this.watches = watches;
     this.office = office;
     this.links = links;
     this.domain = office.ledger().domain();
@@ -82,7 +92,7 @@ public final class Exchange {
       return;
     }
     for (String member : office.ledger().documents().of(book).domains()) {
-      if (!member.equals(domain) && office.ledger().trusts(member)) {
+      if (watches.test(member, book.id())) {
         List<Cursor> others = new ArrayList<>(cursors.getCursorsList());
         others.removeIf(cursor -> Names.domainOf(cursor.getAuthor()).equals(member));
         send(member, book.id(), others);
@@ -92,7 +102,7 @@ public final class Exchange {
 
   private void send(String peer, String conversation, List<Cursor> cursors) {
     Link link = links.to(peer);
-    if (link.reachable() && !cursors.isEmpty()) {
+    if (link.isConnected() && !cursors.isEmpty()) {
       link.out().addCursorsBuilder().setConversation(conversation).addAllCursors(cursors);
     }
   }

@@ -8,6 +8,9 @@ import org.lattice.platform.Loop;
  * it is cheap enough to do for every keystroke.
  */
 public final class Alarm {
+  /** How much later than asked a rough alarm may ring. */
+  public static final long ROUGH_NANOS = 50 * Nanos.MILLI;
+
   private final Loop loop;
   private final Runnable task;
   private boolean set;
@@ -34,6 +37,11 @@ public final class Alarm {
     if (!set || loop.nanos() + delayNanos - deadline < 0) {
       after(delayNanos);
     }
+  }
+
+  /** As {@link #within}, but a little late. All such alarms ring together, in one wake-up. */
+  public void roughlyWithin(long delayNanos) {
+    within(delayNanos + Math.floorMod(-(loop.nanos() + delayNanos), ROUGH_NANOS));
   }
 
   public void clear() {

@@ -41,9 +41,6 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private static final double CHORE_SHARE = 0.75;
   private static final long CURSOR_GAP_NANOS = 100 * MILLI;
 
-  /** A gap that one pull closes is not worth a word to the user. */
-  private static final int CATCHING_UP_FROM_VERSIONS = 200;
-
   private final Scope loop;
   private final Ledger ledger;
   private final Leadership leadership;
@@ -175,11 +172,17 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   View of(String conversation) {
     return views.computeIfAbsent(
-        conversation, _ -> new View(this, ledger.library().get(conversation)));
+        conversation,
+        _ -> {
+          Book book = ledger.library().get(conversation);
+          leadership.watches().add(book);
+          return new View(this, book);
+        });
   }
 
   void remove(View view) {
     views.remove(view.book().id());
+    leadership.watches().remove(view.book());
   }
 
   /** What every read of the conversation says about this domain's copy. */
@@ -199,7 +202,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
       status.setState(Status.State.HOST_UNREACHABLE);
     } else {
       long target = targets.getOrDefault(book.id(), 0L);
-      if (target - book.version() >= CATCHING_UP_FROM_VERSIONS) {
+      if (target > book.version()) {
         status.setState(Status.State.CATCHING_UP).setVersion(book.version()).setTarget(target);
       }
     }

@@ -52,7 +52,8 @@ class AcquaintancesTest {
     Signer logged = federation.keyring("c.test").own();
     MemoryStore store = MemoryStore.opened();
     new Signers(store, keyring, () -> 0).keep(stored);
-    var acquaintances = new Acquaintances(scheduler.newProcess("node"), store, new WatchedTrust());
+    var acquaintances =
+        new Acquaintances(scheduler.newProcess("node"), store, new WatchedTrust(), _ -> {});
 
     for (Signer signer : List.of(federation.untrusted("d.test").own(), logged)) {
       acquaintances.applied(Stored.write(Stored.put(Keys.SIGNER.of(signer.id()), signer.info())));

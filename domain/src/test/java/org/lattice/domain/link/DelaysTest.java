@@ -6,7 +6,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import org.junit.jupiter.api.Test;
-import org.lattice.protocol.proto.FederationProto.Measures;
+import org.lattice.protocol.proto.FederationProto.Header;
 
 class DelaysTest {
   private final Delays delays = new Delays();
@@ -33,7 +33,7 @@ class DelaysTest {
     for (int i = 0; i < frames; i++) {
       now += gapNanos;
       int echo = (int) ((now - roundTripNanos) / MICRO);
-      delays.received(Measures.newBuilder().setSentUs(echo).setEchoUs(echo).build(), now);
+      delays.received(Header.newBuilder().setSentUs(echo).setEchoUs(echo).build(), now);
     }
   }
 }

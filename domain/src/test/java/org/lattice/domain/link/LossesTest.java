@@ -76,7 +76,7 @@ class LossesTest {
 
   private void arriveTwice(long number, long afterNanos) {
     now += afterNanos;
-    losses.received(number, 2, LATE_NANOS, now);
+    losses.received(number, number, 2, LATE_NANOS, now);
     losses.repeated(number);
   }
 
@@ -88,7 +88,7 @@ class LossesTest {
       int copies = losses.wantedCopies();
       int arriving = copies - (unlucky.test(frame) ? lostCopies : 0);
       if (arriving > 0) {
-        losses.received(sequence, copies, LATE_NANOS, now);
+        losses.received(sequence, sequence, copies, LATE_NANOS, now);
       }
       for (int copy = 1; copy < arriving; copy++) {
         losses.repeated(sequence);

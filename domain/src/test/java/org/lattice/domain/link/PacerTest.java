@@ -28,7 +28,7 @@ class PacerTest {
     double capacity = mbit * 1e6 / 8;
     long roundTrip = roundTripMillis * MILLI;
     var random = new SplittableRandom(1);
-    Pacer pacer = new Pacer(1 << 20, 0.2, 0);
+    Pacer pacer = new Pacer(0);
     var reports = new ArrayDeque<Report>();
     List<Long> queues = new ArrayList<>();
     long busyUntil = 0;
@@ -38,7 +38,7 @@ class PacerTest {
       while (!reports.isEmpty() && reports.getFirst().atNanos() <= now) {
         pacer.reported(reports.removeFirst().queueNanos(), roundTrip, now);
       }
-      if (pacer.waitNanos(now) == 0) {
+      if (pacer.waitNanos(0, now) == 0) {
         int bytes = Math.clamp((long) pacer.bytesPerSecond() / 400, 4 << 10, 48 << 10);
         pacer.sent(bytes, now);
         busyUntil = Math.max(busyUntil, now) + (long) (bytes * SECOND / capacity);
@@ -58,12 +58,12 @@ class PacerTest {
 
   @Test
   void doesNotBankARateThatASlowSenderNeverTried() {
-    Pacer pacer = new Pacer(1 << 20, 0.2, 0);
+    Pacer pacer = new Pacer(0);
 
     // Bursts that are held back, and so look limited, but average 2 MB/s at most.
     for (long now = 0; now < 10 * SECOND; now += 20 * MILLI) {
       pacer.sent(40_000, now);
-      var _ = pacer.waitNanos(now);
+      var _ = pacer.waitNanos(0, now);
       pacer.reported(0, 80 * MILLI, now);
     }
 

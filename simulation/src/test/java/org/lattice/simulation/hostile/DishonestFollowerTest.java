@@ -15,13 +15,11 @@ import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Answer;
 import org.lattice.protocol.proto.FederationProto.Head;
-import org.lattice.protocol.proto.FederationProto.ListRequest;
 import org.lattice.protocol.proto.FederationProto.Packet;
-import org.lattice.protocol.proto.FederationProto.Position;
-import org.lattice.protocol.proto.FederationProto.Pull;
-import org.lattice.protocol.proto.FederationProto.Range;
 import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.protocol.proto.FederationProto.Want;
 import org.lattice.protocol.testing.Forgery;
 
 /** A domain writes only as its own users, and reads only what it was given. */
@@ -29,6 +27,8 @@ class DishonestFollowerTest extends HostileStory {
   private static final String CALM = A + "/calm";
 
   private final OpenConversation pad = user(ALICE, 0).create("pad", ">", List.of(BOB, EVE));
+
+  private long wants;
 
   @BeforeEach
   void forgetTheInvitation() {
@@ -110,7 +110,7 @@ class DishonestFollowerTest extends HostileStory {
       awaitBlame(asked, EVIL, "may not read");
     }
 
-    assertThat(segmentsHeard()).isEmpty();
+    assertThat(segmentsHeard()).noneMatch(segment -> segment.conversation().equals(CALM));
     assertThat(headsHeard().filter(head -> head.getConversation().equals(CALM)))
         .isNotEmpty()
         .allMatch(head -> head.getVersion() == 0);
@@ -134,25 +134,20 @@ class DishonestFollowerTest extends HostileStory {
   }
 
   private void askForEverything(String asked, String conversation) {
-    Pull.Builder pull = Pull.newBuilder().setId(1);
     for (long after = 0; after < 5; after++) {
-      pull.addRanges(
-          Range.newBuilder().setConversation(conversation).setAfter(after).setThrough(9));
+      Want.Builder want = Want.newBuilder().setId(++wants).setConversation(conversation);
+      evil.send(asked, Packet.newBuilder().addWants(want.setAfter(after).setWantsHash(true)));
+      pause(1);
     }
-    ListRequest.Builder list = ListRequest.newBuilder().setSince(Position.getDefaultInstance());
-    evil.send(asked, Packet.newBuilder().addPulls(pull).setListRequest(list));
-    evil.send(asked, Packet.newBuilder().setListRequest(list.setRecoverAfter("a")));
-    pause(1);
+    // A new connection has everything listed again.
+    evil.meetAgain(asked);
+    evil.send(asked, Packet.newBuilder().setReportAfter("a").addWatched(conversation.hashCode()));
+    pause(3);
   }
 
   private Stream<Segment> segmentsHeard() {
     return evil.heard().stream()
-        .flatMap(
-            packet ->
-                Stream.concat(
-                    packet.getPush().getSegmentsList().stream(),
-                    packet.getHistoriesList().stream()
-                        .flatMap(history -> history.getSegmentsList().stream())))
+        .flatMap(packet -> packet.getSegmentsList().stream())
         .map(Stored::segment);
   }
 
@@ -160,10 +155,12 @@ class DishonestFollowerTest extends HostileStory {
     return evil.heard().stream()
         .flatMap(
             packet ->
-                Stream.concat(
-                    packet.getListing().getHeadsList().stream(),
-                    packet.getHistoriesList().stream()
-                        .flatMap(history -> history.getHeadsList().stream())));
+                Stream.of(
+                    packet.getHeadsList(),
+                    packet.getListing().getHeadsList(),
+                    packet.getReport().getHeadsList(),
+                    packet.getAnswersList().stream().map(Answer::getHead).toList()))
+        .flatMap(List::stream);
   }
 
   private Delta delta(String author, String text) {

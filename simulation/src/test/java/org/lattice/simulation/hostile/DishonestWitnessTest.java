@@ -40,7 +40,7 @@ class DishonestWitnessTest extends HostileStory {
     federation.await("the backup is taken", taken::isDone);
     backup = taken.join();
     type(alice, "tail");
-    pause(2);
+    pause(3);
   }
 
   @Test
@@ -108,7 +108,7 @@ class DishonestWitnessTest extends HostileStory {
   /** The real version 2. */
   private Segment pushed() {
     return evil.heard().stream()
-        .flatMap(packet -> packet.getPush().getSegmentsList().stream())
+        .flatMap(packet -> packet.getSegmentsList().stream())
         .map(Stored::segment)
         .toList()
         .getLast();

@@ -1,5 +1,6 @@
 package org.lattice.simulation.hostile;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.protocol.testing.ScriptedHistory.insert;
 
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Delta;
@@ -18,7 +20,6 @@ import org.lattice.domain.lead.PeerStatus;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Packet;
-import org.lattice.protocol.proto.FederationProto.Push;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.simulation.User;
 
@@ -74,25 +75,26 @@ class FloodTest extends HostileStory {
   void endlessAnnouncementsAreNotAllRemembered() {
     evil.setAnswering(false);
     for (int i = 0; i < 10; i++) {
-      Push.Builder push = evil.nextPush(B);
+      Packet.Builder packet = Packet.newBuilder();
       for (int j = 0; j < 10_000; j++) {
-        push.addHeadsBuilder().setConversation(EVIL + "/" + i + "-" + j).setVersion(1);
+        packet
+            .getListingBuilder()
+            .addHeadsBuilder()
+            .setConversation(EVIL + "/" + i + "-" + j)
+            .setVersion(1);
       }
-      evil.send(B, Packet.newBuilder().setPush(push));
+      evil.send(B, packet);
       federation.runFor(Duration.ofMillis(50));
     }
 
-    assertThat(peer(B, EVIL).missing()).isEqualTo(70_000);
+    assertThat(peer(B, EVIL).missing()).isEqualTo(65_536);
   }
 
   @Test
   void aGiantListIsDroppedWhole() {
     Head head = Head.newBuilder().setConversation(EVIL + "/pad").setVersion(1).build();
 
-    evil.send(
-        B,
-        Packet.newBuilder()
-            .setPush(evil.nextPush(B).addAllHeads(Collections.nCopies(70_000, head))));
+    evil.send(B, Packet.newBuilder().addAllHeads(Collections.nCopies(70_000, head)));
 
     awaitBlame(B, EVIL, "oversized packet");
     assertThat(peer(B, EVIL).missing()).isZero();
@@ -111,15 +113,19 @@ class FloodTest extends HostileStory {
       evil.push(B, List.of(pad.segment(pad.version() - 1, pad.version()).bytes()));
       federation.runFor(Duration.ofMillis(10));
     }
-    evil.heard().clear();
-
-    federation.await(
-        "it asks again", () -> evil.heard().stream().anyMatch(p -> p.getPullsCount() > 0));
-
-    var pull = evil.heard().stream().flatMap(packet -> packet.getPullsList().stream()).findFirst();
-    assertThat(pull.orElseThrow().getRangesList().getLast().getAfter())
-        .as("the last version that it kept")
-        .isBetween(50L, 120L);
+    // Once the hole is filled, those that it kept are logged. Only a reader would find them bad.
+    evil.shelve(B, pad.segmentsAfter(0, 1).subList(0, 2), pad.signerInfos());
+    evil.setAnswering(true);
+    evil.push(B, List.of(pad.segment(0, 2).bytes()));
+    AtomicLong kept = new AtomicLong();
+    var books = requireNonNull(federation.domain(B).leader().domain().live()).ledger().library();
+    var _ =
+        federation
+            .scheduler()
+            .runUntil(
+                () -> kept.accumulateAndGet(books.get(pad.id()).version(), Math::max) < 0,
+                Duration.ofSeconds(5));
+    assertThat(kept.get()).as("the last version that it kept").isBetween(50L, 120L);
   }
 
   @Test
@@ -148,7 +154,7 @@ class FloodTest extends HostileStory {
 
     ScriptedDomain late = new ScriptedDomain(federation, "d7.test");
 
-    federation.await("it is told", () -> late.heard().stream().anyMatch(Packet::hasPush));
+    federation.await("it is told", () -> late.heard().stream().anyMatch(Packet::hasListing));
   }
 
   @Test

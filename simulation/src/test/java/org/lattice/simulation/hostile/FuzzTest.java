@@ -31,10 +31,8 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
-import org.lattice.protocol.proto.FederationProto.ListRequest;
+import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Packet;
-import org.lattice.protocol.proto.FederationProto.Pull;
-import org.lattice.protocol.proto.FederationProto.Range;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.simulation.SimulatedDomain;
@@ -183,23 +181,24 @@ class FuzzTest extends HostileStory {
     ScriptedHistory history = recentHistory();
     long writer = opened.isEmpty() ? 1 : mutator.oneOf(opened).writer().id();
     Packet.Builder packet = Packet.newBuilder();
-    packet.getMeasuresBuilder().setSentUs(random.nextInt()).setEchoUs(1).setQueueUs(1);
+    ScriptedLink link = evil.link(B);
+    var header = link.header().setSentUs(random.nextInt()).setEchoUs(1).setQueueUs(1);
+    link.sendHeader(mutator.mutate(header.setCopies(2).setLiveFrames(1).setGatherMs(0)));
     String id = mutator.oneOf(List.of(SHARED, history.id()));
     switch (random.nextInt(9)) {
-      case 0 -> {
-        Range.Builder range = Range.newBuilder().setConversation(id).setAfter(1).setThrough(5);
-        packet.addPulls(Pull.newBuilder().setId(1).addRanges(range));
-      }
-      case 1 -> packet.getListRequestBuilder().getSinceBuilder().setEpoch(1).setIndex(1);
-      case 2 -> packet.setListRequest(ListRequest.newBuilder().setRecoverAfter(id));
-      case 3 ->
+      case 0 ->
           packet
-              .addReceiptsBuilder()
+              .addWatched(id.hashCode())
+              .addWantsBuilder()
+              .setId(1)
               .setConversation(id)
-              .setAuthor(BOB)
-              .setWriter(writer)
-              .setNumber(1)
-              .setGap(true);
+              .setAfter(1);
+      case 1 -> packet.setListLimit(5).getSubscribeBuilder().setEpoch(1).setIndex(1);
+      case 2 -> packet.setReportAfter(id);
+      case 3 -> {
+        packet.getConfirmationBuilder().setStopped(1).getStoredBuilder().setEpoch(1).setIndex(1);
+        packet.addAnswersBuilder().setWant(1).getHeadBuilder().setConversation(id).setVersion(1);
+      }
       case 4 -> {
         Refusal.Builder refusal =
             Refusal.newBuilder().setConversation(id).setAuthor(BOB).setWriter(writer).setNumber(1);
@@ -219,13 +218,11 @@ class FuzzTest extends HostileStory {
               .addSignerRequests(trust.keyring(B).own().id())
               .addSignerInfos(trust.keyring(C).own().info());
       case 7 -> packet.addCursors(cursors(id, EVE, 1));
-      default ->
-          packet
-              .setPush(evil.nextPush(B))
-              .getPushBuilder()
-              .addHeadsBuilder()
-              .setConversation(history.id())
-              .setVersion(history.version());
+      default -> {
+        Head.Builder head =
+            Head.newBuilder().setConversation(history.id()).setVersion(history.version());
+        packet.setThrough(1).addHeads(head).getListingBuilder().addHeads(head);
+      }
     }
     return packet;
   }

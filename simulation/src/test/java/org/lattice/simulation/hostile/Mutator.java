@@ -91,6 +91,8 @@ final class Mutator {
           switch (field.getJavaType()) {
             case MESSAGE -> builder.newBuilderForField(field).build();
             case STRING -> "";
+            case INT -> 0;
+            case LONG -> 0L;
             default -> ByteString.EMPTY;
           });
     }

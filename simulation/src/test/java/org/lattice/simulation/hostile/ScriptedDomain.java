@@ -1,7 +1,5 @@
 package org.lattice.simulation.hostile;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,16 +17,12 @@ import org.lattice.platform.RelayPort;
 import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.proto.FederationProto.History;
-import org.lattice.protocol.proto.FederationProto.ListRequest;
+import org.lattice.protocol.proto.FederationProto.Envelope;
 import org.lattice.protocol.proto.FederationProto.Listing;
-import org.lattice.protocol.proto.FederationProto.Measures;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Position;
-import org.lattice.protocol.proto.FederationProto.Pull;
-import org.lattice.protocol.proto.FederationProto.Push;
-import org.lattice.protocol.proto.FederationProto.Range;
 import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.protocol.proto.FederationProto.Want;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.simulation.Federation;
 import org.lattice.trust.Keyring;
@@ -39,7 +33,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * A trusted domain that says whatever a test tells it to. By itself it only greets, and answers
- * listings, pulls and signer requests from what the test has put on its shelves.
+ * subscriptions, wants and signer requests from what the test has put on its shelves.
  */
 final class ScriptedDomain implements RelayPort.Receiver {
   private static final long EPOCH = 7;
@@ -55,12 +49,18 @@ final class ScriptedDomain implements RelayPort.Receiver {
   private final Map<String, Shelf> shelves = new HashMap<>();
   private final List<Packet> heard = new ArrayList<>();
   private boolean answers = true;
+  private int protocol = 2;
   private UnaryOperator<Packet.Builder> tampering = packet -> packet;
 
   /** What one peer is told. */
-  private static final class Shelf {
+  private final class Shelf {
+    final ScriptedLink link;
     final Map<String, List<Segment>> histories = new TreeMap<>();
     long index;
+
+    Shelf(String peer) {
+      link = new ScriptedLink(envelope -> seal(peer, envelope), process::wallMillis);
+    }
   }
 
   ScriptedDomain(Federation federation, String name) {
@@ -108,12 +108,29 @@ final class ScriptedDomain implements RelayPort.Receiver {
     federation.await(peer + " greets", () -> met.contains(peer));
   }
 
-  /** Runs until the peer also knows where its log stands. */
+  /** Runs until the peer has subscribed, and has been asked for its own changes. */
   void meet(String peer) {
-    greet(peer);
-    push(peer, List.of());
-    federation.await(peer + " asks", () -> heard.stream().anyMatch(Packet::hasListRequest));
     heard.clear();
+    greet(peer);
+    link(peer).offer();
+    federation.await(peer + " subscribes", () -> heard.stream().anyMatch(Packet::hasSubscribe));
+    heard.clear();
+  }
+
+  /** Runs until it has a new connection to the peer. */
+  void meetAgain(String peer) {
+    int before = link(peer).connections();
+    link(peer).offer();
+    federation.await(peer + " connects", () -> link(peer).connections() > before);
+  }
+
+  ScriptedLink link(String peer) {
+    return shelf(peer).link;
+  }
+
+  /** The version of the protocol that its frames claim. */
+  void speak(int version) {
+    protocol = version;
   }
 
   /** Answers the peer's questions with this history from now on. */
@@ -139,12 +156,7 @@ final class ScriptedDomain implements RelayPort.Receiver {
   }
 
   void push(String peer, List<ByteString> segments) {
-    send(peer, Packet.newBuilder().setPush(nextPush(peer).addAllSegments(segments)));
-  }
-
-  Push.Builder nextPush(String peer) {
-    Shelf shelf = shelf(peer);
-    return Push.newBuilder().setFrom(shelf.index++).setTo(position(shelf));
+    send(peer, Packet.newBuilder().addAllSegments(segments).setThrough(++shelf(peer).index));
   }
 
   /** Deltas for one conversation, under one signature. */
@@ -168,12 +180,15 @@ final class ScriptedDomain implements RelayPort.Receiver {
   }
 
   void send(String peer, Packet.Builder packet) {
-    if (!packet.hasMeasures()) {
-      packet.setMeasures(Measures.newBuilder().setCopies(2).setWantedCopies(2));
+    ByteString bytes = tampering.apply(packet).build().toByteString();
+    if (bytes.size() < RelayPort.MAX_FRAME_BYTES - 1000) {
+      link(peer).send(bytes);
     }
-    ByteString payload = tampering.apply(packet.setProtocol(1)).build().toByteString();
-    byte[] frame = requireNonNull(seals.seal(peer, payload), "meet the peer first");
-    if (frame.length <= RelayPort.MAX_FRAME_BYTES) {
+  }
+
+  private void seal(String peer, Envelope.Builder envelope) {
+    byte[] frame = seals.seal(peer, envelope.setProtocol(protocol).build().toByteString());
+    if (frame != null) {
       port.send(peer, frame);
       port.send(peer, frame);
     }
@@ -183,7 +198,7 @@ final class ScriptedDomain implements RelayPort.Receiver {
   public void receive(String from, byte[] frame) {
     switch (seals.open(from, frame)) {
       case Seals.Opened.Payload payload ->
-          receive(from, Stored.parse(Packet.parser(), payload.bytes().toByteArray()));
+          receive(from, Stored.parse(Envelope.parser(), payload.bytes().toByteArray()));
       case Seals.Opened.Met hello -> {
         met.add(from);
         if (hello.wantsReply()) {
@@ -198,64 +213,69 @@ final class ScriptedDomain implements RelayPort.Receiver {
   @Override
   public void reconnected() {}
 
-  private void receive(String from, Packet packet) {
+  private void receive(String from, Envelope envelope) {
+    if (!link(from).receive(envelope.getHeader()) || envelope.getPacket().isEmpty()) {
+      return;
+    }
+    Packet packet = Stored.parse(Packet.parser(), envelope.getPacket().toByteArray());
     heard.add(packet);
     Packet.Builder reply = Packet.newBuilder();
+    if (packet.hasSubscribe()) {
+      reply.setSubscribe(Position.getDefaultInstance()).setListLimit(Long.MAX_VALUE);
+    }
     if (answers) {
-      if (packet.hasListRequest()) {
-        reply.setListing(list(from, packet.getListRequest()));
+      if (packet.hasSubscribe()) {
+        reply.setEpoch(EPOCH).setListing(list(from, false)).setThrough(++shelf(from).index);
       }
-      packet.getPullsList().forEach(pull -> answer(from, pull));
+      if (packet.hasReportAfter()) {
+        reply.setReport(list(from, true));
+      }
       for (ByteString id : packet.getSignerRequestsList()) {
         reply.addSignerInfos(signerInfos.getOrDefault(id, keyring.own().info()));
       }
     }
-    if (packet.hasPush()) {
-      reply.setConfirmed(packet.getPush().getTo());
-    }
-    if (packet.getWantsReply() || reply.build().getSerializedSize() > 0) {
+    if (reply.build().getSerializedSize() > 0) {
       send(from, reply);
+    }
+    if (answers) {
+      packet.getWantsList().forEach(want -> answer(from, want));
     }
   }
 
-  private Listing.Builder list(String peer, ListRequest request) {
-    Listing.Builder listing =
-        Listing.newBuilder().setId(request.getId()).setThrough(position(shelf(peer)));
+  private Listing.Builder list(String peer, boolean theirs) {
+    Listing.Builder listing = Listing.newBuilder();
     shelf(peer)
         .histories
         .forEach(
             (id, segments) -> {
-              if (request.hasSince() != Names.hostOf(id).equals(peer)) {
+              if (theirs == Names.hostOf(id).equals(peer)) {
                 listing.addHeadsBuilder().setConversation(id).setVersion(segments.getLast().end());
               }
             });
     return listing;
   }
 
-  private void answer(String peer, Pull pull) {
-    History.Builder part = History.newBuilder().setPull(pull.getId());
-    History.Builder last = History.newBuilder().setPull(pull.getId()).setLast(true).setParts(1);
+  private void answer(String peer, Want want) {
+    Packet.Builder packet = Packet.newBuilder();
+    long head = 0;
     int bytes = 0;
-    for (Range range : pull.getRangesList()) {
-      long head = 0;
-      for (Segment segment :
-          shelf(peer).histories.getOrDefault(range.getConversation(), List.of())) {
-        head = segment.end();
-        if (head > range.getAfter() && bytes < ANSWER_BYTES) {
-          part.addSegments(segment.bytes());
-          bytes += segment.bytes().size();
-        }
+    for (Segment segment : shelf(peer).histories.getOrDefault(want.getConversation(), List.of())) {
+      head = segment.end();
+      if (head > want.getAfter() && bytes < ANSWER_BYTES) {
+        packet.addSegments(segment.bytes());
+        bytes += segment.bytes().size();
       }
-      last.addHeadsBuilder().setConversation(range.getConversation()).setVersion(head);
     }
-    send(peer, Packet.newBuilder().addHistories(part).addHistories(last));
+    packet
+        .addAnswersBuilder()
+        .setWant(want.getId())
+        .getHeadBuilder()
+        .setConversation(want.getConversation())
+        .setVersion(head);
+    send(peer, packet);
   }
 
   private Shelf shelf(String peer) {
-    return shelves.computeIfAbsent(peer, _ -> new Shelf());
-  }
-
-  private static Position.Builder position(Shelf shelf) {
-    return Position.newBuilder().setEpoch(EPOCH).setIndex(shelf.index);
+    return shelves.computeIfAbsent(peer, _ -> new Shelf(peer));
   }
 }

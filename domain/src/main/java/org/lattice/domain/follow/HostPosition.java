@@ -1,0 +1,144 @@
+package org.lattice.domain.follow;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.protocol.proto.FederationProto.Confirmation;
+import org.lattice.protocol.proto.FederationProto.Position;
+
+/**
+ * How far this domain has followed one host's log. Up to <i>heard</i>, every change is held, on its
+ * way into our log, or being fetched; a new connection starts there. Up to <i>stored</i>, every
+ * change is committed here, or noted as lacking; only that is confirmed, and a new leader starts
+ * there.
+ */
+final class HostPosition {
+  private static final long STORE_NANOS = SECOND;
+
+  private final Office office;
+  private final Link link;
+  private final LongSupplier storableIndex;
+  private final IntSupplier stopped;
+  private final Alarm store;
+  private Position stored;
+  private long epoch;
+  private long heard;
+  private boolean heardOnConnection;
+  private boolean storing;
+  private Confirmation confirmed = Confirmation.getDefaultInstance();
+
+  /** {@code storableIndex} gives the index that fetches hold the stored position at. */
+  HostPosition(Office office, Link link, LongSupplier storableIndex, IntSupplier stopped) {
+    this.office = office;
+    this.link = link;
+    this.storableIndex = storableIndex;
+    this.stopped = stopped;
+    this.store = new Alarm(office.loop(), this::store);
+    byte[] row = office.ledger().store().get(key());
+    this.stored =
+        row == null ? Position.getDefaultInstance() : Stored.parse(Position.parser(), row);
+    this.epoch = stored.getEpoch();
+    this.heard = stored.getIndex();
+  }
+
+  /** A connection has begun. Returns where the host is to start. */
+  Position subscribe() {
+    heardOnConnection = false;
+    confirmed = Confirmation.getDefaultInstance();
+    return Position.newBuilder().setEpoch(epoch).setIndex(heard).build();
+  }
+
+  /** Returns whether the epoch is a new one, in which the host may have lost history. */
+  boolean enter(long hostEpoch) {
+    if (hostEpoch == epoch) {
+      return false;
+    }
+    epoch = hostEpoch;
+    heard = 0;
+    return true;
+  }
+
+  void heard(long index) {
+    heard = index;
+    heardOnConnection = true;
+    confirmSoon();
+  }
+
+  boolean hasHeard() {
+    return heardOnConnection;
+  }
+
+  long heardIndex() {
+    return heard;
+  }
+
+  long storedIndex() {
+    return stored.getEpoch() == epoch ? stored.getIndex() : 0;
+  }
+
+  void confirmSoon() {
+    store.roughlyWithin(STORE_NANOS);
+  }
+
+  void close() {
+    store.clear();
+  }
+
+  private void store() {
+    confirm();
+    if (storing || (stored.getEpoch() == epoch && stored.getIndex() == heard)) {
+      return;
+    }
+    storing = true;
+    long reachedEpoch = epoch;
+    long reached = Math.min(heard, storableIndex.getAsLong());
+    // A segment on its way may not apply. It has then become a fetch.
+    office
+        .rounds()
+        .afterApplied(
+            () -> write(reachedEpoch == epoch ? Math.min(reached, storableIndex.getAsLong()) : -1));
+  }
+
+  private void write(long index) {
+    Position next = Position.newBuilder().setEpoch(epoch).setIndex(index).build();
+    if (index < 0 || next.equals(stored)) {
+      stored();
+      return;
+    }
+    office
+        .rounds()
+        .addUnhurried(
+            Stored.write(Stored.put(key(), next.toByteString())),
+            () -> {
+              stored = next;
+              stored();
+            });
+  }
+
+  private void stored() {
+    storing = false;
+    confirm();
+    if (link.isConnected() && (stored.getEpoch() != epoch || stored.getIndex() != heard)) {
+      confirmSoon();
+    }
+  }
+
+  private void confirm() {
+    Confirmation now =
+        Confirmation.newBuilder().setStored(stored).setStopped(stopped.getAsInt()).build();
+    if (heardOnConnection && !now.equals(confirmed)) {
+      confirmed = now;
+      link.later().setConfirmation(now);
+    }
+  }
+
+  private byte[] key() {
+    return Keys.CURSOR.of(link.peer());
+  }
+}

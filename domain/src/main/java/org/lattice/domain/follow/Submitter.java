@@ -1,0 +1,340 @@
+package org.lattice.domain.follow;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Outbox;
+import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.ledger.Signing;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.PacedSender;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Nanos;
+import org.lattice.protocol.Leaves;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Signatures;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.protocol.proto.FederationProto.Traffic;
+import org.lattice.trust.MerkleTree;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/**
+ * Sends the outbox to one host, until its history or its refusal answers each delta. A keystroke
+ * leaves at once, while its outbox entry is still committing. A backlog or a paste is paced.
+ *
+ * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
+ * gets no answer for seconds starts again.
+ */
+public final class Submitter {
+  private static final int LIVE_PACKET_BYTES = 12 << 10;
+  private static final int LIVE_RUN_BYTES = 4 << 10;
+  private static final int LIVE_RUN = 16;
+  private static final int SLICE_DELTAS = 64;
+  private static final int WINDOW_DELTAS = 2048;
+  private static final int MOST_REFUSAL_BYTES = 4 << 10;
+  private static final long PATIENCE_NANOS = 2 * SECOND;
+  private static final long LONGEST_PATIENCE_NANOS = 10 * SECOND;
+
+  private final Office office;
+  private final Link link;
+  private final Map<Key, Progress> writers = new LinkedHashMap<>();
+
+  /** The writers' conversations. */
+  private final Multiset<String> conversations = HashMultiset.create();
+
+  private final LinkedHashSet<Progress> awaitingCredit = new LinkedHashSet<>();
+  private final LinkedHashSet<Progress> backlog = new LinkedHashSet<>();
+  private final PacedSender.Source backlogSource = this::sendSlice;
+  private final Alarm retry;
+  private @Nullable Batch live;
+
+  private record Key(String conversation, WriterId writer) {}
+
+  /** How far one writer's deltas have got. The deltas themselves are in the outbox. */
+  private static final class Progress {
+    final Key key;
+    long sent;
+    long waitingSinceNanos;
+    int attempts;
+    boolean refusalLogged;
+
+    Progress(Key key, long now) {
+      this.key = key;
+      this.waitingSinceNanos = now;
+    }
+  }
+
+  /** Deltas that will share a signature. */
+  private final class Batch implements Signing.Batch {
+    final Submission.Builder submission = Submission.newBuilder();
+    final List<ByteString> leaves = new ArrayList<>();
+    int bytes;
+
+    void add(Progress writer, Delta delta) {
+      String conversation = writer.key.conversation();
+      submission.addDeltasBuilder().setConversation(conversation).setDelta(delta.bytes());
+      leaves.add(Leaves.delta(conversation, delta));
+      bytes += conversation.length() + delta.bytes().size();
+      writer.sent = delta.number();
+    }
+
+    Submission.Builder submission(Proof stem) {
+      return submission
+          .setSigner(stem.getSigner())
+          .setSignature(stem.getSignature())
+          .setTurns(stem.getTurns())
+          .setSiblings(stem.getSiblings());
+    }
+
+    @Override
+    public List<ByteString> leaves() {
+      return leaves;
+    }
+
+    /** A live batch leaves, in one frame with the round's segments if there are any. */
+    @Override
+    public void signed(MerkleTree tree, Proof stem) {
+      if (link.out().hasSubmission()) {
+        link.flush();
+      }
+      link.out().setSubmission(submission(stem));
+      live = null;
+    }
+  }
+
+  public Submitter(Office office, Link link) {
+    this.office = office;
+    this.link = link;
+    this.retry = new Alarm(office.loop(), this::retry);
+  }
+
+  /** A delta that is about to enter the outbox. */
+  public void hurry(Book book, Delta delta) {
+    Progress writer = progress(book.id(), delta.writer());
+    boolean next =
+        writer.sent == 0
+            ? book.outbox().lastNumber(delta.writer()) == 0
+            : delta.number() == writer.sent + 1;
+    if (next && delta.bytes().size() <= LIVE_RUN_BYTES && link.hasRoom(Traffic.LIVE)) {
+      sendLive(writer, delta);
+    }
+  }
+
+  public void held(Book book, WriterId id) {
+    Progress writer = progress(book.id(), id);
+    if (book.outbox().lastNumber(id) > writer.sent) {
+      send(writer);
+    }
+  }
+
+  public void appended(Book book, Segment segment) {
+    if (!conversations.contains(book.id())) {
+      return; // Most history answers nobody here, and need not be decoded.
+    }
+    for (Version version : segment.versions()) {
+      Progress writer = writers.get(new Key(book.id(), version.writer()));
+      if (writer == null) {
+        continue;
+      }
+      long number = version.entry().delta().number();
+      long last = book.outbox().lastNumber(version.writer());
+      writer.sent = Math.max(writer.sent, number);
+      writer.attempts = 0;
+      writer.waitingSinceNanos = office.loop().nanos();
+      if (last == 0 && writer.sent == number) {
+        remove(writer);
+      } else if (last > writer.sent) {
+        send(writer);
+      }
+    }
+  }
+
+  /** Returns false if the refusal cannot be believed, so that the rest need not be checked. */
+  public boolean refused(Refusal refusal) {
+    Progress writer = writers.get(new Key(refusal.getConversation(), Refusals.writer(refusal)));
+    if (writer == null || writer.refusalLogged) {
+      return true;
+    }
+    if (refusal.getNumber() < 1 || refusal.getSerializedSize() > MOST_REFUSAL_BYTES) {
+      link.blame("sent a malformed refusal");
+      return false;
+    }
+    Proof proof = refusal.getProof();
+    var signer = office.admissions().find(proof.getSigner());
+    if (signer == null) {
+      link.out().addSignerRequests(proof.getSigner());
+      return false;
+    }
+    Signatures signatures = office.ledger().signers().signatures();
+    if (!office.admissions().vouches(signer, office.loop().wallMillis())
+        || !signatures.signed(link.peer(), Leaves.refusal(refusal), proof)) {
+      link.blame("sent a refusal without a valid signature");
+      return false;
+    }
+    writer.refusalLogged = true;
+    office
+        .rounds()
+        .add(
+            Command.newBuilder()
+                .setConversation(refusal.getConversation())
+                .setRefusal(refusal)
+                .build());
+    return true;
+  }
+
+  /** Sends everything again. */
+  public void connected() {
+    backlog.clear();
+    awaitingCredit.clear();
+    for (Progress writer : List.copyOf(writers.values())) {
+      writer.attempts = 0;
+      startAgain(writer);
+    }
+  }
+
+  public void granted() {
+    while (!awaitingCredit.isEmpty() && link.hasRoom(Traffic.LIVE)) {
+      send(awaitingCredit.removeFirst());
+    }
+  }
+
+  public long waitingDeltas() {
+    return writers.values().stream()
+        .mapToLong(writer -> outbox(writer).count(writer.key.writer()))
+        .sum();
+  }
+
+  private Progress progress(String conversation, WriterId writer) {
+    retry.roughlyWithin(PATIENCE_NANOS);
+    return writers.computeIfAbsent(
+        new Key(conversation, writer),
+        key -> {
+          conversations.add(conversation);
+          return new Progress(key, office.loop().nanos());
+        });
+  }
+
+  private void remove(Progress writer) {
+    if (writers.remove(writer.key, writer)) {
+      conversations.remove(writer.key.conversation());
+    }
+  }
+
+  /** Sends the outbox's deltas after the last one sent. */
+  private void send(Progress writer) {
+    if (!link.isConnected()) {
+      link.wantConnection();
+      return;
+    }
+    if (backlog.contains(writer)) {
+      return;
+    }
+    if (!link.hasRoom(Traffic.LIVE)) {
+      awaitingCredit.add(writer);
+      return;
+    }
+    List<Delta> unsent = unsent(writer, LIVE_RUN + 1);
+    int bytes = unsent.stream().mapToInt(delta -> delta.bytes().size()).sum();
+    // After an outage every writer has a few, and together they are a backlog.
+    boolean room = live == null || live.bytes + bytes <= LIVE_PACKET_BYTES;
+    if (unsent.size() <= LIVE_RUN && bytes <= LIVE_RUN_BYTES && room) {
+      unsent.forEach(delta -> sendLive(writer, delta));
+    } else {
+      backlog.add(writer);
+      link.addSource(backlogSource, Traffic.URGENT);
+    }
+  }
+
+  private List<Delta> unsent(Progress writer, int limit) {
+    Outbox outbox = outbox(writer);
+    WriterId id = writer.key.writer();
+    // A host that has not answered may only be slow, so it is first sent just a few again.
+    long window = writer.attempts > 0 ? LIVE_RUN : WINDOW_DELTAS;
+    long windowEnd = outbox.lastNumber(id) - outbox.count(id) + window;
+    List<Delta> unsent = new ArrayList<>();
+    for (Delta delta : outbox.after(id, writer.sent)) {
+      if (unsent.size() == limit || delta.number() > windowEnd) {
+        break;
+      }
+      unsent.add(delta);
+    }
+    return unsent;
+  }
+
+  private void sendLive(Progress writer, Delta delta) {
+    if (live == null || live.bytes >= LIVE_PACKET_BYTES) {
+      live = new Batch();
+      office.signing().soon(live);
+    }
+    live.add(writer, delta);
+  }
+
+  private boolean sendSlice(int packetBytes) {
+    Batch slice = new Batch();
+    while (!backlog.isEmpty() && slice.bytes < packetBytes && slice.leaves.size() < SLICE_DELTAS) {
+      Progress writer = backlog.removeFirst();
+      for (Delta delta : unsent(writer, SLICE_DELTAS + 1)) {
+        if (slice.bytes >= packetBytes || slice.leaves.size() == SLICE_DELTAS) {
+          backlog.add(writer);
+          break;
+        }
+        slice.add(writer, delta);
+      }
+      writer.waitingSinceNanos = office.loop().nanos();
+    }
+    if (!slice.leaves.isEmpty()) {
+      Proof stem = office.ledger().signers().signAlone(new MerkleTree(slice.leaves));
+      link.sendPaced(Packet.newBuilder().setSubmission(slice.submission(stem)), Traffic.URGENT);
+    }
+    return !backlog.isEmpty();
+  }
+
+  private void retry() {
+    if (!link.isConnected() || writers.isEmpty()) {
+      return;
+    }
+    long now = office.loop().nanos();
+    long first = PATIENCE_NANOS + 4 * Nanos.MILLI * link.gatherMillis() + link.roundTripNanos();
+    for (Progress writer : List.copyOf(writers.values())) {
+      long patience = Nanos.backoff(first, writer.attempts, LONGEST_PATIENCE_NANOS);
+      if (now - writer.waitingSinceNanos >= patience
+          && !backlog.contains(writer)
+          && !awaitingCredit.contains(writer)) {
+        writer.attempts++;
+        startAgain(writer);
+      }
+    }
+    retry.roughlyWithin(PATIENCE_NANOS / 4);
+  }
+
+  private void startAgain(Progress writer) {
+    if (outbox(writer).count(writer.key.writer()) == 0) {
+      remove(writer);
+      return;
+    }
+    writer.sent = 0;
+    writer.waitingSinceNanos = office.loop().nanos();
+    retry.roughlyWithin(PATIENCE_NANOS);
+    send(writer);
+  }
+
+  private Outbox outbox(Progress writer) {
+    return office.book(writer.key.conversation()).outbox();
+  }
+}

@@ -1,0 +1,54 @@
+package org.lattice.domain.follow;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.meter.Meters;
+import org.lattice.platform.meter.QueueMeter;
+import org.lattice.protocol.Segment;
+
+/**
+ * Bounds the memory of segments that wait for an earlier one, or for signer info. They hold no
+ * credit, or they could shut out what they wait for. One that finds no room is wanted again.
+ */
+public final class WaitingHistory {
+  private static final long MOST_BYTES = 48 << 20;
+
+  /** What one peer may hold, with its segments that are next in line. */
+  private static final long PEER_BYTES = MOST_BYTES + (8 << 20);
+
+  /** What one peer may hold, whatever the others do. */
+  private static final long ASSURED_BYTES = 128 << 10;
+
+  private final Map<String, Long> bytesByPeer = new HashMap<>();
+  private final QueueMeter meter;
+  private long bytes;
+
+  public WaitingHistory(Meters meters) {
+    this.meter = meters.queue("out_of_order_bytes");
+  }
+
+  boolean hasRoom(String peer, boolean nextInLine) {
+    return (!nextInLine && bytes < MOST_BYTES)
+        || bytesByPeer.getOrDefault(peer, 0L) < (nextInLine ? PEER_BYTES : ASSURED_BYTES);
+  }
+
+  Fetch.Arrival hold(String peer, Segment segment, boolean inStep) {
+    Fetch.Arrival arrival = new Fetch.Arrival(segment, inStep, segment.weight());
+    count(peer, arrival.weight());
+    meter.park(arrival.weight());
+    return arrival;
+  }
+
+  void release(String peer, Fetch.@Nullable Arrival arrival) {
+    if (arrival != null) {
+      count(peer, -arrival.weight());
+    }
+  }
+
+  private void count(String peer, long change) {
+    bytes += change;
+    meter.holds(bytes);
+    bytesByPeer.merge(peer, change, Long::sum);
+  }
+}

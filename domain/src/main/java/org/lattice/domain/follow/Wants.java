@@ -1,0 +1,147 @@
+package org.lattice.domain.follow;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.LinkedHashSet;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.follow.Fetch.Question;
+import org.lattice.domain.follow.Fetch.State;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.schedule.Batcher;
+import org.lattice.domain.schedule.Nanos;
+import org.lattice.platform.Loop;
+
+/**
+ * Moves one peer's fetches from state to state, and sends their wants. Only so many are open at
+ * once, and urgent ones have places of their own, so they never wait behind a backfill. The link
+ * delivers each want and its answer, so nothing here times out.
+ */
+final class Wants {
+  private static final int MOST_URGENT = 1024;
+  private static final int MOST_ORDINARY = 512;
+  private static final long LONGEST_REST_NANOS = 30 * SECOND;
+
+  private final Loop loop;
+  private final Link link;
+  private final ToLongFunction<Fetch> reached;
+  private final Batcher sender;
+  private final LinkedHashSet<Fetch> urgent = new LinkedHashSet<>();
+  private final LinkedHashSet<Fetch> ordinary = new LinkedHashSet<>();
+  private int openUrgent;
+  private int openOrdinary;
+  private long lastId;
+
+  /** {@code reached} gives the version after which a fetch needs history. */
+  Wants(Loop loop, Link link, ToLongFunction<Fetch> reached) {
+    this.loop = loop;
+    this.link = link;
+    this.reached = reached;
+    this.sender = new Batcher(loop, 0, this::send);
+  }
+
+  /** Has the peer asked, unless an open want does as well, or the fetch must rest first. */
+  void ask(Fetch fetch) {
+    Question open = fetch.question;
+    boolean covered =
+        open != null && (open.urgent() || !fetch.urgent) && (open.check() || !fetch.check);
+    if (!covered && !(fetch.state == State.RESTING && fetch.failures > 0)) {
+      queue(fetch);
+    }
+  }
+
+  /** Has the peer asked, whatever came before. */
+  void queue(Fetch fetch) {
+    if (fetch.state != State.DONE) {
+      if (fetch.state != State.QUEUED || (fetch.urgent && !urgent.contains(fetch))) {
+        move(fetch, State.QUEUED);
+        (fetch.urgent ? urgent : ordinary).add(fetch);
+      }
+      sender.request();
+    }
+  }
+
+  /** The question, if this is the answer to the fetch's open one. */
+  @Nullable Question answered(Fetch fetch, long id) {
+    Question question = fetch.question;
+    if (question == null || question.id() != id) {
+      return null;
+    }
+    move(fetch, State.EXPECTING);
+    return question;
+  }
+
+  /** Asks again later, and the later the more often it has failed. */
+  void rest(Fetch fetch) {
+    if (fetch.state != State.RESTING && fetch.state != State.DONE) {
+      move(fetch, State.RESTING);
+      loop.schedule(
+          Nanos.backoff(link.timeoutNanos(), fetch.failures, LONGEST_REST_NANOS),
+          () -> {
+            if (fetch.state == State.RESTING) {
+              queue(fetch);
+            }
+          });
+    }
+  }
+
+  void end(Fetch fetch) {
+    move(fetch, State.DONE);
+  }
+
+  private void move(Fetch fetch, State next) {
+    if (fetch.state == State.QUEUED) {
+      urgent.remove(fetch);
+      ordinary.remove(fetch);
+    }
+    Question open = fetch.question;
+    if (open != null) {
+      fetch.question = null;
+      count(open, -1);
+      if (!urgent.isEmpty() || !ordinary.isEmpty()) {
+        sender.request();
+      }
+    }
+    fetch.state = next;
+  }
+
+  private void count(Question question, int change) {
+    if (question.urgent()) {
+      openUrgent += change;
+    } else {
+      openOrdinary += change;
+    }
+  }
+
+  private void send() {
+    if (!link.isConnected()) {
+      link.wantConnection();
+      return;
+    }
+    while (!urgent.isEmpty() && openUrgent < MOST_URGENT) {
+      send(urgent.getFirst());
+    }
+    // A backfill asks in bunches, not in a frame for each answer.
+    if (openOrdinary <= MOST_ORDINARY * 3 / 4) {
+      while (!ordinary.isEmpty() && openOrdinary < MOST_ORDINARY) {
+        send(ordinary.getFirst());
+      }
+    }
+  }
+
+  private void send(Fetch fetch) {
+    move(fetch, State.ASKED);
+    Question question =
+        new Question(++lastId, reached.applyAsLong(fetch), fetch.target, fetch.urgent, fetch.check);
+    fetch.question = question;
+    count(question, 1);
+    loop.meters().counter("wants_sent", "Requests for history or for a head.").add(1);
+    link.out()
+        .addWantsBuilder()
+        .setId(question.id())
+        .setConversation(fetch.conversation)
+        .setAfter(fetch.disputed > 0 ? fetch.disputed - 1 : question.after())
+        .setUrgent(fetch.urgent)
+        .setWantsHash(fetch.check);
+  }
+}

@@ -1,0 +1,92 @@
+package org.lattice.domain.host;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.protocol.proto.FederationProto.Head;
+
+/**
+ * Names the conversations that changed for one peer while nobody kept track, oldest change first.
+ * The store indexes each conversation by its last change, so an absent peer costs no memory.
+ */
+final class ChangeListing {
+  private static final int ROWS_PER_STEP = 256;
+
+  private final Ledger ledger;
+  private final String peer;
+  private long index;
+  private long listed;
+  private boolean done;
+
+  ChangeListing(Ledger ledger, String peer, long afterIndex) {
+    this.ledger = ledger;
+    this.peer = peer;
+    this.index = afterIndex;
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  /** How many heads it has given. */
+  long listed() {
+    return listed;
+  }
+
+  /** Up to this index of the log it has nothing more to name. */
+  long through() {
+    return done ? Long.MAX_VALUE : index;
+  }
+
+  /** Changes after this index must be listed too. */
+  void reopenAt(long afterIndex) {
+    index = Math.min(through(), afterIndex);
+    done = false;
+  }
+
+  /** The heads of the next stretch of the log, as far as the peer may read. There may be none. */
+  List<Head> next() {
+    List<Head> heads = new ArrayList<>();
+    for (String conversation : nextChanged()) {
+      long readable = Feed.readable(ledger.library().get(conversation), peer);
+      if (readable > 0) {
+        heads.add(Head.newBuilder().setConversation(conversation).setVersion(readable).build());
+      }
+    }
+    listed += heads.size();
+    done = index >= ledger.appliedIndex();
+    return heads;
+  }
+
+  private Set<String> nextChanged() {
+    Set<String> changed = new LinkedHashSet<>();
+    long from = index;
+    index = ledger.appliedIndex();
+    ledger
+        .store()
+        .scan(
+            Keys.CHANGE.of(from + 1),
+            Keys.end(Keys.CHANGE.of()),
+            (key, _) -> {
+              long at = Keys.number(key, 1);
+              if (at > index) {
+                return false;
+              }
+              changed.add(Keys.name(key, 1 + Long.BYTES));
+              if (changed.size() == ROWS_PER_STEP) {
+                index = at; // The stretch ends with the rest of this log entry.
+              }
+              return true;
+            });
+    for (Book book : ledger.library().dirty()) {
+      if (book.changedIndex() > from && book.changedIndex() <= index) {
+        changed.add(book.id());
+      }
+    }
+    return changed;
+  }
+}

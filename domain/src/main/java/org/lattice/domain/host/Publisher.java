@@ -1,0 +1,234 @@
+package org.lattice.domain.host;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
+import org.lattice.document.Names;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Members;
+import org.lattice.domain.ledger.Signing;
+import org.lattice.domain.link.Interest;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.Links;
+import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Counter;
+import org.lattice.protocol.Leaves;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Confirmation;
+import org.lattice.protocol.proto.FederationProto.Listing;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Position;
+import org.lattice.protocol.proto.FederationProto.Want;
+import org.lattice.trust.MerkleTree;
+import org.lattice.trust.proto.TrustProto.Proof;
+
+/**
+ * Gives this domain's history to its peers: has each round's new heads signed together, tells each
+ * member's {@link Feed} of them, and passes the feeds what their peers ask.
+ */
+public final class Publisher implements Ledger.Listener, Signing.Batch {
+  private static final int HEADS_PER_REPORT = 128;
+
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Links links;
+  private final Signing signing;
+  private final Term term;
+  private final RecentChanges recent;
+  private final Map<String, Feed> feeds = new HashMap<>();
+  private final Map<String, Interest> interests = new HashMap<>();
+  private final List<Change> unsigned = new ArrayList<>();
+  private final Counter watchedEntries;
+  private final Counter unwatchedEntries;
+
+  /**
+   * What a publisher needs of the leadership that it belongs to.
+   *
+   * @param epoch of this domain's log; it changes with each restore from backup
+   * @param stillLeading runs a task once it is known that no other node has led since the call
+   */
+  public record Term(long epoch, Executor stillLeading, IntSupplier gatherMillis) {}
+
+  /** What the operator is told of one peer's feed. */
+  public record Progress(boolean caughtUp, int unsent, int stopped) {}
+
+  private record Change(Segment segment, Members members, long index) {}
+
+  public Publisher(Loop loop, Ledger ledger, Links links, Signing signing, Term term) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.links = links;
+    this.signing = signing;
+    this.term = term;
+    this.watchedEntries =
+        loop.meters().counter("watched_entries_sent", "To peers that waited for them.");
+    this.unwatchedEntries =
+        loop.meters().counter("unwatched_entries_sent", "To peers that did not wait for them.");
+    this.recent = new RecentChanges(loop, ledger.histories());
+  }
+
+  public void connected(Link link) {
+    Interest interest = interests.computeIfAbsent(link.peer(), _ -> Interest.atHost(loop));
+    Feed feed = new Feed(loop, ledger, link, this, recent, interest);
+    feeds.put(link.peer(), feed);
+    feed.resendRecent();
+  }
+
+  public void disconnected(Link link) {
+    Feed feed = feeds.remove(link.peer());
+    if (feed != null) {
+      feed.close();
+    }
+  }
+
+  public void granted(Link link) {
+    Feed feed = feeds.get(link.peer());
+    if (feed != null) {
+      feed.sendLive();
+    }
+  }
+
+  public void receive(Link link, Packet packet) {
+    Feed feed = feeds.get(link.peer());
+    if (feed == null) {
+      return;
+    }
+    for (int i = 0; i < packet.getWatchedCount(); i++) {
+      feed.interest().add(packet.getWatched(i));
+    }
+    if (packet.hasSubmission()) {
+      // Whoever submits waits for the entry, whether or not they are still connected.
+      for (var submitted : packet.getSubmission().getDeltasList()) {
+        feed.interest().add(Interest.hash(submitted.getConversation()));
+      }
+    }
+    if (packet.getListLimit() > 0) {
+      feed.allowListing(packet.getListLimit());
+    }
+    Confirmation confirmation = packet.getConfirmation();
+    if (packet.hasConfirmation() && confirmation.getStored().getEpoch() == term.epoch()) {
+      feed.confirmed(confirmation.getStored().getIndex(), confirmation.getStopped());
+    }
+    if (packet.hasSubscribe()) {
+      subscribe(link, feed, packet.getSubscribe());
+    }
+    if (packet.getWantsCount() > 0) {
+      // The peer forgets versions beyond the heads in the answers, so no deposed leader may give
+      // one.
+      term.stillLeading()
+          .execute(link.whileConnected(() -> answer(link, feed, packet.getWantsList())));
+    }
+  }
+
+  /** Tells a recovering host which of its conversations this domain holds, in order of id. */
+  public void report(Link link, String after) {
+    List<String> ids = ledger.library().ids(link.peer() + "/", after, HEADS_PER_REPORT);
+    Listing.Builder report = Listing.newBuilder().setMore(ids.size() == HEADS_PER_REPORT);
+    for (String id : ids) {
+      report.addHeadsBuilder().setConversation(id).setVersion(ledger.library().get(id).version());
+    }
+    link.flush();
+    link.out().setReport(report);
+  }
+
+  /** Whether the peer watches a hosted conversation. */
+  public boolean isWatched(String peer, String conversation) {
+    Feed feed = feeds.get(peer);
+    return feed != null && feed.interest().contains(conversation);
+  }
+
+  public Progress progress(String peer) {
+    Feed feed = feeds.get(peer);
+    return feed == null
+        ? new Progress(false, 0, 0)
+        : new Progress(feed.isCaughtUp(), feed.unsent(), feed.stopped());
+  }
+
+  @Override
+  public void appended(Book book, Segment segment) {
+    // The host itself need not be a member: a creator may leave in the very first delta.
+    Set<String> members = book.members().domains();
+    if (book.hosted() && members.size() > (members.contains(book.host()) ? 1 : 0)) {
+      if (unsigned.isEmpty()) {
+        signing.now(this);
+      }
+      unsigned.add(new Change(segment, book.members(), ledger.appliedIndex()));
+    }
+  }
+
+  @Override
+  public List<ByteString> leaves() {
+    return Lists.transform(unsigned, change -> Leaves.head(change.segment()));
+  }
+
+  @Override
+  public void signed(MerkleTree tree, Proof stem) {
+    List<Proof> proofs = tree.proofs(stem);
+    List<Feed> due = new ArrayList<>();
+    for (int i = 0; i < unsigned.size(); i++) {
+      Change change = unsigned.get(i);
+      Segment segment = change.segment().signed(proofs.get(i));
+      RecentChanges.Kind kind = recent.add(segment);
+      for (String member : change.members().domains()) {
+        Feed feed = feeds.get(member);
+        if (change.members().readable(member, segment.end()) < segment.end()) {
+          continue;
+        }
+        if (feed == null) {
+          call(member);
+        } else if (feed.changed(segment, kind, change.index())) {
+          due.add(feed);
+        }
+      }
+    }
+    unsigned.clear();
+    due.forEach(Feed::sendLive);
+  }
+
+  /** The feeds have been told of every change up to this index of the log. */
+  long publishedIndex() {
+    return unsigned.isEmpty() ? ledger.appliedIndex() : unsigned.getFirst().index() - 1;
+  }
+
+  int gatherMillis() {
+    return term.gatherMillis().getAsInt();
+  }
+
+  void sent(long entries, boolean watched) {
+    (watched ? watchedEntries : unwatchedEntries).add(entries);
+  }
+
+  private void call(String member) {
+    if (!member.equals(ledger.domain()) && ledger.trusts(member)) {
+      links.to(member).wantConnection();
+    }
+  }
+
+  private void subscribe(Link link, Feed feed, Position since) {
+    if (since.getEpoch() == term.epoch()
+        && since.getIndex() >= 0
+        && since.getIndex() <= ledger.appliedIndex()) {
+      feed.subscribe(since.getIndex(), term.epoch());
+    } else {
+      // Everything is listed, unless the peer is ahead only because this leader has been deposed.
+      term.stillLeading().execute(link.whileConnected(() -> feed.subscribe(0, term.epoch())));
+    }
+  }
+
+  private void answer(Link link, Feed feed, List<Want> wants) {
+    for (Want want : wants) {
+      if (Names.isConversation(want.getConversation()) && want.getAfter() >= 0) {
+        feed.want(want);
+      } else {
+        link.blame("sent a malformed want");
+      }
+    }
+  }
+}

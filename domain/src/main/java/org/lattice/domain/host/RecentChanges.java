@@ -1,0 +1,169 @@
+package org.lattice.domain.host;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
+
+/**
+ * Cuts a conversation's history into the segment that a peer needs next. The last seconds' changes
+ * are kept as they were signed, so any run of them can be joined without the store or a signature.
+ * Older history is sent in its stored blocks.
+ */
+final class RecentChanges {
+  /** Longer than unwatched changes are usually gathered. */
+  private static final long KEPT_NANOS = 3 * SECOND;
+
+  /** A conversation that has been quiet for this long is news to its members' inboxes. */
+  private static final long LULL_NANOS = 30 * SECOND;
+
+  private static final long MOST_BYTES = 16 << 20;
+  private static final int MOST_CONVERSATIONS = 65_536;
+  private static final int SEGMENT_WEIGHT = 1000;
+
+  /** Several people typing stay below this. A crowd, a paste or an import does not. */
+  private static final int LIGHT_BYTES_PER_SECOND = 8 << 10;
+
+  private final Loop loop;
+  private final Histories histories;
+  private final Alarm expiry;
+
+  /** Longest unchanged first. */
+  private final LinkedHashMap<String, Activity> activities = new LinkedHashMap<>();
+
+  /** Oldest first. */
+  private final ArrayDeque<Kept> kept = new ArrayDeque<>();
+
+  private long bytes;
+
+  /** How a change should travel. */
+  enum Kind {
+    /** It is small, and the first after a lull or a change of participants. */
+    NEWS,
+    /** It is small, and its conversation sends little. */
+    LIGHT,
+    HEAVY
+  }
+
+  private static final class Activity {
+    final ArrayDeque<Segment> segments = new ArrayDeque<>(2);
+
+    /** The last that was joined. Peers that keep step need the same. */
+    @Nullable Segment joined;
+
+    long changedNanos;
+
+    /** What it has sent above a light conversation's rate. */
+    long excessBytes;
+  }
+
+  private record Kept(Activity activity, Segment segment, long nanos) {}
+
+  RecentChanges(Loop loop, Histories histories) {
+    this.loop = loop;
+    this.histories = histories;
+    this.expiry = new Alarm(loop, this::expire);
+  }
+
+  /** Takes a hosted conversation's newest segment, signed. */
+  Kind add(Segment segment) {
+    long now = loop.nanos();
+    Activity activity = activities.remove(segment.conversation());
+    boolean lull = activity == null;
+    activity = activity != null ? activity : new Activity();
+    activities.put(segment.conversation(), activity);
+    long drained = lull ? 0 : (now - activity.changedNanos) * LIGHT_BYTES_PER_SECOND / SECOND;
+    activity.excessBytes =
+        Math.clamp(activity.excessBytes - drained, 0, 2 * LIGHT_BYTES_PER_SECOND)
+            + segment.entryBytes();
+    activity.changedNanos = now;
+    activity.segments.add(segment);
+    kept.add(new Kept(activity, segment, now));
+    bytes += weight(segment);
+    if (bytes > MOST_BYTES || activities.size() > MOST_CONVERSATIONS) {
+      expire();
+    }
+    expiry.roughlyWithin(SECOND);
+    if (activity.excessBytes > LIGHT_BYTES_PER_SECOND) {
+      return Kind.HEAVY;
+    }
+    return lull || !segment.outline().messagesOnly() ? Kind.NEWS : Kind.LIGHT;
+  }
+
+  /** The segments that are still here of those added since a time, newest first. */
+  List<Segment> since(long nanos) {
+    return kept.reversed().stream()
+        .takeWhile(next -> next.nanos() - nanos >= 0)
+        .map(Kept::segment)
+        .toList();
+  }
+
+  /** The segment that holds the entry after a version. It never runs past a removal. */
+  Histories.Block after(Book book, long version) {
+    Segment recent = recentAfter(book.id(), version);
+    return recent != null
+        ? new Histories.Block(recent.end(), recent.bytes())
+        : histories.blockAfter(book, version);
+  }
+
+  /** As {@link #after}, or null if that is no longer in memory. */
+  @Nullable Segment recentAfter(String conversation, long version) {
+    Activity activity = activities.get(conversation);
+    if (activity == null || activity.segments.isEmpty()) {
+      return null;
+    }
+    Segment last = activity.segments.getLast();
+    if (version >= last.end() || version < activity.segments.getFirst().after()) {
+      return null;
+    }
+    if (version >= last.after()) {
+      return last;
+    }
+    Segment joined = activity.joined;
+    if (joined == null || joined.after() != version || joined.end() != last.end()) {
+      joined = Segment.join(run(activity, version));
+      activity.joined = joined;
+    }
+    return joined;
+  }
+
+  private static List<Segment> run(Activity activity, long version) {
+    List<Segment> later = new ArrayList<>();
+    for (Segment segment : activity.segments.reversed()) {
+      if (segment.end() <= version) {
+        break;
+      }
+      later.add(segment);
+    }
+    return Segment.firstBlock(later.reversed());
+  }
+
+  private void expire() {
+    long now = loop.nanos();
+    while (!kept.isEmpty() && (bytes > MOST_BYTES || now - kept.getFirst().nanos() > KEPT_NANOS)) {
+      Activity activity = kept.remove().activity();
+      bytes -= weight(activity.segments.remove());
+      activity.joined = null;
+    }
+    while (!activities.isEmpty()
+        && (activities.size() > MOST_CONVERSATIONS
+            || now - activities.firstEntry().getValue().changedNanos > LULL_NANOS)) {
+      activities.pollFirstEntry();
+    }
+    if (!activities.isEmpty()) {
+      expiry.roughlyWithin(SECOND);
+    }
+  }
+
+  private static long weight(Segment segment) {
+    return SEGMENT_WEIGHT + 3 * segment.entryBytes();
+  }
+}

@@ -1,0 +1,39 @@
+package org.lattice.domain.host;
+
+import org.jspecify.annotations.Nullable;
+import org.lattice.protocol.proto.FederationProto.Want;
+
+/** A conversation with versions that one peer has not been sent, or a want that is unanswered. */
+final class Unsent {
+  final String conversation;
+
+  /** The peer has, or has been sent, the versions up to this one. */
+  long sent;
+
+  /** It only rises, except that a live one which turns out to be large becomes urgent. */
+  Urgency urgency = Urgency.NONE;
+
+  /** The log index of the first change that the peer has not been told of, or 0. */
+  long unnamedIndex;
+
+  @Nullable Want want;
+
+  /** In rising order. */
+  enum Urgency {
+    /** It is in no queue yet. */
+    NONE,
+    /** Nobody watches it. It waits for the link's next gathered packet. */
+    GATHERING,
+    /** Nobody watches it, and it goes when bulk may. */
+    DUE,
+    /** Someone waits, but it could fill the link. */
+    URGENT,
+    /** Someone waits, and it is small. */
+    LIVE
+  }
+
+  Unsent(String conversation, long sent) {
+    this.conversation = conversation;
+    this.sent = sent;
+  }
+}

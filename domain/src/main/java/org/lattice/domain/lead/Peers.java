@@ -1,0 +1,296 @@
+package org.lattice.domain.lead;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.domain.follow.Comparisons;
+import org.lattice.domain.follow.Recovery;
+import org.lattice.domain.follow.Submitter;
+import org.lattice.domain.follow.Subscription;
+import org.lattice.domain.follow.WaitingHistory;
+import org.lattice.domain.host.Publisher;
+import org.lattice.domain.host.Reception;
+import org.lattice.domain.ledger.Admissions;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Lookahead;
+import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.Links;
+import org.lattice.domain.presence.Exchange;
+import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.platform.RelayPort;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.Signer;
+
+/** A leader's dealings with other domains. It gives each part of a packet to whoever acts on it. */
+final class Peers implements Links.Handler {
+  private static final int MOST_TARGETS = 1024;
+  private static final long SWEEP_NANOS = 60 * SECOND;
+
+  private final Office office;
+  private final Ledger ledger;
+  private final Links links;
+  private final WaitingHistory waiting;
+  private final Recovery recovery;
+  private final Reception reception;
+  private final Publisher publisher;
+  private final Comparisons comparisons;
+  private final Exchange exchange;
+  private final @Nullable Lookahead lookahead;
+  private final IntSupplier gatherMillis;
+  private final Consumer<Head> reached;
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+
+  /** Our side of the conversations that one peer hosts. */
+  record Host(Link link, Submitter submitter, Subscription subscription) {}
+
+  /** {@code nodes} takes a note for every node, this one included. */
+  Peers(
+      Office office,
+      RelayPort relay,
+      Keyring keyring,
+      Publisher.Term term,
+      @Nullable Lookahead lookahead,
+      Consumer<Note.Builder> nodes) {
+    this.office = office;
+    this.ledger = office.ledger();
+    this.lookahead = lookahead;
+    this.waiting = new WaitingHistory(office.loop().meters());
+    this.gatherMillis = term.gatherMillis();
+    this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
+    this.links = new Links(office.loop(), relay, keyring, office.chores(), this);
+    this.recovery = new Recovery(office, links, waiting);
+    this.reception = new Reception(office, links, recovery::takesEdits);
+    this.publisher = new Publisher(office.loop(), ledger, links, office.signing(), term);
+    this.comparisons = new Comparisons(office, links);
+    this.exchange =
+        new Exchange(
+            office,
+            links,
+            publisher::isWatched,
+            shown -> nodes.accept(Note.newBuilder().addAllShown(shown)));
+  }
+
+  void start() {
+    ledger.signers().inMemory().forEach(links::learn);
+    sweep();
+  }
+
+  List<Ledger.Listener> listeners() {
+    return List.of(publisher, reception, recovery, comparisons);
+  }
+
+  Links links() {
+    return links;
+  }
+
+  Reception reception() {
+    return reception;
+  }
+
+  Exchange exchange() {
+    return exchange;
+  }
+
+  Host host(String peer) {
+    Host host = hosts.get(peer);
+    if (host == null) {
+      Link link = links.to(peer);
+      host =
+          new Host(
+              link, new Submitter(office, link), new Subscription(office, link, waiting, reached));
+      hosts.put(peer, host);
+    }
+    return host;
+  }
+
+  @Override
+  public void connected(Link link) {
+    Host host = host(link.peer());
+    publisher.connected(link);
+    host.subscription().connected();
+    host.submitter().connected();
+    recovery.connected(link);
+  }
+
+  @Override
+  public void disconnected(Link link) {
+    publisher.disconnected(link);
+    host(link.peer()).subscription().disconnected();
+    recovery.disconnected(link);
+  }
+
+  @Override
+  public void granted(Link link) {
+    publisher.granted(link);
+    host(link.peer()).submitter().granted();
+  }
+
+  @Override
+  public void clock(Link link, long wallMillis) {
+    office.time().heard(link.peer(), wallMillis);
+  }
+
+  @Override
+  public void receive(Link link, Packet packet, boolean bulk) {
+    Host host = host(link.peer());
+    exchangeSigners(host, packet);
+    // As host.
+    publisher.receive(link, packet);
+    if (packet.hasSubmission()) {
+      submit(link, packet.getSubmission());
+    }
+    // As follower.
+    packet.getSegmentsList().forEach(bytes -> segment(host, bytes, bulk));
+    host.subscription().receive(packet);
+    for (Refusal refusal : packet.getRefusalsList()) {
+      if (!host.submitter().refused(refusal)) {
+        break;
+      }
+    }
+    packet.getComparisonsList().forEach(head -> comparisons.receive(link, head));
+    if (packet.hasReportAfter()) {
+      // All that earlier connections brought is committed first, so the report leaves nothing out.
+      String after = packet.getReportAfter();
+      office
+          .rounds()
+          .add(Stored.write(List.of()), link.whileConnected(() -> publisher.report(link, after)));
+    }
+    recovery.receive(link, packet);
+    if (packet.getCursorsCount() > 0) {
+      exchange.fromPeer(link, packet.getCursorsList());
+    }
+  }
+
+  @Override
+  public void met(Signer signer) {
+    office.admissions().log(signer);
+  }
+
+  @Override
+  public int gatherMillis() {
+    return gatherMillis.getAsInt();
+  }
+
+  @Override
+  public boolean hasRoom(boolean bulk) {
+    return office.rounds().hasRoom(bulk);
+  }
+
+  /** What users should be told. */
+  Health health() {
+    Health.Builder health = Health.newBuilder().addAllUnreported(recovery.unreported());
+    List<Head> targets = new ArrayList<>();
+    for (Host host : hosts.values()) {
+      Link link = host.link();
+      if (link.isLost()) {
+        health.addUnreachable(link.peer());
+      } else if (host.subscription().isListing()) {
+        health.addBehind(link.peer());
+      }
+      if (link.gatherMillis() > 0) {
+        health.putGatherMs(link.peer(), link.gatherMillis());
+      }
+      host.subscription().addTargets(targets, MOST_TARGETS);
+    }
+    return health.addAllTargets(targets).build();
+  }
+
+  /** What operators should be told. */
+  List<PeerStatus> statuses() {
+    List<PeerStatus> peers = new ArrayList<>();
+    hosts.values().forEach(host -> peers.add(status(host)));
+    links.rejected().forEach((peer, reason) -> peers.add(PeerStatus.rejected(peer, reason)));
+    return peers;
+  }
+
+  private PeerStatus status(Host host) {
+    Link link = host.link();
+    long outbox = host.submitter().waitingDeltas();
+    Publisher.Progress feed = publisher.progress(link.peer());
+    return new PeerStatus(
+        link.peer(),
+        !link.isLost(),
+        link.silentNanos() / MILLI,
+        link.protocol(),
+        link.roundTripNanos() / 1e6,
+        link.lossRate(),
+        outbox,
+        host.subscription().missing(),
+        feed.unsent(),
+        feed.stopped(),
+        outbox == 0 && host.subscription().isCaughtUp() && feed.caughtUp(),
+        link.lastError());
+  }
+
+  private void segment(Host host, ByteString bytes, boolean bulk) {
+    Segment segment;
+    try {
+      segment = Segment.parse(bytes);
+    } catch (BadHistoryException e) {
+      host.subscription().unreadable(e);
+      return;
+    }
+    boolean ours = Names.hostOf(segment.conversation()).equals(ledger.domain());
+    if (!ours || !recovery.segment(host.link(), segment)) {
+      host.subscription().segment(segment, bulk);
+    }
+  }
+
+  private void submit(Link link, Submission submission) {
+    if (lookahead == null) {
+      reception.submit(link, submission);
+      return;
+    }
+    // The spare core checks it while the loop reads the frames that came with it.
+    lookahead.check(signatures -> Reception.checkAhead(signatures, link.peer(), submission));
+    office.loop().execute(() -> reception.submit(link, submission));
+  }
+
+  private void exchangeSigners(Host host, Packet packet) {
+    Link link = host.link();
+    int offered = Math.max(packet.getSignerInfosCount(), packet.getVouchingsCount());
+    if (offered > 0 && link.grants(Math.min(offered, Admissions.MOST_PER_PACKET))) {
+      office.admissions().receive(link.peer(), packet);
+      host.subscription().signersArrived();
+      recovery.signersArrived(link);
+    }
+    int asked = packet.getSignerRequestsCount();
+    if (asked > 0 && link.grants(Math.min(asked, Admissions.MOST_PER_PACKET))) {
+      office.admissions().answer(packet.getSignerRequestsList(), link.out());
+    }
+  }
+
+  /** Calls peers that are newly trusted, and forgets silent domains that we share nothing with. */
+  private void sweep() {
+    ledger.peers().forEach(this::host);
+    List<String> awaited = recovery.unreported();
+    for (Link link : List.copyOf(links.all())) {
+      if (link.isLost() && !ledger.isPeer(link.peer()) && !awaited.contains(link.peer())) {
+        links.drop(link);
+        Host host = hosts.remove(link.peer());
+        if (host != null) {
+          host.subscription().close();
+        }
+      }
+    }
+    office.loop().schedule(SWEEP_NANOS, this::sweep);
+  }
+}

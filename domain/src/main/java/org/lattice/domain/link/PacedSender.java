@@ -1,0 +1,177 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.FederationProto.Traffic;
+
+/**
+ * Decides which link sends its next paced packet, and when. Links take turns. Each has its own
+ * pace, for the peer's connection to the relay, and all share one more, for ours.
+ *
+ * <p>Urgent packets may run a little ahead of the pace, which puts them before bulk, and lets a
+ * round's changes leave together.
+ */
+public final class PacedSender {
+  private static final long URGENT_LEAD_NANOS = 15 * MILLI;
+
+  /** A peer says itself what is urgent, so that must not shut out everything else. */
+  private static final long BULK_EVERY_NANOS = 100 * MILLI;
+
+  private static final int LEAST_PACKET_BYTES = 4 << 10;
+  private static final int MOST_PACKET_BYTES = 48 << 10;
+  private static final int PACKETS_PER_SECOND = 400;
+  private static final long SLICE_NANOS = 2 * MILLI;
+
+  private final Loop loop;
+  private final Chores chores;
+  private final Pacer shared;
+  private final Alarm wake;
+  private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
+  private final LinkedHashSet<Queue> bulk = new LinkedHashSet<>();
+  private boolean sliceScheduled;
+  private boolean choreAdded;
+  private long lastBulkNanos;
+
+  /** Makes packets only when they can go, so that each holds the most that it can. */
+  public interface Source {
+    /** Sends at most one packet of about this size. Returns whether more remains. */
+    boolean sendNext(int bytes);
+  }
+
+  /** One link's sources of one kind of traffic. They take turns. */
+  static final class Queue {
+    private final Link link;
+    private final Pacer pacer;
+    private final Traffic traffic;
+    private final LinkedHashSet<Source> sources = new LinkedHashSet<>(2);
+
+    Queue(Link link, Pacer pacer, Traffic traffic) {
+      this.link = link;
+      this.pacer = pacer;
+      this.traffic = traffic;
+    }
+  }
+
+  PacedSender(Loop loop, Chores chores) {
+    this.loop = loop;
+    this.chores = chores;
+    this.shared = new Pacer(loop.nanos());
+    this.wake = new Alarm(loop, this::schedule);
+    this.lastBulkNanos = loop.nanos();
+  }
+
+  /** Whether work that will make urgent traffic may go ahead without delaying what follows it. */
+  public boolean hasRoom() {
+    return shared.waitNanos(URGENT_LEAD_NANOS / 2, loop.nanos()) == 0;
+  }
+
+  public double bytesPerSecond() {
+    return shared.bytesPerSecond();
+  }
+
+  Pacer pacer() {
+    return shared;
+  }
+
+  void add(Queue queue, Source source) {
+    queue.sources.add(source);
+    resume(queue);
+  }
+
+  /** The queue's link may have credit again. */
+  void resume(Queue queue) {
+    if (!queue.sources.isEmpty() && turns(queue).add(queue)) {
+      schedule();
+    }
+  }
+
+  void clear(Queue queue) {
+    queue.sources.clear();
+    turns(queue).remove(queue);
+  }
+
+  private SequencedSet<Queue> turns(Queue queue) {
+    return queue.traffic == Traffic.BULK ? bulk : urgent;
+  }
+
+  private void schedule() {
+    if (!sliceScheduled && !urgent.isEmpty()) {
+      sliceScheduled = true;
+      loop.execute(this::urgentSlice);
+    }
+    if (!choreAdded && !bulk.isEmpty()) {
+      choreAdded = true;
+      chores.add(() -> choreAdded = bulkStep());
+    }
+  }
+
+  private void urgentSlice() {
+    long start = loop.nanos();
+    boolean more = true;
+    for (int steps = urgent.size() + 1; more && steps > 0; steps--) {
+      more = step(urgent, URGENT_LEAD_NANOS);
+      if (loop.nanos() - start >= SLICE_NANOS) {
+        break;
+      }
+    }
+    sliceScheduled = more;
+    if (more) {
+      loop.execute(this::urgentSlice);
+    }
+  }
+
+  private boolean bulkStep() {
+    long starving = loop.nanos() - lastBulkNanos - BULK_EVERY_NANOS;
+    boolean sent = step(bulk, starving >= 0 ? 2 * URGENT_LEAD_NANOS : 0);
+    if (sent) {
+      lastBulkNanos = loop.nanos();
+    }
+    return sent;
+  }
+
+  private boolean step(SequencedSet<Queue> turns, long leadNanos) {
+    Queue queue = turns.isEmpty() ? null : next(turns, leadNanos);
+    if (queue == null) {
+      return false;
+    }
+    double rate = Math.min(shared.bytesPerSecond(), 4 * queue.pacer.bytesPerSecond());
+    int bytes = Math.clamp((long) rate / PACKETS_PER_SECOND, LEAST_PACKET_BYTES, MOST_PACKET_BYTES);
+    turns.remove(queue);
+    Source source = queue.sources.removeFirst();
+    if (source.sendNext(bytes) && queue.link.isConnected()) {
+      queue.sources.add(source);
+    }
+    if (!queue.sources.isEmpty()) {
+      turns.add(queue);
+    }
+    return true;
+  }
+
+  private @Nullable Queue next(SequencedSet<Queue> turns, long leadNanos) {
+    long now = loop.nanos();
+    long wait = shared.waitNanos(leadNanos, now);
+    if (wait > 0) {
+      wake.within(wait);
+      return null;
+    }
+    for (var queues = turns.iterator(); queues.hasNext(); ) {
+      Queue queue = queues.next();
+      if (!queue.link.hasRoom(queue.traffic)) {
+        queues.remove();
+        continue;
+      }
+      wait = queue.pacer.waitNanos(leadNanos, now);
+      if (wait == 0) {
+        return queue;
+      }
+      wake.within(wait);
+    }
+    return null;
+  }
+}

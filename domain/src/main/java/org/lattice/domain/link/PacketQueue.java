@@ -1,0 +1,156 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import java.util.ArrayDeque;
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.platform.Loop;
+import org.lattice.platform.meter.QueueMeter;
+import org.lattice.platform.meter.Stage;
+
+/**
+ * Packets that have arrived, until the loop and the log have room for them. Peers take turns, by
+ * bytes. Live packets get a few milliseconds at a time, so that the log keeps committing, and bulk
+ * ones a share of the loop that live ones cannot take. Credit bounds the queue, so an honest peer's
+ * packets are never dropped.
+ */
+public final class PacketQueue {
+  private static final long SLICE_NANOS = 3 * MILLI;
+  private static final long LONGEST_SLICE_NANOS = 40 * MILLI;
+  private static final int TURN_BYTES = 4 << 10;
+  private static final int PACKET_OVERHEAD_BYTES = 100;
+
+  /** Twice what all grants can add up to. */
+  private static final long MOST_BYTES = 2 * Credit.KINDS * Links.ALL_WINDOWS_BYTES;
+
+  private static final long MOST_SENDER_BYTES = 8 * Links.LARGEST_WINDOW_BYTES;
+  private static final long ASSURED_BYTES = 256 << 10;
+
+  private final Loop loop;
+  private final Chores chores;
+  private final Log log;
+  private final ArrayDeque<Line> liveTurns = new ArrayDeque<>();
+  private final ArrayDeque<Line> bulkTurns = new ArrayDeque<>();
+  private final Alarm retry;
+  private final Stage liveWaits;
+  private final QueueMeter meter;
+  private long bytes;
+  private boolean sliceScheduled;
+  private long scheduledNanos;
+  private boolean choreAdded;
+
+  /** Where handled packets end up. */
+  public interface Log {
+    boolean hasRoom(boolean bulk);
+  }
+
+  /** One peer's packets. */
+  static final class Sender {
+    private final Line live = new Line(this);
+    private final Line bulk = new Line(this);
+    private long bytes;
+  }
+
+  private static final class Line {
+    final Sender sender;
+    final ArrayDeque<Waiting> packets = new ArrayDeque<>(0);
+
+    Line(Sender sender) {
+      this.sender = sender;
+    }
+  }
+
+  private record Waiting(int bytes, long sinceNanos, Runnable handle) {}
+
+  PacketQueue(Loop loop, Chores chores, Log log) {
+    this.loop = loop;
+    this.chores = chores;
+    this.log = log;
+    this.liveWaits = loop.meters().stage("wait_in_packet_queue");
+    this.meter = loop.meters().queue("packet_bytes");
+    this.retry = new Alarm(loop, this::schedule);
+  }
+
+  /** How long the live packet whose turn is next has waited. */
+  public long waitNanos() {
+    return liveTurns.isEmpty()
+        ? 0
+        : loop.nanos() - liveTurns.getFirst().packets.getFirst().sinceNanos();
+  }
+
+  /** Returns false if the sender has far more waiting than it can have been granted. */
+  boolean add(Sender sender, boolean bulk, int packetBytes, Runnable handle) {
+    if (sender.bytes > (bytes > MOST_BYTES ? ASSURED_BYTES : MOST_SENDER_BYTES)) {
+      meter.drop(packetBytes);
+      return false;
+    }
+    Line line = bulk ? sender.bulk : sender.live;
+    if (line.packets.isEmpty()) {
+      (bulk ? bulkTurns : liveTurns).add(line);
+    }
+    int weight = packetBytes + PACKET_OVERHEAD_BYTES;
+    line.packets.add(new Waiting(weight, loop.nanos(), handle));
+    sender.bytes += weight;
+    bytes += weight;
+    schedule();
+    return true;
+  }
+
+  private void schedule() {
+    if (!sliceScheduled && !liveTurns.isEmpty() && hasRoom(false)) {
+      sliceScheduled = true;
+      scheduledNanos = loop.nanos();
+      loop.execute(this::slice);
+    }
+    if (!choreAdded && !bulkTurns.isEmpty() && hasRoom(true)) {
+      choreAdded = true;
+      chores.add(this::bulkStep);
+    }
+  }
+
+  private boolean hasRoom(boolean bulk) {
+    boolean room = log.hasRoom(bulk);
+    if (!room) {
+      retry.within(2 * MILLI);
+    }
+    return room;
+  }
+
+  /** While packets wait, they get as much time as everything else together. */
+  private void slice() {
+    long start = loop.nanos();
+    long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, LONGEST_SLICE_NANOS);
+    while (!liveTurns.isEmpty() && loop.nanos() - start < slice && hasRoom(false)) {
+      takeTurn(liveTurns);
+    }
+    sliceScheduled = false;
+    schedule();
+  }
+
+  private boolean bulkStep() {
+    if (hasRoom(true)) {
+      takeTurn(bulkTurns);
+    }
+    choreAdded = !bulkTurns.isEmpty() && hasRoom(true);
+    return choreAdded;
+  }
+
+  private void takeTurn(ArrayDeque<Line> turns) {
+    Line line = turns.remove();
+    for (int taken = 0; taken < TURN_BYTES && !line.packets.isEmpty(); ) {
+      Waiting next = line.packets.remove();
+      taken += next.bytes();
+      line.sender.bytes -= next.bytes();
+      bytes -= next.bytes();
+      if (line == line.sender.live) {
+        liveWaits.record(loop.nanos() - next.sinceNanos());
+      }
+      meter.holds(bytes);
+      next.handle().run();
+    }
+    if (!line.packets.isEmpty()) {
+      turns.add(line);
+    }
+  }
+}

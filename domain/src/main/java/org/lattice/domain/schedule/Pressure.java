@@ -1,0 +1,95 @@
+package org.lattice.domain.schedule;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import org.lattice.platform.Load;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Protocols;
+
+/**
+ * How far a node is past its capacity, as the time for which those who give it work should gather
+ * it. Most of the cost of a change does not depend on its size, so fewer and larger ones let
+ * everybody slow a little instead of a queue growing.
+ *
+ * <p>It rises only while a queue stands. A full loop alone may be a backfill, which gives way by
+ * itself, and one long wait may be a pause of the collector.
+ */
+public final class Pressure {
+  private static final long SAMPLE_NANOS = 50 * MILLI;
+  private static final long IDLE_SAMPLE_NANOS = 100 * MILLI;
+  private static final long STANDING_NANOS = 50 * MILLI;
+  private static final double WATCHFUL_SHARE = 0.5;
+  private static final double EASY_SHARE = 0.65;
+  private static final double FULL_SHARE = 0.85;
+
+  private final Loop loop;
+  private final Load load;
+  private final LongSupplier queueNanos;
+  private final Executor throughLog;
+  private final IntConsumer sampled;
+  private final Alarm alarm;
+  private int gatherMillis;
+  private long lastWaitNanos;
+  private boolean probing;
+  private long probeSentNanos;
+  private long probeNanos;
+
+  /**
+   * @param queueNanos how long the oldest live work has waited in the node's own queues
+   * @param throughLog runs a task after a round trip to a sibling, and so shows unread sockets
+   * @param sampled hears the level, each time that it is or was above 0
+   */
+  public Pressure(Loop loop, LongSupplier queueNanos, Executor throughLog, IntConsumer sampled) {
+    this.loop = loop;
+    this.load = new Load(loop);
+    this.queueNanos = queueNanos;
+    this.throughLog = throughLog;
+    this.sampled = sampled;
+    this.alarm = new Alarm(loop, this::sample);
+    alarm.roughlyWithin(IDLE_SAMPLE_NANOS);
+  }
+
+  public int gatherMillis() {
+    return gatherMillis;
+  }
+
+  private void sample() {
+    double share = load.share();
+    boolean watchful = share >= WATCHFUL_SHARE;
+    long wait = watchful ? Math.max(queueNanos.getAsLong(), probe()) : 0;
+    long standing = Math.min(wait, lastWaitNanos);
+    lastWaitNanos = wait;
+    int before = gatherMillis;
+    int change;
+    if (standing >= STANDING_NANOS) {
+      change = (int) Math.min(standing / MILLI, Protocols.LONGEST_GATHER_MILLIS) + before / 2;
+    } else {
+      change =
+          share < WATCHFUL_SHARE ? -25 : share < EASY_SHARE ? -8 : share < FULL_SHARE ? -3 : -1;
+    }
+    gatherMillis = Math.clamp(before + change, 0, Protocols.LONGEST_GATHER_MILLIS);
+    if (before + gatherMillis > 0) {
+      loop.meters().queue("gather_ms").holds(gatherMillis);
+      sampled.accept(gatherMillis);
+    }
+    alarm.roughlyWithin(watchful || gatherMillis > 0 ? SAMPLE_NANOS / 2 : IDLE_SAMPLE_NANOS);
+  }
+
+  private long probe() {
+    if (probing) {
+      return loop.nanos() - probeSentNanos;
+    }
+    probing = true;
+    probeSentNanos = loop.nanos();
+    long last = probeNanos;
+    throughLog.execute(
+        () -> {
+          probing = false;
+          probeNanos = loop.nanos() - probeSentNanos;
+        });
+    return last;
+  }
+}
