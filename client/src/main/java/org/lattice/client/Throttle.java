@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Protocols;
 
 /**
- * Lets a writer's edits gather into fewer deltas while its earlier ones are queueing somewhere.
- * Most of what a keystroke costs every member is spent on its delta, so a conversation with more
- * typing than its servers can take slows down a little, instead of falling ever further behind.
+ * Lets a writer's edits gather into fewer deltas while its server asks for that, or its earlier
+ * ones are queueing somewhere. Most of what a keystroke costs every member is spent on its delta,
+ * so a conversation with more typing than its servers can take slows down a little, instead of
+ * falling ever further behind.
  *
  * <p>It goes by the writer's own quickest save, so a link that is merely long holds nothing back.
  */
@@ -22,6 +24,7 @@ final class Throttle {
   private final Loop loop;
   private final Runnable due;
   private long quickestNanos = Long.MAX_VALUE;
+  private long askedNanos;
   private long lastSentNanos;
   private Loop.@Nullable Timer timer;
 
@@ -29,7 +32,7 @@ final class Throttle {
   Throttle(Loop loop, Runnable due) {
     this.loop = loop;
     this.due = due;
-    this.lastSentNanos = loop.nanos() - LONGEST_NANOS;
+    this.lastSentNanos = loop.nanos() - MILLISECONDS.toNanos(Protocols.LONGEST_GATHER_MILLIS);
   }
 
   /** A delta is sent for the first time. Returns the time. */
@@ -38,14 +41,21 @@ final class Throttle {
     return lastSentNanos;
   }
 
+  /** The server's latest word on how far apart deltas should be. */
+  void asked(int millis) {
+    askedNanos = MILLISECONDS.toNanos(Math.clamp(millis, 0, Protocols.LONGEST_GATHER_MILLIS));
+  }
+
   void saved(long sentNanos) {
     quickestNanos = Math.min(quickestNanos, loop.nanos() - sentNanos);
   }
 
   /** Whether new edits should wait, given the unsaved deltas and when the oldest was sent. */
   boolean holdsBack(int unsaved, long oldestSentNanos) {
-    long left = lastSentNanos + LONGEST_NANOS - loop.nanos();
-    if (left <= 0 || (unsaved < MOST_UNSAVED && lastSentNanos - oldestSentNanos <= quickestNanos)) {
+    boolean queueing =
+        unsaved >= MOST_UNSAVED || (unsaved > 0 && lastSentNanos - oldestSentNanos > quickestNanos);
+    long left = lastSentNanos + Math.max(askedNanos, queueing ? LONGEST_NANOS : 0) - loop.nanos();
+    if (left <= 0) {
       return false;
     }
     if (timer == null) {

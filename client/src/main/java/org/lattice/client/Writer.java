@@ -150,9 +150,10 @@ final class Writer {
   /** Only while all earlier deltas are on their way: otherwise the draft can go with those. */
   private boolean isThrottled() {
     return !draft.isEmpty()
-        && !pending.isEmpty()
-        && nextToSend > pending.lastKey()
-        && throttle.holdsBack(pending.size(), pending.firstEntry().getValue().sentNanos);
+        && (pending.isEmpty()
+            ? throttle.holdsBack(0, 0)
+            : nextToSend > pending.lastKey()
+                && throttle.holdsBack(pending.size(), pending.firstEntry().getValue().sentNanos));
   }
 
   private @Nullable Pending nextInWindow(boolean seals) {
@@ -167,8 +168,14 @@ final class Writer {
 
   void receive(ServerMessage answer) {
     switch (answer.getKindCase()) {
-      case HELD -> held(answer.getHeld().getNumber());
-      case SAVED -> saved(answer.getSaved());
+      case HELD -> {
+        throttle.asked(answer.getHeld().getGatherMs());
+        held(answer.getHeld().getNumber());
+      }
+      case SAVED -> {
+        throttle.asked(answer.getSaved().getGatherMs());
+        saved(answer.getSaved());
+      }
       case REFUSED -> refused(answer.getRefused());
       case DEFERRED -> deferred(answer.getDeferred());
       default -> throw new IllegalArgumentException("not an answer: " + answer.getKindCase());

@@ -149,7 +149,7 @@ public final class Live {
   }
 
   /** A result that fails if the store is replaced first. */
-  private <T> CompletableFuture<T> call() {
+  public <T> CompletableFuture<T> call() {
     CompletableFuture<T> result = new CompletableFuture<>();
     Object key = new Object();
     calls.put(key, result);

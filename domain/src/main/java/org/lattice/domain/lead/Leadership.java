@@ -3,6 +3,8 @@ package org.lattice.domain.lead;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +47,7 @@ public final class Leadership implements Ledger.Listener {
   private final Watches watches;
   private final DomainPressure pressure;
   private final Map<Long, CompletableFuture<Boolean>> requests = new HashMap<>();
+  private final Multimap<String, CompletableFuture<Long>> awaitedHeads = ArrayListMultimap.create();
   private final List<Command> awaitingLeader = new ArrayList<>();
 
   /** Notes that came after this node won, but before it had caught up with earlier terms. */
@@ -163,6 +166,15 @@ public final class Leadership implements Ledger.Listener {
     }
   }
 
+  /** As {@link #want}. It stays incomplete if the host does not answer in time. */
+  public CompletableFuture<Long> hostHead(String conversation, long patienceNanos) {
+    CompletableFuture<Long> head = new CompletableFuture<>();
+    awaitedHeads.put(conversation, head);
+    loop.schedule(patienceNanos, () -> awaitedHeads.remove(conversation, head));
+    want(conversation);
+    return head;
+  }
+
   /** Has the leader pass on the cursors of this node's clients. */
   public void share(List<Cursors> all) {
     for (Cursors cursors : all) {
@@ -244,7 +256,12 @@ public final class Leadership implements Ledger.Listener {
         && early.size() < MOST_EARLY_NOTES) {
       early.add(note);
     }
-    note.getReachedList().forEach(head -> listeners.forEach(listener -> listener.reached(head)));
+    for (Head head : note.getReachedList()) {
+      awaitedHeads
+          .removeAll(head.getConversation())
+          .forEach(awaited -> awaited.complete(head.getVersion()));
+      listeners.forEach(listener -> listener.reached(head));
+    }
     note.getShownList().forEach(shown -> listeners.forEach(listener -> listener.cursors(shown)));
     if (note.hasHealth() && !note.getHealth().equals(health)) {
       Health before = health;

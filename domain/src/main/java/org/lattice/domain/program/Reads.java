@@ -40,6 +40,12 @@ public final class Reads {
 
   /** An earlier version is rebuilt from the history, since documents drop deleted text. */
   public CompletableFuture<FrozenConversation> at(String conversation, long version, Aside aside) {
+    return AwaitedVersion.of(domain, address, conversation, version)
+        .thenCompose(_ -> atHeld(conversation, version, aside));
+  }
+
+  private CompletableFuture<FrozenConversation> atHeld(
+      String conversation, long version, Aside aside) {
     return start(
         conversation,
         document -> {
@@ -52,7 +58,8 @@ public final class Reads {
 
   /** There may be fewer than the limit before the head. */
   public CompletableFuture<Changes> changes(String conversation, long after, int limit) {
-    return document(conversation, document -> checkVersion(after, document))
+    return AwaitedVersion.of(domain, address, conversation, after)
+        .thenCompose(_ -> document(conversation, document -> checkVersion(after, document)))
         .thenCompose(
             head ->
                 domain
@@ -80,6 +87,7 @@ public final class Reads {
                   if (!admits(live, document, address)) {
                     throw DeniedException.notFound(conversation);
                   }
+                  live.leadership().watches().glance(live.ledger().library().get(conversation));
                   return work.apply(document);
                 }));
   }

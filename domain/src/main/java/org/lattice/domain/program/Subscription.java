@@ -38,7 +38,10 @@ public final class Subscription {
   public static CompletableFuture<Subscription> after(
       Domain domain, Follower follower, OptionalLong after) {
     return open(
-        domain, follower, (live, document) -> at(live, document, after.orElse(document.version())));
+        domain,
+        follower,
+        after.orElse(0),
+        (live, document) -> at(live, document, after.orElse(document.version())));
   }
 
   /** Goes on from an event of an earlier stream, or ends as diverged if that may have been lost. */
@@ -47,6 +50,7 @@ public final class Subscription {
     return open(
         domain,
         follower,
+        last.witness(),
         (live, document) ->
             isLost(live.ledger(), document, last)
                 ? Open.newBuilder().setHash(NO_HISTORYS_HASH)
@@ -78,28 +82,34 @@ public final class Subscription {
   }
 
   private static CompletableFuture<Subscription> open(
-      Domain domain, Follower follower, BiFunction<Live, Conversation, Open.Builder> place) {
+      Domain domain,
+      Follower follower,
+      long version,
+      BiFunction<Live, Conversation, Open.Builder> place) {
     String conversation = follower.conversation();
-    return domain.call(
-        live -> {
-          // Before the document is loaded, so that a refusal costs nothing.
-          String refusal = live.views().refusal(follower.address(), conversation);
-          if (refusal != null) {
-            throw new UnavailableException(refusal);
-          }
-          return new Reads(domain, follower.address())
-              .document(
-                  conversation,
-                  document -> {
-                    Open.Builder open = place.apply(live, document).setConversation(conversation);
-                    Book book = live.ledger().library().get(conversation);
-                    return new Subscription(
-                        domain,
-                        follower.token(),
-                        ClientMessage.newBuilder().setOpen(open).build(),
-                        live.ledger().library().restores().firstAmbiguous(book));
-                  });
-        });
+    return AwaitedVersion.of(domain, follower.address(), conversation, version)
+        .thenCompose(
+            _ ->
+                domain.call(
+                    live -> { // Before the document is loaded, so that a refusal costs nothing.
+                      String refusal = live.views().refusal(follower.address(), conversation);
+                      if (refusal != null) {
+                        throw new UnavailableException(refusal);
+                      }
+                      return new Reads(domain, follower.address())
+                          .document(
+                              conversation,
+                              document -> {
+                                Open.Builder open =
+                                    place.apply(live, document).setConversation(conversation);
+                                Book book = live.ledger().library().get(conversation);
+                                return new Subscription(
+                                    domain,
+                                    follower.token(),
+                                    ClientMessage.newBuilder().setOpen(open).build(),
+                                    live.ledger().library().restores().firstAmbiguous(book));
+                              });
+                    }));
   }
 
   private static Open.Builder at(Live live, Conversation document, long version) {

@@ -71,6 +71,7 @@ public final class Write {
 
   public CompletableFuture<Outcome> apply(String conversation, Change change) {
     return checkReply(conversation, change instanceof Change.Plain plain ? plain.ops() : List.of())
+        .thenCompose(_ -> AwaitedVersion.of(domain, caller.address(), conversation, change.base()))
         .thenCompose(_ -> applyChecked(conversation, unlikeCreation(conversation, change)));
   }
 

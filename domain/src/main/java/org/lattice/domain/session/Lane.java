@@ -131,7 +131,8 @@ final class Lane {
             .setWriter(writer.id())
             .setNumber(delta.number())
             .setVersion(version.number())
-            .setHash(version.hash());
+            .setHash(version.hash())
+            .setGatherMs(views.leadership().gatherMillis(book.host()));
     session.send(ServerMessage.newBuilder().setSaved(saved));
   }
 
@@ -303,6 +304,7 @@ final class Lane {
       stage(TO_HELD).end(writer.id() + number);
       Held.Builder answer =
           Held.newBuilder().setConversation(book.id()).setWriter(writer.id()).setNumber(number);
+      answer.setGatherMs(views.leadership().gatherMillis(book.host()));
       session.send(ServerMessage.newBuilder().setHeld(answer));
     }
   }
