@@ -42,18 +42,18 @@ _FIELDS = {
     "saved:Saved refused:Refused deferred:Deferred closed:Closed status:Status cursors:bytes "
     "inbox_changed:text goodbye:Goodbye leap:Leap",
     "Welcome": "address:text silence_ms:int nodes:*text answer_ms:int",
-    "Snapshot": "conversation:text version:int hash:bytes content:bytes",
+    "Snapshot": "conversation:text version:int hash:bytes content:bytes authorships:bytes",
     "Resumed": "conversation:text version:int",
     "Update": "conversation:text version:int hash:bytes changes:*Change",
     "Leap": "conversation:text after:int version:int hash:bytes content:bytes number:int "
-    "unseen:*Unseen",
+    "unseen:*Unseen authorships:bytes",
     "Change": "author:text writer:int number:int time_ms:int ops:*Op",
     "Held": "conversation:text writer:int number:int",
     "Saved": "conversation:text writer:int number:int version:int hash:bytes",
     "Refused": "conversation:text writer:int number:int code:text reason:text",
     "Deferred": "conversation:text writer:int number:int reason:text retry_ms:int",
     "Closed": "conversation:text cause:cause",
-    "Status": "conversation:text state:state version:int target:int reason:text",
+    "Status": "conversation:text state:state version:int target:int reason:text vouched:*text",
     "Goodbye": "cause:farewell reason:text",
 }
 
