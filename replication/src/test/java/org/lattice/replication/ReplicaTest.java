@@ -26,6 +26,10 @@ class ReplicaTest {
     other = (leader + 2) % 3;
   }
 
+  private long applied(int node) {
+    return domain.node(node).machine().applied();
+  }
+
   private ReplicatedLog.Status status(int node) {
     return domain.node(node).log().status();
   }
@@ -159,6 +163,53 @@ class ReplicaTest {
     }
     assertThat(domain.network.messagesSent() - before).isLessThanOrEqualTo(6 * 1000 + 4);
     assertThat(domain.node(other).machine().applied()).isEqualTo(domain.history.lastIndex());
+  }
+
+  @Test
+  void aFollowerCommitsWithoutItsAnswerReachingTheLeader() {
+    long before = domain.history.lastIndex();
+    proposeUnanswered();
+    assertThat(applied(leader)).isEqualTo(before);
+    assertThat(applied(follower)).isEqualTo(before + 1);
+  }
+
+  @Test
+  void aBarrierWaitsForWhatOnlyAFollowerKnowsToBeCommitted() {
+    domain.disks.get(other).setLatency(Duration.ofSeconds(20));
+    domain.network.cut(follower, leader);
+    domain.node(leader).machine().propose(100);
+    domain.await("the follower's commit", () -> applied(follower) > applied(leader));
+
+    CheckedMachine machine = domain.node(other).machine();
+    machine.barrier();
+    domain.await("the barrier", () -> machine.barriersRun == 1);
+
+    assertThat(applied(other)).isEqualTo(applied(follower));
+  }
+
+  @Test
+  void aFollowerCommitsNothingThatOnlyOneDiskHas() {
+    long before = domain.history.lastIndex();
+    domain.disks.get(leader).setLatency(Duration.ofSeconds(20));
+    domain.disks.get(other).setLatency(Duration.ofSeconds(20));
+    proposeUnanswered();
+    assertThat(domain.history.lastIndex()).isEqualTo(before);
+  }
+
+  @Test
+  void aLeadersSlowDiskHoldsUpNoFollower() {
+    long before = domain.history.lastIndex();
+    domain.disks.get(leader).setLatency(Duration.ofSeconds(20));
+    domain.node(leader).machine().propose(100);
+    domain.runFor(10);
+    assertThat(applied(follower)).isEqualTo(before + 1);
+  }
+
+  private void proposeUnanswered() {
+    domain.network.cut(follower, leader);
+    domain.network.cut(other, leader);
+    domain.node(leader).machine().propose(100);
+    domain.runFor(10);
   }
 
   @Test
@@ -319,6 +370,7 @@ class ReplicaTest {
     SimulatedStorage old = domain.disks.get(follower).copy();
     domain.network.isolate(other);
     domain.commit(5, 100);
+    domain.await("the leader's commit", () -> applied(leader) == domain.history.lastIndex());
     domain.node(leader).process().pause();
     domain.network.heal();
     domain.network.isolate(leader);
@@ -347,6 +399,6 @@ class ReplicaTest {
   void anExceptionFromApplyStopsTheNode() {
     domain.node(leader).log().propose(new byte[History.HEAD_BYTES]);
     assertThatThrownBy(() -> domain.runFor(100)).isInstanceOf(VerifyException.class);
-    assertThat(status(leader).serving()).isFalse();
+    assertThat(domain.nodes).filteredOn(node -> !node.log().status().serving()).hasSize(1);
   }
 }

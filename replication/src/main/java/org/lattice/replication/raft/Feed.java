@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.log.Entry;
 import org.lattice.replication.proto.ReplicationProto.Append;
+import org.lattice.replication.proto.ReplicationProto.Appended;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Refused;
 
@@ -28,6 +29,8 @@ final class Feed {
   private long sent;
   private long windowStart;
   private long commitSent;
+  private long durableSent;
+  private boolean commitsItself;
   private long heardNanos;
   private long rebuildingNanos;
   private int attempt;
@@ -88,9 +91,16 @@ final class Feed {
     return payload == null ? encoded : encoded.setPayload(payload);
   }
 
-  /** Announces a commit that no entry has carried. It gets no answer. */
-  void sendCommit() {
-    if (!absent && Math.min(parts.core().commitIndex(), sent) > commitSent) {
+  /**
+   * Tells the follower what it needs to commit, if no entry has carried that. It gets no answer.
+   */
+  void sendNotice() {
+    long committed = parts.core().commitIndex();
+    boolean news =
+        commitsItself
+            ? Math.min(Math.max(committed, log.durable()), sent) > Math.max(commitSent, durableSent)
+            : Math.min(committed, sent) > commitSent;
+    if (!absent && news) {
       send(begin());
     }
   }
@@ -108,8 +118,10 @@ final class Feed {
     absent = true;
   }
 
-  void onAppended(long index) {
+  void onAppended(Appended appended) {
     heard();
+    commitsItself = appended.getCommitsItself();
+    long index = appended.getIndex();
     if (index > match) {
       match = index;
       parts.core().matched(follower, index);
@@ -125,6 +137,7 @@ final class Feed {
       sent = Math.min(sent, refusal.getRetryAfterIndex());
       windowStart = sent;
       commitSent = 0;
+      durableSent = 0;
       if (sent < match) {
         match = sent;
         parts.core().unmatched(follower, match);
@@ -144,6 +157,7 @@ final class Feed {
         .setPreviousIndex(sent)
         .setPreviousTerm(log.position(sent).term())
         .setCommitIndex(parts.core().commitIndex())
+        .setDurableIndex(log.durable())
         .setFirstIndex(log.first())
         .setEverywhereIndex(leadership.everywhereIndex())
         .setAttempt(attempt)
@@ -154,6 +168,7 @@ final class Feed {
 
   private void send(Append.Builder append) {
     commitSent = Math.min(append.getCommitIndex(), sent);
+    durableSent = Math.min(append.getDurableIndex(), sent);
     parts.send(follower, Envelope.newBuilder().setAppend(append));
   }
 }

@@ -9,12 +9,15 @@ import org.lattice.replication.proto.ReplicationProto.Refused;
 /** One term under a leader. It acknowledges only what is on disk, and only when that is news. */
 final class Following {
   private final Parts parts;
+  private final Standing standing;
   private final int leader;
   private final int term;
   private long matched;
   private long acknowledged;
+  private long leaderDurable;
 
-  Following(Parts parts, int leader, int term) {
+  Following(Parts parts, Standing standing, int leader, int term) {
+    this.standing = standing;
     this.parts = parts;
     this.leader = leader;
     this.term = term;
@@ -47,11 +50,19 @@ final class Following {
       return false;
     }
     matched = Math.max(matched, match.getAsLong());
+    leaderDurable = Math.max(leaderDurable, append.getDurableIndex());
     boolean repeated = append.getEntriesCount() > 0 && match.getAsLong() <= acknowledged;
     if (append.getHeartbeat() || repeated) {
       acknowledge();
     }
     return true;
+  }
+
+  /** Commits what is on both this node's disk and the leader's. */
+  void inferCommit() {
+    if (standing.isProven()) {
+      parts.core().heldWithLeader(Math.min(held(), leaderDurable));
+    }
   }
 
   void sendNews() {
@@ -62,7 +73,8 @@ final class Following {
 
   private void acknowledge() {
     acknowledged = held();
-    parts.send(
-        leader, Envelope.newBuilder().setAppended(Appended.newBuilder().setIndex(acknowledged)));
+    Appended.Builder appended =
+        Appended.newBuilder().setIndex(acknowledged).setCommitsItself(standing.isProven());
+    parts.send(leader, Envelope.newBuilder().setAppended(appended));
   }
 }

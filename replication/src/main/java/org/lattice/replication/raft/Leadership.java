@@ -65,9 +65,9 @@ final class Leadership {
     return requireNonNull(feeds.get(follower));
   }
 
-  /** No later entry has been committed, by this leader or an earlier one. */
+  /** No later entry has been committed, by this leader, an earlier one, or a follower. */
   long readIndex() {
-    return Math.max(openingIndex, parts.core().commitIndex());
+    return Math.max(openingIndex, Math.max(parts.core().commitIndex(), log.durable()));
   }
 
   long everywhereIndex() {
@@ -123,7 +123,7 @@ final class Leadership {
   void sendNews() {
     for (Feed feed : feeds.values()) {
       feed.sendEntries();
-      feed.sendCommit();
+      feed.sendNotice();
     }
   }
 

@@ -198,7 +198,7 @@ public final class Member {
       case APPEND -> onAppend(peer, term, message.getAppend());
       case APPENDED -> {
         if (feed != null) {
-          feed.onAppended(message.getAppended().getIndex());
+          feed.onAppended(message.getAppended());
           renewContact(core.commitIndex());
         }
       }
@@ -236,7 +236,7 @@ public final class Member {
       return;
     }
     if (following == null || following.term() != term) {
-      following = new Following(parts, leader, term);
+      following = new Following(parts, standing, leader, term);
       if (!standing.isProven()) {
         standing.probe(leader);
       }
@@ -268,8 +268,9 @@ public final class Member {
       standing.holds(core.term(), parts.log().durable());
       everywhereIndex = leadership.everywhereIndex();
     } else if (following != null) {
-      following.sendNews();
       standing.holds(core.term(), following.held());
+      following.inferCommit();
+      following.sendNews();
     }
     barriers.ask();
     // The siblings can work on the news while this node applies.

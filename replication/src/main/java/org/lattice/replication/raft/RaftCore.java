@@ -61,6 +61,9 @@ final class RaftCore {
   private final RaftNodeImpl node;
   private final boolean alone;
 
+  /** The library's followers learn of commits only from their leader. */
+  private long inferredCommitIndex;
+
   RaftCore(int self, int nodeCount, NodeState state, DiskLog log) {
     this.log = log;
     alone = nodeCount == 1;
@@ -156,7 +159,15 @@ final class RaftCore {
   long commitIndex() {
     // A lone node's first entry is committed by the library without waiting for the disk.
     long committed = node.state().commitIndex();
-    return alone ? Math.min(committed, log.durable()) : committed;
+    return alone ? Math.min(committed, log.durable()) : Math.max(committed, inferredCommitIndex);
+  }
+
+  /** This follower and its leader, a majority, have the leader's log on disk up to the index. */
+  void heldWithLeader(long index) {
+    // As for a leader, copies of an earlier term's entry prove nothing.
+    if (index > commitIndex() && log.position(index).term() == term()) {
+      inferredCommitIndex = index;
+    }
   }
 
   /** Stops leading or campaigning, in this term or a later one. */
