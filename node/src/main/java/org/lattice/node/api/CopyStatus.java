@@ -1,7 +1,7 @@
 package org.lattice.node.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Live;
@@ -13,7 +13,8 @@ import org.lattice.protocol.proto.ClientProto.Status;
  *
  * @param target the version that the host is known to have, while the copy is behind
  */
-record CopyStatus(String state, @Nullable String reason, @Nullable Long target, @Nullable List<Vouched> vouched) {
+record CopyStatus(
+    String state, @Nullable String reason, @Nullable Long target, @Nullable List<Vouched> vouched) {
   /** A domain for whose root this server takes a host's word. */
   record Vouched(String domain, String by) {}
 
@@ -38,12 +39,21 @@ record CopyStatus(String state, @Nullable String reason, @Nullable Long target, 
     return of(live.views().status(live.ledger().library().get(conversation)));
   }
 
+  /** For a reader of a transcript, if the copy is stopped or known to be behind. */
+  @Nullable String warning() {
+    if (reason != null) {
+      return "This copy is stopped, and may lack later changes: " + reason + ".";
+    }
+    return target == null ? null : "This copy is behind. Its host has version " + target + ".";
+  }
+
   /** The handler, with the state in a header too, for answers that are not JSON. */
   static UserApi.Handler inHeader(UserApi.Handler read) {
     return call ->
         read.handle(call)
             .thenApply(
                 response ->
-                    response.header("Lattice-Status", of(call.domain(), call.conversation()).state()));
+                    response.header(
+                        "Lattice-Status", of(call.domain(), call.conversation()).state()));
   }
 }

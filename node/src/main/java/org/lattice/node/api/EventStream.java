@@ -15,7 +15,6 @@ import org.lattice.node.http.ResponseStream;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
-import org.lattice.protocol.proto.ClientProto.Status;
 import org.lattice.protocol.proto.ClientProto.Update;
 
 /**
@@ -49,8 +48,6 @@ final class EventStream implements Line.Listener {
   private boolean shed;
 
   private record Ready(@Nullable Long version) {}
-
-  private record State(String state, @Nullable String reason) {}
 
   private record Changed(String conversation) {}
 
@@ -193,11 +190,7 @@ final class EventStream implements Line.Listener {
         add(subscription.startId(), "ready", new Ready(version));
       }
       case UPDATE -> add(message.getUpdate());
-      case STATUS -> {
-        Status status = message.getStatus();
-        String reason = status.getReason().isEmpty() ? null : status.getReason();
-        add("status", new State(Bodies.name(status.getState()), reason));
-      }
+      case STATUS -> add("status", CopyStatus.of(message.getStatus()));
       case INBOX_CHANGED -> add("changed", new Changed(message.getInboxChanged()));
       case CLOSED -> end(message.getClosed().getCause(), null);
       case GOODBYE -> {

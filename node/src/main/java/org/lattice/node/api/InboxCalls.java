@@ -28,7 +28,8 @@ final class InboxCalls {
       long updatedMs,
       List<Bodies.Participant> participants,
       int participantCount,
-      @Nullable String parent) {}
+      @Nullable String parent,
+      CopyStatus status) {}
 
   private record Page(List<Entry> conversations, @Nullable String next) {}
 
@@ -56,7 +57,11 @@ final class InboxCalls {
             page ->
                 Bodies.json(
                     new Page(
-                        page.conversations().stream().map(InboxCalls::entry).toList(),
+                        page.conversations().stream()
+                            .map(
+                                summary ->
+                                    entry(summary, CopyStatus.of(call.domain(), summary.id())))
+                            .toList(),
                         page.next())));
   }
 
@@ -98,7 +103,7 @@ final class InboxCalls {
         page.more());
   }
 
-  private static Entry entry(Summary summary) {
+  private static Entry entry(Summary summary, CopyStatus status) {
     return new Entry(
         summary.id(),
         summary.title(),
@@ -111,6 +116,7 @@ final class InboxCalls {
         summary.updatedMillis(),
         Bodies.participants(summary.participants()),
         summary.participantCount(),
-        summary.parent());
+        summary.parent(),
+        status);
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.lattice.document.Conversation;
 import org.lattice.document.Document;
@@ -39,11 +38,16 @@ final class ReadCalls {
       String hash,
       Map<String, String> attributes,
       List<Bodies.Listed> participants,
-      List<Bodies.Message> messages) {}
+      List<Bodies.Message> messages,
+      CopyStatus status) {}
 
-  private record Single(long version, Bodies.Message message) {}
+  private record Single(long version, Bodies.Message message, CopyStatus status) {}
 
-  private record Changes(List<ChangeBody> changes, long version, boolean more) {}
+  private record Changes(List<ChangeBody> changes, long version, boolean more, CopyStatus status) {}
+
+  private interface Renderer {
+    Response render(FrozenConversation snapshot, Document document, CopyStatus status);
+  }
 
   private ReadCalls() {}
 
@@ -59,7 +63,7 @@ final class ReadCalls {
     }
     return render(
         call,
-        (snapshot, document) ->
+        (snapshot, document, status) ->
             Bodies.json(
                 new Whole(
                     snapshot.id(),
@@ -76,13 +80,14 @@ final class ReadCalls {
                         .toList(),
                     document.messages().stream()
                         .map(info -> Bodies.message(document, info))
-                        .toList())));
+                        .toList(),
+                    status)));
   }
 
   static CompletableFuture<Response> message(Call call) {
     long id = call.message();
     Function<FrozenConversation, CompletableFuture<Response>> aside =
-        at -> call.render(() -> Bodies.json(single(at.document(), at.version(), id)));
+        at -> render(call, status -> Bodies.json(single(at.document(), at.version(), id, status)));
     if (call.version("version").isPresent()) {
       return snapshot(call).thenCompose(aside);
     }
@@ -92,7 +97,7 @@ final class ReadCalls {
             document ->
                 document.message(id) != null && document.length(id) > LONG_MESSAGE
                     ? aside.apply(document.freeze())
-                    : Bodies.json(single(document, document.version(), id)).now());
+                    : Bodies.json(single(document, document.version(), id, status(call))).now());
   }
 
   static CompletableFuture<Response> changes(Call call) {
@@ -102,7 +107,8 @@ final class ReadCalls {
     boolean protobuf = wantsProtobuf(call);
     return call.reads()
         .changes(conversation, after, limit)
-        .thenCompose(page -> call.render(() -> changes(conversation, after, page, protobuf)));
+        .thenCompose(
+            page -> render(call, status -> changes(conversation, after, page, protobuf, status)));
   }
 
   static CompletableFuture<Response> export(Call call) {
@@ -111,17 +117,21 @@ final class ReadCalls {
       case "markdown" ->
           render(
               call,
-              (_, document) ->
+              (_, document, status) ->
                   file(
                       call,
                       "text/markdown",
                       "md",
-                      new Transcript(conversation, document).markdown()));
+                      new Transcript(conversation, document).noting(status).markdown()));
       case "html" ->
           render(
               call,
-              (_, document) ->
-                  file(call, "text/html", "html", new Transcript(conversation, document).html()));
+              (_, document, status) ->
+                  file(
+                      call,
+                      "text/html",
+                      "html",
+                      new Transcript(conversation, document).noting(status).html()));
       case "history" -> history(call, conversation);
       default -> throw HttpException.badRequest("format must be markdown, html or history.");
     };
@@ -143,7 +153,7 @@ final class ReadCalls {
   }
 
   private static Response changes(
-      String conversation, long after, Reads.Changes page, boolean protobuf) {
+      String conversation, long after, Reads.Changes page, boolean protobuf, CopyStatus status) {
     Update update =
         page.versions().isEmpty()
             ? Update.newBuilder().setConversation(conversation).setVersion(after).build()
@@ -152,15 +162,15 @@ final class ReadCalls {
     return protobuf
         ? Response.bytes(PROTOBUF, update.toByteArray())
             .header("Lattice-More", Boolean.toString(more))
-        : Bodies.json(new Changes(ChangeBody.all(update), update.getVersion(), more));
+        : Bodies.json(new Changes(ChangeBody.all(update), update.getVersion(), more, status));
   }
 
-  private static Single single(Document document, long version, long id) {
+  private static Single single(Document document, long version, long id, CopyStatus status) {
     MessageInfo info = document.message(id);
     if (info == null) {
       throw new DeniedException(Refusal.NO_MESSAGE, "There is no message " + id + ".");
     }
-    return new Single(version, Bodies.message(document, info));
+    return new Single(version, Bodies.message(document, info), status);
   }
 
   private static CompletableFuture<FrozenConversation> snapshot(Call call) {
@@ -171,10 +181,21 @@ final class ReadCalls {
   }
 
   /** Renders a copy of the document off the loop, so that typing does not wait for it. */
-  private static CompletableFuture<Response> render(
-      Call call, BiFunction<FrozenConversation, Document, Response> renderer) {
+  private static CompletableFuture<Response> render(Call call, Renderer renderer) {
     return snapshot(call)
-        .thenCompose(snapshot -> call.render(() -> renderer.apply(snapshot, renderable(snapshot))));
+        .thenCompose(
+            snapshot ->
+                render(call, status -> renderer.render(snapshot, renderable(snapshot), status)));
+  }
+
+  private static CompletableFuture<Response> render(
+      Call call, Function<CopyStatus, Response> work) {
+    CopyStatus status = status(call);
+    return call.render(() -> work.apply(status));
+  }
+
+  private static CopyStatus status(Call call) {
+    return CopyStatus.of(call.domain(), call.conversation());
   }
 
   private static Document renderable(FrozenConversation snapshot) {

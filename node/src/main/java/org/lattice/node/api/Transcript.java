@@ -59,6 +59,15 @@ final class Transcript {
     addMessages(document);
   }
 
+  /** Says under the title if later changes are known to be missing. */
+  Transcript noting(CopyStatus status) {
+    String warning = status.warning();
+    if (warning != null) {
+      root.getFirstChild().insertAfter(InlineText.fill(new Paragraph(), warning));
+    }
+    return this;
+  }
+
   String markdown() {
     return MarkdownRenderer.builder().extensions(EXTENSIONS).build().render(root);
   }

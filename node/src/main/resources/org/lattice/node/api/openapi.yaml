@@ -226,8 +226,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, version, hash, attributes, participants, messages]
+                required: [id, version, hash, attributes, participants, messages, status]
                 properties:
+                  status: { $ref: "#/components/schemas/CopyStatus" }
                   id: { $ref: "#/components/schemas/ConversationId" }
                   version: { $ref: "#/components/schemas/Version" }
                   hash: { $ref: "#/components/schemas/Hash" }
@@ -304,8 +305,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, message]
+                required: [version, message, status]
                 properties:
+                  status: { $ref: "#/components/schemas/CopyStatus" }
                   version: { $ref: "#/components/schemas/Version" }
                   message: { $ref: "#/components/schemas/Message" }
         default: { $ref: "#/components/responses/Error" }
@@ -422,8 +424,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [changes, version, more]
+                required: [changes, version, more, status]
                 properties:
+                  status: { $ref: "#/components/schemas/CopyStatus" }
                   changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
                   version: { type: integer, description: The `after` of the next page. }
                   more: { type: boolean }
@@ -719,10 +722,28 @@ components:
         delete: { type: integer, minimum: 0 }
         format: { type: integer, minimum: 1 }
         attributes: { $ref: "#/components/schemas/Attributes" }
+    CopyStatus:
+      type: object
+      description: This server's copy of the conversation. The header Lattice-Status repeats `state`.
+      required: [state]
+      properties:
+        state: { type: string, enum: [live, catching_up, host_unreachable, stopped] }
+        reason: { type: string, description: Why it is stopped. }
+        target: { type: integer, description: The version that the host is known to have. }
+        vouched:
+          type: array
+          description: The domains for whose roots this server takes the host's word.
+          items:
+            type: object
+            required: [domain, by]
+            properties:
+              domain: { type: string }
+              by: { type: string }
     InboxEntry:
       type: object
-      required: [id, title, snippet, version, readVersion, unread, invited, updatedMs, participants, participantCount]
+      required: [id, title, snippet, version, readVersion, unread, invited, updatedMs, participants, participantCount, status]
       properties:
+        status: { $ref: "#/components/schemas/CopyStatus" }
         id: { $ref: "#/components/schemas/ConversationId" }
         title: { type: string }
         snippet: { type: string, description: "The match, or the message typed in last." }
