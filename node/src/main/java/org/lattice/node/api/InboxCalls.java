@@ -29,7 +29,7 @@ final class InboxCalls {
       List<Bodies.Participant> participants,
       int participantCount,
       @Nullable String parent,
-      CopyStatus status) {}
+      CopyStatus copy) {}
 
   private record Page(List<Entry> conversations, @Nullable String next) {}
 

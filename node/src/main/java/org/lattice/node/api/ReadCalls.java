@@ -39,11 +39,11 @@ final class ReadCalls {
       Map<String, String> attributes,
       List<Bodies.Listed> participants,
       List<Bodies.Message> messages,
-      CopyStatus status) {}
+      CopyStatus copy) {}
 
-  private record Single(long version, Bodies.Message message, CopyStatus status) {}
+  private record Single(long version, Bodies.Message message, CopyStatus copy) {}
 
-  private record Changes(List<ChangeBody> changes, long version, boolean more, CopyStatus status) {}
+  private record Changes(List<ChangeBody> changes, long version, boolean more, CopyStatus copy) {}
 
   private interface Renderer {
     Response render(FrozenConversation snapshot, Document document, CopyStatus status);

@@ -226,9 +226,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, version, hash, attributes, participants, messages, status]
+                required: [id, version, hash, attributes, participants, messages, copy]
                 properties:
-                  status: { $ref: "#/components/schemas/CopyStatus" }
+                  copy: { $ref: "#/components/schemas/CopyStatus" }
                   id: { $ref: "#/components/schemas/ConversationId" }
                   version: { $ref: "#/components/schemas/Version" }
                   hash: { $ref: "#/components/schemas/Hash" }
@@ -305,9 +305,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, message, status]
+                required: [version, message, copy]
                 properties:
-                  status: { $ref: "#/components/schemas/CopyStatus" }
+                  copy: { $ref: "#/components/schemas/CopyStatus" }
                   version: { $ref: "#/components/schemas/Version" }
                   message: { $ref: "#/components/schemas/Message" }
         default: { $ref: "#/components/responses/Error" }
@@ -424,9 +424,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [changes, version, more, status]
+                required: [changes, version, more, copy]
                 properties:
-                  status: { $ref: "#/components/schemas/CopyStatus" }
+                  copy: { $ref: "#/components/schemas/CopyStatus" }
                   changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
                   version: { type: integer, description: The `after` of the next page. }
                   more: { type: boolean }
@@ -741,9 +741,9 @@ components:
               by: { type: string }
     InboxEntry:
       type: object
-      required: [id, title, snippet, version, readVersion, unread, invited, updatedMs, participants, participantCount, status]
+      required: [id, title, snippet, version, readVersion, unread, invited, updatedMs, participants, participantCount, copy]
       properties:
-        status: { $ref: "#/components/schemas/CopyStatus" }
+        copy: { $ref: "#/components/schemas/CopyStatus" }
         id: { $ref: "#/components/schemas/ConversationId" }
         title: { type: string }
         snippet: { type: string, description: "The match, or the message typed in last." }

@@ -59,8 +59,8 @@ class StrangersTest {
 
       Answer read = bob.call("GET " + PAD);
       assertThat(read.all("text")).contains("From C");
-      assertThat(read.at("/status/vouched/0/domain")).isEqualTo("c.test");
-      assertThat(read.at("/status/vouched/0/by")).isEqualTo("a.test");
+      assertThat(read.at("/copy/vouched/0/domain")).isEqualTo("c.test");
+      assertThat(read.at("/copy/vouched/0/by")).isEqualTo("a.test");
       byte[] export = bob.call("GET " + PAD + "/export?format=history").response().body();
       ExportAudit audit =
           ExportAudit.of(
@@ -79,14 +79,14 @@ class StrangersTest {
       assertThat(bob.call("GET " + PAD).all("text")).contains("From C");
       for (String path :
           List.of("", "?version=1", "/changes", "/messages/" + posted.at("/message"))) {
-        assertThat(bob.call("GET " + PAD + path).at("/status/reason")).contains("a.test vouched");
+        assertThat(bob.call("GET " + PAD + path).at("/copy/reason")).contains("a.test vouched");
       }
       for (String format : List.of("markdown", "html", "history")) {
         var headers = bob.call("GET " + PAD + "/export?format=" + format).response().headers();
         assertThat(headers.firstValue("Lattice-Status")).contains("stopped");
       }
       assertThat(bob.call("GET " + PAD + "/export").text()).contains("This copy is stopped");
-      assertThat(bob.call("GET conversations").at("/conversations/0/status/state"))
+      assertThat(bob.call("GET conversations").at("/conversations/0/copy/state"))
           .isEqualTo("stopped");
       try (Program.Events events = bob.follow(PAD + "/events")) {
         assertThat(events.next() + events.next()).contains("'state':'stopped'");
@@ -94,12 +94,12 @@ class StrangersTest {
 
       new TrustEditor(keys).trust(List.of(real));
       awaitState(bob, "live");
-      assertThat(bob.call("GET " + PAD).json().get("status").has("vouched")).isFalse();
+      assertThat(bob.call("GET " + PAD).json().get("copy").has("vouched")).isFalse();
     }
   }
 
   private static void awaitState(Program reader, String state) throws Exception {
-    while (!reader.call("GET " + PAD).at("/status/state").equals(state)) {
+    while (!reader.call("GET " + PAD).at("/copy/state").equals(state)) {
       Thread.sleep(100);
     }
   }
