@@ -18,6 +18,7 @@ import org.lattice.load.report.Merge;
 import org.lattice.load.report.Report;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.scenario.ScenarioReader;
+import org.lattice.load.support.Folders;
 import org.lattice.load.worker.Filling;
 import org.lattice.network.Ports;
 import org.lattice.network.config.ConfigFile;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.report.Report;
 import org.lattice.load.report.Table;
+import org.lattice.load.support.BenchException;
 import picocli.CommandLine.Option;
 
 /** Where a report goes. */

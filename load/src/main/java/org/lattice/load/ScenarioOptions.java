@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.load.scenario.Cuts;
 import org.lattice.load.scenario.Focus;
 import org.lattice.load.scenario.Overrides;
+import org.lattice.load.support.BenchException;
 import picocli.CommandLine.Option;
 
 /** The options that change a run. */

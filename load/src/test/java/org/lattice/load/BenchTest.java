@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.load.support.Folders;
+import org.lattice.load.support.Parallel;
 import org.lattice.network.Ports;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;

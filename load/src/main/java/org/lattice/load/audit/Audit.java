@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.lattice.load.Parallel;
 import org.lattice.load.audit.Observation.Kind;
 import org.lattice.load.audit.Servers.Copy;
 import org.lattice.load.plan.ConversationPlan;
@@ -25,6 +24,7 @@ import org.lattice.load.plan.Plan;
 import org.lattice.load.plan.Share;
 import org.lattice.load.progress.Timeline;
 import org.lattice.load.recording.HistoryRecorder;
+import org.lattice.load.support.Parallel;
 
 /**
  * One worker's check of a finished run. For a few buckets of conversations at a time, it downloads

@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.lattice.load.BenchException;
 import org.lattice.load.plan.Naming;
 import org.lattice.load.scenario.Scenario;
+import org.lattice.load.support.BenchException;
 import org.lattice.node.launch.Layout;
 
 /**

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.lattice.load.BenchException;
+import org.lattice.load.support.BenchException;
 
 /** Shares out the cores that this process may use. */
 final class Cores {

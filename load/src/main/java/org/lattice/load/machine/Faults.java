@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.lattice.load.Parallel;
 import org.lattice.load.measure.MachineResult.AppliedFault;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.plan.Naming;
@@ -20,6 +19,7 @@ import org.lattice.load.progress.RunClock;
 import org.lattice.load.scenario.Fault;
 import org.lattice.load.scenario.Range;
 import org.lattice.load.scenario.Scenario;
+import org.lattice.load.support.Parallel;
 
 /** Applies a scenario's faults to the nodes and relay shards of one machine. */
 final class Faults {

@@ -8,14 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.lattice.load.BenchException;
-import org.lattice.load.Folders;
-import org.lattice.load.Parallel;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.progress.Board;
 import org.lattice.load.progress.Progress;
 import org.lattice.load.progress.Script;
 import org.lattice.load.progress.Timeline;
+import org.lattice.load.support.BenchException;
+import org.lattice.load.support.Folders;
+import org.lattice.load.support.Parallel;
 import org.lattice.network.config.ConfigException;
 
 /**

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.lattice.load.Folders;
 import org.lattice.load.measure.NodeMetrics;
 import org.lattice.load.scenario.Fault;
+import org.lattice.load.support.Folders;
 import org.lattice.node.admin.NodeStatus;
 import org.lattice.node.launch.LocalNode;
 

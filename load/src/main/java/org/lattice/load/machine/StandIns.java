@@ -2,7 +2,7 @@ package org.lattice.load.machine;
 
 import java.time.Duration;
 import java.util.List;
-import org.lattice.load.BenchException;
+import org.lattice.load.support.BenchException;
 import org.lattice.node.admin.AdminClient;
 
 /** A process on this machine that runs stand-ins, and the admin API of each. */

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.lattice.load.Parallel;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.measure.MachineResult;
 import org.lattice.load.measure.MachineResult.AppliedFault;
@@ -19,6 +18,7 @@ import org.lattice.load.progress.Progress;
 import org.lattice.load.recording.JsonLines;
 import org.lattice.load.scenario.Fault;
 import org.lattice.load.scenario.Scenario;
+import org.lattice.load.support.Parallel;
 
 /** A machine's part in the script: it starts its servers, applies their faults and meters them. */
 final class Supervisor implements Part {

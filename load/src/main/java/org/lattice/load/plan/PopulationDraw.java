@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.lattice.load.BenchException;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.scenario.Scenario.ConversationSet;
 import org.lattice.load.scenario.Scenario.Group;
+import org.lattice.load.support.BenchException;
 
 /** Draws a whole scenario's accounts, conversations and clients, as scenarios/FORMAT.md says. */
 final class PopulationDraw {

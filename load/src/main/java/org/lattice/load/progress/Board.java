@@ -20,7 +20,7 @@ public final class Board implements Closeable {
   private final String run;
   private final Set<String> parts;
   private final long originNanos = System.nanoTime();
-  private final Map<String, Line> lines = new HashMap<>();
+  private final Map<String, NoteConnection> lines = new HashMap<>();
   private final Set<String> awaited;
   private Map<String, Long> counts = new HashMap<>();
   private Note.@Nullable Failed failure;
@@ -50,7 +50,7 @@ public final class Board implements Closeable {
 
   private void serve(Socket socket) {
     String part = null;
-    try (var line = new Line(socket)) {
+    try (var line = new NoteConnection(socket)) {
       if (!(line.receive() instanceof Note.Hello hello) || !join(hello, line)) {
         line.send(new Note.Failed("the board belongs to another run, or has this part already"));
         return;
@@ -72,7 +72,7 @@ public final class Board implements Closeable {
     }
   }
 
-  private synchronized boolean join(Note.Hello hello, Line line) throws IOException {
+  private synchronized boolean join(Note.Hello hello, NoteConnection line) throws IOException {
     if (failure != null) {
       line.send(failure);
     }
@@ -99,7 +99,7 @@ public final class Board implements Closeable {
   }
 
   private void tellAll(Note note) {
-    for (Line line : lines.values()) {
+    for (NoteConnection line : lines.values()) {
       try {
         line.send(note);
       } catch (IOException _) {
@@ -115,7 +115,7 @@ public final class Board implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     listener.close();
-    for (Line line : lines.values()) {
+    for (NoteConnection line : lines.values()) {
       line.close();
     }
   }

@@ -9,27 +9,27 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.lattice.load.BenchException;
+import org.lattice.load.support.BenchException;
 
 /** One part's connection to the board. */
 public final class Progress implements Closeable {
   /** Machines start in any order, and the board's may be the last. */
   private static final Duration JOIN_PATIENCE = Duration.ofMinutes(5);
 
-  private final Line line;
+  private final NoteConnection line;
   private final RunClock clock = new RunClock(System::nanoTime);
   private final BlockingQueue<Note> news = new LinkedBlockingQueue<>();
   private final CompletableFuture<String> failure = new CompletableFuture<>();
   private volatile boolean finishing;
 
-  private Progress(Line line) {
+  private Progress(NoteConnection line) {
     this.line = line;
   }
 
   /** {@code clockEvery} is how often the part reads the board's clock. */
   public static Progress join(InetSocketAddress board, String run, String part, Duration clockEvery)
       throws IOException, InterruptedException {
-    var progress = new Progress(new Line(connect(board)));
+    var progress = new Progress(new NoteConnection(connect(board)));
     progress.line.send(new Note.Hello(run, part));
     Thread.ofPlatform().daemon().name("board-news").start(progress::listen);
     Thread.ofPlatform().daemon().name("board-clock").start(() -> progress.askTime(clockEvery));

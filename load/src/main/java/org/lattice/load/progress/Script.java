@@ -13,11 +13,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lattice.load.BenchException;
 import org.lattice.load.progress.Part.Step;
 import org.lattice.load.scenario.Fault;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.scenario.Scenario.Phase;
+import org.lattice.load.support.BenchException;
 
 /**
  * The order of a run. Every part plays this script from its own copy of the scenario, and works out

@@ -21,8 +21,8 @@ import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Closed;
 
 /**
- * Plays one script in a conversation of its own. Seat 0 creates and hosts it, and writer w sits in
- * seat w + 1, so every edit crosses the relay. Each event schedules {@link #advance}, which takes
+ * Plays one script in a conversation of its own. Site 0 creates and hosts it, and writer w is at
+ * site w + 1, so every edit crosses the relay. Each event schedules {@link #advance}, which takes
  * the stages as far as they can go.
  */
 final class Playback implements ConversationListener {
@@ -50,11 +50,11 @@ final class Playback implements ConversationListener {
   }
 
   private final Loop loop;
-  private final List<Seat> seats;
+  private final List<DomainClient> sites;
   private final Script script;
   private final String id;
   private final Observer observer;
-  private final Map<Seat, OpenConversation> open = new HashMap<>();
+  private final Map<DomainClient, OpenConversation> open = new HashMap<>();
   private final Map<Long, ByteString> savedHashes = new HashMap<>();
 
   /** The version once the first n turns are saved. */
@@ -67,9 +67,9 @@ final class Playback implements ConversationListener {
   private int played;
   private boolean advanceQueued;
 
-  Playback(Loop loop, List<Seat> seats, Script script, String id, Observer observer) {
+  Playback(Loop loop, List<DomainClient> sites, Script script, String id, Observer observer) {
     this.loop = loop;
-    this.seats = seats;
+    this.sites = sites;
     this.script = script;
     this.id = id;
     this.observer = observer;
@@ -88,12 +88,12 @@ final class Playback implements ConversationListener {
   }
 
   void start() {
-    open.put(seats.getFirst(), seats.getFirst().client().create(id, this, this::create));
+    open.put(sites.getFirst(), sites.getFirst().client().create(id, this, this::create));
   }
 
   private void create(Editor editor) {
-    for (Seat seat : seats.subList(1, seats.size())) {
-      editor.setParticipant(seat.client().address(), Role.EDITOR);
+    for (DomainClient site : sites.subList(1, sites.size())) {
+      editor.setParticipant(site.client().address(), Role.EDITOR);
     }
     editor.addMessage(MESSAGE, 0).insert(MESSAGE, 0, script.start());
   }
@@ -107,14 +107,14 @@ final class Playback implements ConversationListener {
 
   private void advance() {
     advanceQueued = false;
-    if (stage == Stage.CREATING && at(seats.getFirst()).saveState() == SaveState.SAVED) {
+    if (stage == Stage.CREATING && at(sites.getFirst()).saveState() == SaveState.SAVED) {
       versionAfter[0] = savedHashes.size();
       reopen(Stage.OPENING, writers());
     }
     if (stage == Stage.OPENING && allLoaded()) {
       // A lone writer has nothing to be kept from seeing.
       if (numbers.length > 1) {
-        writers().forEach(seat -> seat.gate().hold(id, this::advanceSoon));
+        writers().forEach(site -> site.holder().hold(id, this::advanceSoon));
       }
       stage = Stage.TYPING;
     }
@@ -122,7 +122,7 @@ final class Playback implements ConversationListener {
       stage = Stage.CONVERGING;
     }
     if (stage == Stage.CONVERGING && converge() && matches("the writer on ")) {
-      reopen(Stage.READING, seats);
+      reopen(Stage.READING, sites);
     }
     if (stage == Stage.READING && allLoaded() && matches("")) {
       finish(null);
@@ -136,19 +136,19 @@ final class Playback implements ConversationListener {
       Turn turn = turns.get(played);
       // The host takes one writer's deltas in order; between writers, only waiting fixes it.
       boolean sameWriter = played > 0 && turns.get(played - 1).writer() == turn.writer();
-      Seat seat = seats.get(turn.writer() + 1);
+      DomainClient site = sites.get(turn.writer() + 1);
       if (unsaved() > (sameWriter ? MAX_UNSAVED_DELTAS : 0)
-          || !reach(seat, versionAfter[turn.seen()])) {
+          || !reach(site, versionAfter[turn.seen()])) {
         return false;
       }
       long number;
       try {
-        number = at(seat).edit(editor -> patch(editor, turn.patches()));
+        number = at(site).edit(editor -> patch(editor, turn.patches()));
       } catch (IndexOutOfBoundsException e) {
         finish("transaction " + played + " does not fit the text that its writer had seen");
         return false;
       }
-      at(seat).endDelta();
+      at(site).endDelta();
       versionAfter[played + 1] = versionAfter[played] + number - numbers[turn.writer()];
       numbers[turn.writer()] = number;
       played++;
@@ -164,19 +164,19 @@ final class Playback implements ConversationListener {
   }
 
   private boolean converge() {
-    return writers().stream().allMatch(seat -> reach(seat, head()));
+    return writers().stream().allMatch(site -> reach(site, head()));
   }
 
-  private boolean reach(Seat seat, long version) {
+  private boolean reach(DomainClient site, long version) {
     ByteString hash = savedHashes.get(version);
-    return hash != null && seat.gate().advance(at(seat), version, hash);
+    return hash != null && site.holder().advance(at(site), version, hash);
   }
 
   /** Checks every open document, and finishes if one is wrong. */
   private boolean matches(String whose) {
     List<String> problems = new ArrayList<>();
-    for (Seat seat : seats) {
-      OpenConversation conversation = open.get(seat);
+    for (DomainClient site : sites) {
+      OpenConversation conversation = open.get(site);
       if (conversation == null) {
         continue;
       }
@@ -186,9 +186,9 @@ final class Playback implements ConversationListener {
       if (position >= 0) {
         problems.add(
             "%s%s has %d characters for the expected %d, and differs from position %d"
-                .formatted(whose, seat.domain(), text.length, expected.length, position));
+                .formatted(whose, site.domain(), text.length, expected.length, position));
       } else if (!conversation.hash().equals(savedHashes.get(head()))) {
-        problems.add(whose + seat.domain() + " has a history other than the one that was saved");
+        problems.add(whose + site.domain() + " has a history other than the one that was saved");
       }
     }
     if (!problems.isEmpty()) {
@@ -197,15 +197,15 @@ final class Playback implements ConversationListener {
     return problems.isEmpty();
   }
 
-  private void reopen(Stage next, List<Seat> where) {
+  private void reopen(Stage next, List<DomainClient> where) {
     closeAll();
     stage = next;
-    where.forEach(seat -> open.put(seat, seat.client().open(id, head(), this)));
+    where.forEach(site -> open.put(site, site.client().open(id, head(), this)));
   }
 
   private void closeAll() {
-    for (Seat seat : seats) {
-      seat.gate().stopHolding(id);
+    for (DomainClient site : sites) {
+      site.holder().stopHolding(id);
     }
     open.values().forEach(OpenConversation::close);
     open.clear();
@@ -219,12 +219,12 @@ final class Playback implements ConversationListener {
     }
   }
 
-  private List<Seat> writers() {
-    return seats.subList(1, numbers.length + 1);
+  private List<DomainClient> writers() {
+    return sites.subList(1, numbers.length + 1);
   }
 
-  private OpenConversation at(Seat seat) {
-    return Objects.requireNonNull(open.get(seat));
+  private OpenConversation at(DomainClient site) {
+    return Objects.requireNonNull(open.get(site));
   }
 
   private boolean allLoaded() {

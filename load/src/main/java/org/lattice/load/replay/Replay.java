@@ -33,7 +33,7 @@ final class Replay implements Playback.Observer, ClientListener {
   private final List<Script> scripts;
   private final Consumer<String> problems;
   private final CompletableFuture<Integer> result;
-  private final List<Seat> seats = new ArrayList<>();
+  private final List<DomainClient> sites = new ArrayList<>();
   private final Set<Playback> running = new LinkedHashSet<>();
   private final String run = UUID.randomUUID().toString().substring(0, 8);
   private int started;
@@ -63,7 +63,7 @@ final class Replay implements Playback.Observer, ClientListener {
     try (NettyLoop loop = new NettyLoop("replay", result::completeExceptionally)) {
       Replay replay = new Replay(loop, scripts, problems, result);
       for (LocalDomain domain : domains) {
-        replay.seat(domain);
+        replay.site(domain);
       }
       loop.execute(replay::start);
       return result.get();
@@ -72,27 +72,27 @@ final class Replay implements Playback.Observer, ClientListener {
     }
   }
 
-  private void seat(LocalDomain domain) throws IOException {
+  private void site(LocalDomain domain) throws IOException {
     String token = ACCOUNT + "." + UUID.randomUUID().toString().replace("-", "");
     domain.admin().putAccounts(List.of(new NewAccount(ACCOUNT, null, token)));
     List<URI> nodes = new ArrayList<>(domain.urls());
-    Collections.rotate(nodes, seats.size());
+    Collections.rotate(nodes, sites.size());
     Credentials credentials = new Credentials(ACCOUNT + "@" + domain.name(), token);
-    Gate gate = new Gate(new WebSocketTransport(loop));
-    Client client = new Client(loop, gate, new Client.Settings(credentials, nodes), this);
-    seats.add(new Seat(domain.name(), client, gate));
+    UpdateHolder holder = new UpdateHolder(new WebSocketTransport(loop));
+    Client client = new Client(loop, holder, new Client.Settings(credentials, nodes), this);
+    sites.add(new DomainClient(domain.name(), client, holder));
   }
 
   private void start() {
-    seats.forEach(seat -> seat.client().connect());
+    sites.forEach(site -> site.client().connect());
     watch();
     startMore();
   }
 
   private void startMore() {
     while (running.size() < AT_ONCE && started < scripts.size()) {
-      String id = seats.getFirst().domain() + "/replay-" + run + "-" + started;
-      Playback playback = new Playback(loop, seats, scripts.get(started++), id, this);
+      String id = sites.getFirst().domain() + "/replay-" + run + "-" + started;
+      Playback playback = new Playback(loop, sites, scripts.get(started++), id, this);
       running.add(playback);
       playback.start();
     }

@@ -16,8 +16,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.lattice.load.BenchException;
-import org.lattice.load.Folders;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.measure.Activity;
 import org.lattice.load.measure.AuditedWaits;
@@ -35,6 +33,8 @@ import org.lattice.load.measure.WorkerResult;
 import org.lattice.load.progress.Timeline;
 import org.lattice.load.scenario.Overrides;
 import org.lattice.load.scenario.Scenario;
+import org.lattice.load.support.BenchException;
+import org.lattice.load.support.Folders;
 
 /** Adds up the results of all a run's parts, and decides whether it passed. */
 public final class Merge {

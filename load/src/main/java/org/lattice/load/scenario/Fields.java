@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
-import org.lattice.load.BenchException;
+import org.lattice.load.support.BenchException;
 import tools.jackson.databind.JsonNode;
 
 /** One JSON object, read strictly: errors name the field, and a field left unread is an error. */

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.lattice.load.Parallel;
+import org.lattice.load.support.Parallel;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
 import org.lattice.node.Node;

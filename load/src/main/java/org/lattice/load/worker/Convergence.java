@@ -28,15 +28,15 @@ final class Convergence implements AutoCloseable {
 
   private record Target(String conversation, long version) {}
 
-  private final Stage stage;
+  private final WorkerContext context;
   private final Map<Integer, List<Target>> targets = new HashMap<>();
   private final List<Thread> watchers = new ArrayList<>();
   private final AtomicLong left = new AtomicLong();
   private final Semaphore connecting = new Semaphore(CONNECTING_AT_ONCE);
   private volatile String lastLag = "";
 
-  Convergence(Stage stage) {
-    this.stage = stage;
+  Convergence(WorkerContext context) {
+    this.context = context;
   }
 
   void expect(ConversationPlan conversation, long version) {
@@ -54,13 +54,16 @@ final class Convergence implements AutoCloseable {
 
   /** A domain holds a version once any of its nodes does, which shows that it is committed. */
   void watchAnyNode() {
-    targets.forEach((domain, wanted) -> watch(domain, stage.federation().nodes(domain), wanted));
+    targets.forEach((domain, wanted) -> watch(domain, context.federation().nodes(domain), wanted));
   }
 
   void watchEveryNode() {
     targets.forEach(
         (domain, wanted) ->
-            stage.federation().nodes(domain).forEach(node -> watch(domain, List.of(node), wanted)));
+            context
+                .federation()
+                .nodes(domain)
+                .forEach(node -> watch(domain, List.of(node), wanted)));
   }
 
   /** How many copies are not yet known to be up to date. */
@@ -88,7 +91,7 @@ final class Convergence implements AutoCloseable {
   private void poll(int domain, List<AdminClient> nodes, ArrayDeque<Target> queue)
       throws InterruptedException {
     // Every worker polls every domain, so each asks less often the more of them there are.
-    long pauseMillis = Math.min(MAX_POLL_MILLIS, POLL_MILLIS * stage.share().workers());
+    long pauseMillis = Math.min(MAX_POLL_MILLIS, POLL_MILLIS * context.share().workers());
     int node = ThreadLocalRandom.current().nextInt(nodes.size());
     connect(nodes.get(node));
     int size = FEW;

@@ -20,81 +20,83 @@ public final class Filling {
   private static final int MAX_FILLERS = 16;
   private static final int DELTAS_PER_FILLER = 100;
 
-  private final Stage stage;
-  private final List<Lane> lanes;
+  private final WorkerContext context;
+  private final List<ClientThread> threads;
 
   /** The audit knows creators and fillers by negative numbers. */
   private int lastViewer;
 
   private final AtomicInteger sessions = new AtomicInteger();
 
-  Filling(Stage stage, List<Lane> lanes) {
-    this.stage = stage;
-    this.lanes = lanes;
+  Filling(WorkerContext context, List<ClientThread> threads) {
+    this.context = context;
+    this.threads = threads;
   }
 
   void create() throws InterruptedException {
-    var chores = new ArrayList<Chore.Order>();
-    for (ConversationPlan conversation : tended(stage.plan().conversations())) {
-      chores.add(new Chore.Create(conversation, --lastViewer));
+    var tasks = new ArrayList<FillTask.Order>();
+    for (ConversationPlan conversation : tended(context.plan().conversations())) {
+      tasks.add(new FillTask.Create(conversation, --lastViewer));
     }
-    run("conversations to create", chores, chores.size());
+    run("conversations to create", tasks, tasks.size());
   }
 
   /** {@code phase} names the fillers' streams. */
   void fill(String phase, List<Fill> fills) throws InterruptedException {
-    var chores = new ArrayList<Chore.Order>();
+    var tasks = new ArrayList<FillTask.Order>();
     long steps = 0;
     for (Fill fill : fills) {
       int versions = fill.versions();
       int fillers = Math.min(MAX_FILLERS, Math.ceilDiv(versions, DELTAS_PER_FILLER));
-      for (ConversationPlan conversation : tended(stage.plan().set(fill.set()))) {
+      for (ConversationPlan conversation : tended(context.plan().set(fill.set()))) {
         for (int filler = 0; filler < fillers; filler++) {
           int deltas = versions / fillers + (filler < versions % fillers ? 1 : 0);
-          chores.add(new Chore.Fill(conversation, --lastViewer, phase, filler, deltas));
+          tasks.add(new FillTask.Fill(conversation, --lastViewer, phase, filler, deltas));
         }
         steps += versions;
       }
     }
-    run("deltas to fill", chores, steps);
+    run("deltas to fill", tasks, steps);
   }
 
   private List<ConversationPlan> tended(List<ConversationPlan> conversations) {
-    return conversations.stream().filter(c -> stage.share().tends(c.host())).toList();
+    return conversations.stream().filter(c -> context.share().tends(c.host())).toList();
   }
 
-  private void run(String what, List<Chore.Order> chores, long steps) throws InterruptedException {
-    ListMultimap<Integer, Chore.Order> byHost = ArrayListMultimap.create();
-    chores.forEach(chore -> byHost.put(chore.conversation().host(), chore));
+  private void run(String what, List<FillTask.Order> tasks, long steps)
+      throws InterruptedException {
+    ListMultimap<Integer, FillTask.Order> byHost = ArrayListMultimap.create();
+    tasks.forEach(task -> byHost.put(task.conversation().host(), task));
     var left = new AtomicLong(steps);
     for (int host : byHost.keySet()) {
-      Queue<Chore.Order> queue = new ConcurrentLinkedQueue<>(byHost.get(host));
-      openDesks(host, AT_ONCE, queue, left);
+      Queue<FillTask.Order> queue = new ConcurrentLinkedQueue<>(byHost.get(host));
+      connectFillers(host, AT_ONCE, queue, left);
     }
-    Waiting.untilNone(what, left::get, stage.troubles());
+    Waiting.untilNone(what, left::get, context.problems());
   }
 
   /** One after another: thousands of handshakes at once would outlast the clients' patience. */
-  private void openDesks(int host, int desks, Queue<Chore.Order> queue, AtomicLong left) {
-    if (desks == 0 || queue.isEmpty()) {
+  private void connectFillers(int host, int fillers, Queue<FillTask.Order> queue, AtomicLong left) {
+    if (fillers == 0 || queue.isEmpty()) {
       return;
     }
     int number = sessions.getAndIncrement();
-    Lane lane = lanes.get(number % lanes.size());
-    lane.loop.execute(
+    ClientThread thread = threads.get(number % threads.size());
+    thread.loop.execute(
         () -> {
-          var session = new Session(lane, host, 0, "filler/" + Naming.domain(host) + "/" + number);
-          session.connect(() -> openDesks(host, desks - 1, queue, left));
-          takeNext(new Chore.Desk(lane, session, left), queue);
+          var session =
+              new Session(thread, host, 0, "filler/" + Naming.domain(host) + "/" + number);
+          session.connect(() -> connectFillers(host, fillers - 1, queue, left));
+          takeNext(new FillTask.FillConnection(thread, session, left), queue);
         });
   }
 
-  private static void takeNext(Chore.Desk desk, Queue<Chore.Order> queue) {
-    Chore.Order order = queue.poll();
+  private static void takeNext(FillTask.FillConnection connection, Queue<FillTask.Order> queue) {
+    FillTask.Order order = queue.poll();
     if (order == null) {
-      desk.session().client().disconnect();
+      connection.session().client().disconnect();
     } else {
-      Chore.start(order, desk, () -> takeNext(desk, queue));
+      FillTask.start(order, connection, () -> takeNext(connection, queue));
     }
   }
 }

@@ -14,7 +14,7 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.Update;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
-import org.lattice.load.audit.Witness;
+import org.lattice.load.audit.ClientObserver;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.recording.ClientRecorder;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
@@ -24,17 +24,17 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 /** A client of the real library, with a tap on its wire for the audit and the recording. */
 final class Session implements ClientListener {
   private static final class Tap {
-    final Witness witness;
+    final ClientObserver observer;
 
     /** Until its Open is answered, updates belong to an earlier opening on this connection. */
     boolean answered;
 
-    Tap(Witness witness) {
-      this.witness = witness;
+    Tap(ClientObserver observer) {
+      this.observer = observer;
     }
   }
 
-  private final Lane lane;
+  private final ClientThread thread;
   private final Client client;
   private final @Nullable ClientRecorder recorder;
   private final Map<String, Tap> taps = new HashMap<>(2);
@@ -42,19 +42,19 @@ final class Session implements ClientListener {
   private Runnable whenConnected = () -> {};
 
   /** {@code name} is what the recording calls it. */
-  Session(Lane lane, int domain, int account, String name) {
-    this.lane = lane;
-    Federation federation = lane.stage.federation();
+  Session(ClientThread thread, int domain, int account, String name) {
+    this.thread = thread;
+    Federation federation = thread.context.federation();
     client =
         new Client(
-            lane.loop,
-            federation.transport(domain, lane.loop),
+            thread.loop,
+            federation.transport(domain, thread.loop),
             federation.settings(domain, account),
             this);
     recorder =
-        lane.recording == null
+        thread.recording == null
             ? null
-            : new ClientRecorder(lane.recording, lane::micros, name, client.address());
+            : new ClientRecorder(thread.recording, thread::micros, name, client.address());
   }
 
   Client client() {
@@ -76,7 +76,7 @@ final class Session implements ClientListener {
 
   OpenConversation create(
       ConversationPlan plan, int viewer, ConversationListener listener, Consumer<Editor> contents) {
-    tap(plan, viewer, lane.micros());
+    tap(plan, viewer, thread.micros());
     return client.create(plan.id(), listener, contents);
   }
 
@@ -84,7 +84,7 @@ final class Session implements ClientListener {
     conversation.close();
     // The message that is being handled has yet to pass the tap.
     Tap closed = taps.get(conversation.id());
-    lane.loop.execute(() -> taps.remove(conversation.id(), closed));
+    thread.loop.execute(() -> taps.remove(conversation.id(), closed));
   }
 
   /** Notes a document as the run ends. */
@@ -92,7 +92,7 @@ final class Session implements ClientListener {
     Tap tap = taps.get(conversation.id());
     ByteString contentHash = conversation.document().contentHash();
     if (tap != null) {
-      tap.witness.ended(conversation.version(), contentHash);
+      tap.observer.ended(conversation.version(), contentHash);
     }
     if (recorder != null) {
       recorder.document(conversation.id(), conversation.version(), contentHash);
@@ -100,9 +100,9 @@ final class Session implements ClientListener {
   }
 
   private void tap(ConversationPlan plan, int viewer, long sinceMicros) {
-    var witness = new Witness(lane.observations, plan.index(), viewer);
-    witness.opening(sinceMicros);
-    taps.put(plan.id(), new Tap(witness));
+    var observer = new ClientObserver(thread.observations, plan.index(), viewer);
+    observer.opening(sinceMicros);
+    taps.put(plan.id(), new Tap(observer));
   }
 
   @Override
@@ -117,7 +117,7 @@ final class Session implements ClientListener {
 
   @Override
   public void disconnected(String reason) {
-    lane.stage.troubles().disconnected(reason);
+    thread.context.problems().disconnected(reason);
     if (recorder != null) {
       recorder.disconnected(reason);
     }
@@ -125,8 +125,9 @@ final class Session implements ClientListener {
 
   @Override
   public void rejected(Goodbye goodbye) {
-    lane.stage
-        .troubles()
+    thread
+        .context
+        .problems()
         .problem(
             "%s was sent away (%s): %s"
                 .formatted(client.address(), goodbye.getCause(), goodbye.getReason()));
@@ -137,7 +138,7 @@ final class Session implements ClientListener {
     Tap tap = taps.get(message.getSubmit().getConversation());
     if (tap != null) {
       try {
-        tap.witness.sent(lane.micros(), Delta.parse(message.getSubmit().getDelta()));
+        tap.observer.sent(thread.micros(), Delta.parse(message.getSubmit().getDelta()));
       } catch (MalformedException e) {
         throw new IllegalStateException("the client library sent a malformed delta", e);
       }
@@ -153,7 +154,7 @@ final class Session implements ClientListener {
     if (tap != null) {
       tap.answered |= message.hasSnapshot() || message.hasResumed();
       if (tap.answered || message.hasSaved()) {
-        tap.witness.received(lane.micros(), message);
+        tap.observer.received(thread.micros(), message);
       }
     }
     if (recorder != null) {
@@ -165,7 +166,7 @@ final class Session implements ClientListener {
   public void received(Update update) {
     Tap tap = taps.get(update.conversation());
     if (tap != null && tap.answered) {
-      tap.witness.received(lane.micros(), update);
+      tap.observer.received(thread.micros(), update);
     }
     if (recorder != null) {
       recorder.received(update.toMessage());

@@ -13,9 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.lattice.load.Parallel;
 import org.lattice.load.audit.Audit;
 import org.lattice.load.plan.ConversationPlan;
+import org.lattice.load.support.Parallel;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;
 
@@ -23,22 +23,22 @@ import org.lattice.node.admin.AdminClient;
 final class Settling {
   private static final long POLL_MILLIS = 20;
 
-  private final Stage stage;
-  private final List<Lane> lanes;
+  private final WorkerContext context;
+  private final List<ClientThread> threads;
 
   /** By conversation: the versions saved here that have not been seen on every member yet. */
   private final Int2LongMap unconfirmed = new Int2LongOpenHashMap();
 
-  Settling(Stage stage, List<Lane> lanes) {
-    this.stage = stage;
-    this.lanes = lanes;
+  Settling(WorkerContext context, List<ClientThread> threads) {
+    this.context = context;
+    this.threads = threads;
   }
 
   /** Waits for every node, so that no backlog from the set-up runs into the warm-up. */
   void afterSetUp() throws InterruptedException {
     try (Convergence convergence = expectSaved()) {
       convergence.watchEveryNode();
-      Waiting.untilNone("copies to converge", convergence::left, stage.troubles());
+      Waiting.untilNone("copies to converge", convergence::left, context.problems());
     }
     unconfirmed.clear();
   }
@@ -59,18 +59,18 @@ final class Settling {
   }
 
   boolean saved(long beforeMicros, long deadlineMicros) throws InterruptedException {
-    Predicate<Player> unsaved =
-        player -> player.group.typing().types() && !player.savedBefore(beforeMicros);
+    Predicate<ScenarioClient> unsaved =
+        client -> client.group.typing().types() && !client.savedBefore(beforeMicros);
     return await("typists with unsaved actions", () -> count(unsaved), deadlineMicros);
   }
 
   /** Once every worker's actions are saved: all nodes and clients reach the hosts' versions. */
   boolean atEnd(long deadlineMicros) throws IOException, InterruptedException {
-    List<ConversationPlan> compared = Audit.compared(stage.plan(), stage.share());
+    List<ConversationPlan> compared = Audit.compared(context.plan(), context.share());
     Set<ConversationPlan> wanted = new HashSet<>(compared);
-    lanes.forEach(lane -> lane.visit(p -> p.views.forEach(view -> wanted.add(view.plan()))));
+    threads.forEach(thread -> thread.visit(p -> p.views.forEach(view -> wanted.add(view.plan()))));
     Map<Integer, Long> heads = hostHeads(wanted, deadlineMicros);
-    try (var convergence = new Convergence(stage)) {
+    try (var convergence = new Convergence(context)) {
       compared.forEach(c -> convergence.expect(c, heads.getOrDefault(c.index(), Long.MAX_VALUE)));
       expectOnGuests(convergence, heads);
       convergence.watchEveryNode();
@@ -79,30 +79,31 @@ final class Settling {
       return await(convergence, deadlineMicros)
           && await(
               "clients behind their hosts",
-              () -> count(player -> player.views.stream().anyMatch(behind)),
+              () -> count(client -> client.views.stream().anyMatch(behind)),
               deadlineMicros);
     }
   }
 
   private Convergence expectSaved() {
-    for (Lane lane : lanes) {
-      lane.loop
-          .call(lane::takeSaved)
+    for (ClientThread thread : threads) {
+      thread
+          .loop
+          .call(thread::takeSaved)
           .forEach((conversation, version) -> unconfirmed.merge(conversation, version, Math::max));
     }
-    var convergence = new Convergence(stage);
-    List<ConversationPlan> all = stage.plan().conversations();
+    var convergence = new Convergence(context);
+    List<ConversationPlan> all = context.plan().conversations();
     unconfirmed.forEach((index, version) -> convergence.expect(all.get(index), version));
     expectOnGuests(convergence, unconfirmed);
     return convergence;
   }
 
   private void expectOnGuests(Convergence convergence, Map<Integer, Long> versions) {
-    for (Lane lane : lanes) {
-      lane.visit(
-          player -> {
-            if (player.group.typing().changesParticipants()) {
-              for (View view : player.views) {
+    for (ClientThread thread : threads) {
+      thread.visit(
+          client -> {
+            if (client.group.typing().changesParticipants()) {
+              for (View view : client.views) {
                 long version = versions.getOrDefault(view.plan().index(), 0L);
                 view.guestDomains().forEach(d -> convergence.expectOn(d, view.plan(), version));
               }
@@ -119,7 +120,7 @@ final class Settling {
         wanted.stream().collect(Collectors.groupingBy(ConversationPlan::host)).values(),
         hosted ->
             Parallel.forEach(
-                stage.federation().nodes(hosted.getFirst().host()),
+                context.federation().nodes(hosted.getFirst().host()),
                 node -> {
                   List<Admin.Head> answers = heads(node, hosted, deadlineMicros);
                   for (int i = 0; i < answers.size(); i++) {
@@ -138,20 +139,20 @@ final class Settling {
       } catch (IOException e) {
         Thread.sleep(10 * POLL_MILLIS);
       }
-    } while (stage.clock().micros() < deadline);
+    } while (context.clock().micros() < deadline);
     return List.of();
   }
 
-  private long count(Predicate<Player> test) {
+  private long count(Predicate<ScenarioClient> test) {
     var count = new AtomicLong();
-    lanes.forEach(lane -> lane.visit(player -> count.addAndGet(test.test(player) ? 1 : 0)));
+    threads.forEach(thread -> thread.visit(client -> count.addAndGet(test.test(client) ? 1 : 0)));
     return count.get();
   }
 
   private boolean await(Convergence convergence, long deadlineMicros) throws InterruptedException {
     boolean converged = await("copies behind their hosts", convergence::left, deadlineMicros);
     if (!converged && !convergence.lastLag().isEmpty()) {
-      stage.troubles().problem("for example: " + convergence.lastLag());
+      context.problems().problem("for example: " + convergence.lastLag());
     }
     return converged;
   }
@@ -159,11 +160,11 @@ final class Settling {
   private boolean await(String what, LongSupplier count, long deadlineMicros)
       throws InterruptedException {
     for (long left = count.getAsLong(); left > 0; left = count.getAsLong()) {
-      if (stage.clock().micros() >= deadlineMicros) {
-        int phase = stage.timeline().phaseAt(deadlineMicros);
-        boolean atEnd = stage.timeline().endMicros() <= deadlineMicros;
-        String when = atEnd ? "settle_s" : stage.plan().scenario().phases().get(phase).name();
-        stage.troubles().problem("at the deadline of " + when + ": " + left + " " + what);
+      if (context.clock().micros() >= deadlineMicros) {
+        int phase = context.timeline().phaseAt(deadlineMicros);
+        boolean atEnd = context.timeline().endMicros() <= deadlineMicros;
+        String when = atEnd ? "settle_s" : context.plan().scenario().phases().get(phase).name();
+        context.problems().problem("at the deadline of " + when + ": " + left + " " + what);
         return false;
       }
       Thread.sleep(POLL_MILLIS);

@@ -14,29 +14,29 @@ import org.lattice.load.plan.Action;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.protocol.proto.ClientProto.Closed;
 
-/** A conversation that a player has open, and the player's actions there that are not yet saved. */
+/** A conversation that a client has open, and the client's actions there that are not yet saved. */
 final class View implements ConversationListener {
   private record Waiting(Action action, long scheduledMicros) {}
 
   private record Unanswered(long deltaNumber, long scheduledMicros) {}
 
-  private final Player player;
-  private final Lane lane;
+  private final ScenarioClient client;
+  private final ClientThread thread;
   private final ConversationPlan plan;
   private final long sinceMicros;
   private final OpenConversation conversation;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private final ArrayDeque<Unanswered> unanswered = new ArrayDeque<>(0);
   private long lastDeltaNumber;
-  private @Nullable Pen pen;
+  private @Nullable TypingCursor typingCursor;
   private boolean opened;
 
-  View(Player player, ConversationPlan plan, long sinceMicros) {
-    this.player = player;
-    this.lane = player.lane;
+  View(ScenarioClient client, ConversationPlan plan, long sinceMicros) {
+    this.client = client;
+    this.thread = client.thread;
     this.plan = plan;
     this.sinceMicros = sinceMicros;
-    conversation = player.session.open(plan, player.plan.index(), sinceMicros, this);
+    conversation = client.session.open(plan, client.plan.index(), sinceMicros, this);
   }
 
   ConversationPlan plan() {
@@ -59,11 +59,11 @@ final class View implements ConversationListener {
     return waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().scheduledMicros();
   }
 
-  /** The domains that have this player's guest. */
+  /** The domains that have this client's guest. */
   IntStream guestDomains() {
-    Pen.Hand hand = player.hand();
-    return IntStream.range(0, opened ? hand.domains() : 0)
-        .filter(domain -> conversation.document().role(hand.guestOn().apply(domain)) != null);
+    TypingCursor.Author author = client.author();
+    return IntStream.range(0, opened ? author.domains() : 0)
+        .filter(domain -> conversation.document().role(author.guestOn().apply(domain)) != null);
   }
 
   void act(Action action, long scheduledMicros) {
@@ -71,18 +71,18 @@ final class View implements ConversationListener {
       waiting.add(new Waiting(action, scheduledMicros));
       return;
     }
-    if (pen == null) {
-      pen = new Pen(player.hand(), conversation.document());
+    if (typingCursor == null) {
+      typingCursor = new TypingCursor(client.author(), conversation.document());
     }
-    Pen held = pen;
+    TypingCursor held = typingCursor;
     long number = conversation.edit(editor -> held.perform(action, editor));
-    if (player.isLikeBrowser()) {
+    if (client.isLikeBrowser()) {
       held.showCursorIn(conversation);
     }
     unanswered.add(new Unanswered(number, scheduledMicros));
     if (number != lastDeltaNumber) {
       lastDeltaNumber = number;
-      lane.activityAt(scheduledMicros).deltas().incrementAndGet();
+      thread.activityAt(scheduledMicros).deltas().incrementAndGet();
     }
   }
 
@@ -90,13 +90,13 @@ final class View implements ConversationListener {
   public void loaded(OpenConversation loaded) {
     if (!opened) {
       opened = true;
-      if (lane.stage.plan().isMeasured(player.plan)) {
-        opens().record(lane.micros() - sinceMicros);
+      if (thread.context.plan().isMeasured(client.plan)) {
+        opens().record(thread.micros() - sinceMicros);
       }
-      player.opened();
+      client.opened();
     }
-    pen = null;
-    if (player.isLikeBrowser()) {
+    typingCursor = null;
+    if (client.isLikeBrowser()) {
       conversation.showCursor(0, 0, 0);
     }
     while (!waiting.isEmpty()) {
@@ -107,7 +107,7 @@ final class View implements ConversationListener {
 
   @Override
   public void saved(Delta delta, long version, ByteString hash) {
-    lane.noteSaved(plan.index(), version);
+    thread.noteSaved(plan.index(), version);
     for (Iterator<Unanswered> actions = unanswered.iterator(); actions.hasNext(); ) {
       Unanswered action = actions.next();
       if (action.deltaNumber() > delta.number()) {
@@ -115,7 +115,7 @@ final class View implements ConversationListener {
       }
       if (action.deltaNumber() == delta.number()) {
         actions.remove();
-        lane.noteActionSaved(action.scheduledMicros());
+        thread.noteActionSaved(action.scheduledMicros());
       }
     }
   }
@@ -136,23 +136,24 @@ final class View implements ConversationListener {
     if (!opened) {
       opens().recordMissing();
     } else if (conversation.isEditable() && conversation.document().unsavedOps() == 0) {
-      player.session.ended(conversation);
+      client.session.ended(conversation);
     }
     giveUpUnanswered();
-    waiting.forEach(action -> lane.activityAt(action.scheduledMicros()).saved().recordMissing());
+    waiting.forEach(action -> thread.activityAt(action.scheduledMicros()).saved().recordMissing());
   }
 
   private void giveUpUnanswered() {
-    unanswered.forEach(action -> lane.activityAt(action.scheduledMicros()).saved().recordMissing());
+    unanswered.forEach(
+        action -> thread.activityAt(action.scheduledMicros()).saved().recordMissing());
     unanswered.clear();
   }
 
   private Latencies opens() {
-    int start = player.group.start();
-    return start == 0 ? lane.firstOpens : lane.phases.get(start).open();
+    int start = client.group.start();
+    return start == 0 ? thread.firstOpens : thread.phases.get(start).open();
   }
 
   private void problem(String what) {
-    lane.stage.troubles().problem(plan.id() + ": " + player.plan.address() + " " + what);
+    thread.context.problems().problem(plan.id() + ": " + client.plan.address() + " " + what);
   }
 }

@@ -2,7 +2,7 @@ package org.lattice.load.worker;
 
 import java.time.Duration;
 import java.util.function.LongSupplier;
-import org.lattice.load.BenchException;
+import org.lattice.load.support.BenchException;
 
 /** Waits for work that has no deadline, but must keep moving. */
 final class Waiting {
@@ -14,13 +14,13 @@ final class Waiting {
   private Waiting() {}
 
   /** Fails if the count stands still for long, or if a client meets a problem. */
-  static void untilNone(String what, LongSupplier count, Troubles troubles)
+  static void untilNone(String what, LongSupplier count, Problems problems)
       throws InterruptedException {
     long movedAt = System.nanoTime();
     long loggedAt = movedAt;
     long last = -1;
     for (long left = count.getAsLong(); left > 0; left = count.getAsLong()) {
-      troubles.failOnProblem();
+      problems.failOnProblem();
       long now = System.nanoTime();
       if (left != last) {
         last = left;
@@ -28,7 +28,7 @@ final class Waiting {
       } else if (now - movedAt > STALL.toNanos()) {
         throw new BenchException(
             "no progress for %d s, with %d %s; disconnects so far: %s"
-                .formatted(STALL.toSeconds(), left, what, troubles.disconnects()));
+                .formatted(STALL.toSeconds(), left, what, problems.disconnects()));
       }
       if (now - loggedAt > LOG_EVERY.toNanos()) {
         loggedAt = now;

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.lattice.load.Parallel;
 import org.lattice.load.audit.Audit;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.measure.Activity;
@@ -27,40 +26,41 @@ import org.lattice.load.progress.Timeline;
 import org.lattice.load.recording.HistoryRecorder;
 import org.lattice.load.recording.JsonLines;
 import org.lattice.load.scenario.Scenario;
+import org.lattice.load.support.Parallel;
 
 /** A worker's part in the script. */
 final class Worker implements Part {
-  private static final int CONNECTING_PER_LANE = 16;
+  private static final int CONNECTING_PER_THREAD = 16;
 
-  private final Stage stage;
+  private final WorkerContext context;
   private final Scenario scenario;
   private final Timeline timeline;
   private final WorkerMain.Job job;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<ClientThread> threads = new ArrayList<>();
   private final Filling filling;
   private final Settling settling;
   private final Map<Integer, Double> caughtUpSeconds = new HashMap<>();
   private ClockError clockError = ClockError.NONE;
   private boolean converged;
 
-  Worker(Stage stage, WorkerMain.Job job, Path scratch) throws IOException {
-    this.stage = stage;
+  Worker(WorkerContext context, WorkerMain.Job job, Path scratch) throws IOException {
+    this.context = context;
     this.job = job;
-    scenario = stage.plan().scenario();
-    timeline = stage.timeline();
+    scenario = context.plan().scenario();
+    timeline = context.timeline();
     for (int i = 0; i < job.threads(); i++) {
-      lanes.add(new Lane(stage, i, scratch, job.recordDir()));
+      threads.add(new ClientThread(context, i, scratch, job.recordDir()));
     }
     // The plan lists clients domain by domain. Connecting in that order would busy one at a time.
     List<ClientPlan> clients =
-        new ArrayList<>(stage.plan().clients().stream().filter(stage.share()::plays).toList());
+        new ArrayList<>(context.plan().clients().stream().filter(context.share()::plays).toList());
     Collections.shuffle(clients, new Random(scenario.seed()));
     for (int i = 0; i < clients.size(); i++) {
-      Lane lane = lanes.get(i % lanes.size());
-      lane.players.add(new Player(lane, clients.get(i)));
+      ClientThread thread = threads.get(i % threads.size());
+      thread.clients.add(new ScenarioClient(thread, clients.get(i)));
     }
-    filling = new Filling(stage, lanes);
-    settling = new Settling(stage, lanes);
+    filling = new Filling(context, threads);
+    settling = new Settling(context, threads);
   }
 
   @Override
@@ -76,7 +76,7 @@ final class Worker implements Part {
                   .toList());
       case CONVERGE -> settling.afterSetUp();
       case CONNECT -> connect();
-      case HEAL -> clockError = stage.clock().error();
+      case HEAL -> clockError = context.clock().error();
       case SAVE -> converged = settling.saved(Timeline.UNKNOWN, settleDeadlineMicros());
       case SETTLE -> converged = converged && settling.atEnd(settleDeadlineMicros());
       case CHECK -> check();
@@ -87,17 +87,17 @@ final class Worker implements Part {
   @Override
   public void begin(int phase) {
     if (phase == 0) {
-      Ticker.start(lanes, stage);
+      ProgressLog.start(threads, context);
     }
-    for (Lane lane : lanes) {
-      lane.loop.execute(
+    for (ClientThread thread : threads) {
+      thread.loop.execute(
           () -> {
-            for (Player player : lane.players) {
-              if (player.group.start() == phase && phase > 0) {
-                player.connect(timeline.beginMicros(phase), () -> {});
+            for (ScenarioClient client : thread.clients) {
+              if (client.group.start() == phase && phase > 0) {
+                client.connect(timeline.beginMicros(phase), () -> {});
               }
-              if (player.group.start() == phase && player.group.typing().types()) {
-                player.startTyping();
+              if (client.group.start() == phase && client.group.typing().types()) {
+                client.startTyping();
               }
             }
           });
@@ -110,7 +110,7 @@ final class Worker implements Part {
     long beginMicros = timeline.beginMicros(index);
     if (phase.catchUp()
         && settling.catchUp(beginMicros, beginMicros + Math.round(phase.seconds() * 1e6))) {
-      caughtUpSeconds.put(index, (stage.clock().micros() - beginMicros) / 1e6);
+      caughtUpSeconds.put(index, (context.clock().micros() - beginMicros) / 1e6);
     }
     if (phase.fill() != null) {
       filling.fill(phase.name(), List.of(phase.fill()));
@@ -128,37 +128,38 @@ final class Worker implements Part {
   }
 
   private void createAccounts() throws IOException, InterruptedException {
-    var guests = Guests.of(stage.plan());
+    var guests = Guests.of(context.plan());
     Parallel.forEach(
         IntStream.range(0, scenario.domains().count())
-            .filter(stage.share()::tends)
+            .filter(context.share()::tends)
             .boxed()
             .toList(),
         domain ->
-            stage
+            context
                 .federation()
-                .createAccounts(domain, stage.plan().accounts(domain), guests.get(domain)));
+                .createAccounts(domain, context.plan().accounts(domain), guests.get(domain)));
   }
 
   private void connect() throws InterruptedException {
     var left = new AtomicLong();
-    for (Lane lane : lanes) {
-      List<Player> early = lane.players.stream().filter(p -> p.group.start() == 0).toList();
+    for (ClientThread thread : threads) {
+      List<ScenarioClient> early =
+          thread.clients.stream().filter(p -> p.group.start() == 0).toList();
       left.addAndGet(early.size());
-      Iterator<Player> queue = early.iterator();
-      for (int i = 0; i < CONNECTING_PER_LANE; i++) {
-        lane.loop.execute(() -> connectNext(queue, left));
+      Iterator<ScenarioClient> queue = early.iterator();
+      for (int i = 0; i < CONNECTING_PER_THREAD; i++) {
+        thread.loop.execute(() -> connectNext(queue, left));
       }
     }
-    Waiting.untilNone("clients to connect", left::get, stage.troubles());
+    Waiting.untilNone("clients to connect", left::get, context.problems());
   }
 
-  private void connectNext(Iterator<Player> queue, AtomicLong left) {
+  private void connectNext(Iterator<ScenarioClient> queue, AtomicLong left) {
     if (queue.hasNext()) {
       queue
           .next()
           .connect(
-              stage.clock().micros(),
+              context.clock().micros(),
               () -> {
                 left.decrementAndGet();
                 connectNext(queue, left);
@@ -171,17 +172,17 @@ final class Worker implements Part {
   }
 
   private void check() throws IOException, InterruptedException {
-    Parallel.forEach(lanes, Lane::finish);
+    Parallel.forEach(threads, ClientThread::finish);
     var subject =
         new Audit.Subject(
-            stage.plan(),
+            context.plan(),
             timeline,
-            stage.share(),
-            System.currentTimeMillis() - stage.clock().micros() / 1000,
-            stage.run().manifest().overrides().copiesRead(),
+            context.share(),
+            System.currentTimeMillis() - context.clock().micros() / 1000,
+            context.run().manifest().overrides().copiesRead(),
             converged,
-            Lists.transform(lanes, l -> l.observations));
-    var servers = new Inspection(stage.federation(), converged);
+            Lists.transform(threads, l -> l.observations));
+    var servers = new Inspection(context.federation(), converged);
     Path recordDir = job.recordDir();
     if (recordDir == null) {
       writeResult(Audit.run(subject, servers, null));
@@ -213,17 +214,17 @@ final class Worker implements Part {
     var phases = new ArrayList<Activity>();
     for (int phase = 0; phase < timeline.phases(); phase++) {
       phases.add(Activity.empty());
-      for (Lane lane : lanes) {
-        phases.getLast().add(lane.phases.get(phase));
+      for (ClientThread thread : threads) {
+        phases.getLast().add(thread.phases.get(phase));
       }
     }
     var firstOpens = new Latencies();
-    lanes.forEach(lane -> firstOpens.add(lane.firstOpens));
+    threads.forEach(thread -> firstOpens.add(thread.firstOpens));
     ResultFile.write(
         job.out(),
         RunFolder.workerPart(job.index()),
         new WorkerResult(
-            stage.run().id(),
+            context.run().id(),
             IntStream.rangeClosed(0, timeline.phases()).mapToObj(timeline::beginMicros).toList(),
             phases,
             caughtUpSeconds,
@@ -233,8 +234,8 @@ final class Worker implements Part {
             firstOpens,
             audit.findings().verdicts(),
             converged,
-            stage.troubles().disconnects(),
+            context.problems().disconnects(),
             clockError,
-            stage.troubles().problems()));
+            context.problems().problems()));
   }
 }

@@ -36,9 +36,9 @@ public final class WorkerMain {
     var progress =
         Progress.join(run.board(), run.id(), RunFolder.workerPart(job.index()), CLOCK_EVERY);
     var timeline = new Timeline(run.scenario().phases().size());
-    var stage = Stage.of(run, job.index(), progress.clock(), timeline);
+    var context = WorkerContext.of(run, job.index(), progress.clock(), timeline);
     new Script(run.scenario(), progress, timeline, WorkerMain::log)
-        .play(new Worker(stage, job, file.resolveSibling("")));
+        .play(new Worker(context, job, file.resolveSibling("")));
     // To its supervisor, a worker that ends by itself has crashed.
     Thread.currentThread().join();
   }

@@ -121,11 +121,11 @@ final class FakeRun implements Servers {
     IntStream.range(0, begins.length).forEach(phase -> timeline.setBegin(phase, begins[phase]));
     timeline.setFaulted(2, AWAY_MICROS);
     try (var log = new ObservationLog(scratch.resolve("log"))) {
-      var typist = new Witness(log, 0, 0);
+      var typist = new ClientObserver(log, 0, 0);
       typist.opening(0);
       sent.forEach(event -> typist.sent(event.micros(), event.delta()));
       acks.forEach(event -> typist.received(event.micros(), event.message()));
-      var reader = new Witness(log, 0, 1);
+      var reader = new ClientObserver(log, 0, 1);
       reader.opening(readerSinceMicros);
       for (Received event : shown) {
         if (event.message().hasUpdate()) {

@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.lattice.load.BenchException;
-import org.lattice.load.Folders;
 import org.lattice.load.Scenarios;
 import org.lattice.load.plan.Plan;
+import org.lattice.load.support.BenchException;
+import org.lattice.load.support.Folders;
 
 final class ScenarioReaderTest {
   static List<Path> files() throws IOException {

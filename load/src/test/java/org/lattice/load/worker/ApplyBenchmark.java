@@ -20,8 +20,8 @@ import org.lattice.document.Delta;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Ops;
+import org.lattice.load.audit.ClientObserver;
 import org.lattice.load.audit.ObservationLog;
-import org.lattice.load.audit.Witness;
 import org.lattice.load.plan.Actions;
 import org.lattice.load.plan.Characters;
 import org.lattice.load.plan.Draws;
@@ -140,7 +140,7 @@ final class ApplyBenchmark {
   /** A client whose socket never opens, so its own edits stay unsaved. */
   @SuppressWarnings("NullAway.Init")
   private final class Seat implements ClientTransport, ClientTransport.Socket, ClientListener {
-    final Witness witness = new Witness(log, 0, seats++);
+    final ClientObserver observer = new ClientObserver(log, 0, seats++);
     final Client client;
     final OpenConversation conversation;
     Receiver receiver;
@@ -160,14 +160,14 @@ final class ApplyBenchmark {
       String stream = "typist/" + number;
       var actions = new Actions(typing, Draws.of(1, stream));
       var characters = new Characters(1, stream, typing.alphabet());
-      var hand = new Pen.Hand(typing.shared(), characters, client::newId, 0, _ -> "");
-      Pen pen = new Pen(hand, conversation.document());
-      return () -> conversation.edit(editor -> pen.perform(actions.next(), editor));
+      var author = new TypingCursor.Author(typing.shared(), characters, client::newId, 0, _ -> "");
+      TypingCursor typingCursor = new TypingCursor(author, conversation.document());
+      return () -> conversation.edit(editor -> typingCursor.perform(actions.next(), editor));
     }
 
     @Override
     public void received(org.lattice.client.Update update) {
-      witness.received(0, update);
+      observer.received(0, update);
     }
 
     @Override

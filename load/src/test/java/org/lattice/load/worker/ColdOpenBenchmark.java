@@ -109,14 +109,14 @@ final class ColdOpenBenchmark {
     loop.execute(() -> create(creator, created));
     created.get(1, MINUTES);
     loop.execute(creator::disconnect);
-    List<Filler> fillers = new ArrayList<>();
+    List<FillConnection> fillers = new ArrayList<>();
     for (int i = 0; i < FILLERS; i++) {
       URI node = host.urls().get(i % host.urls().size());
       boolean shared = i % 2 == 0;
       String stream = "filler/" + i;
-      fillers.add(loop.call(() -> new Filler(connect(host, node), shared, stream)));
+      fillers.add(loop.call(() -> new FillConnection(connect(host, node), shared, stream)));
     }
-    for (Filler filler : fillers) {
+    for (FillConnection filler : fillers) {
       filler.done.get(20, MINUTES);
       loop.execute(filler.client::disconnect);
     }
@@ -147,29 +147,29 @@ final class ColdOpenBenchmark {
     return client;
   }
 
-  private static final class Filler implements ConversationListener {
+  private static final class FillConnection implements ConversationListener {
     final CompletableFuture<Long> done = new CompletableFuture<>();
     private final Client client;
-    private final Pen.Hand hand;
+    private final TypingCursor.Author author;
     private final Actions actions;
     private Runnable step = () -> {};
     private int saved;
 
-    Filler(Client client, boolean shared, String stream) {
+    FillConnection(Client client, boolean shared, String stream) {
       this.client = client;
       Typing typing = Typing.filler(shared);
       actions = new Actions(typing, Draws.of(1, stream));
       var characters = new Characters(1, stream, typing.alphabet());
-      hand = new Pen.Hand(shared, characters, client::newId, 0, _ -> "");
+      author = new TypingCursor.Author(shared, characters, client::newId, 0, _ -> "");
       client.open(ID, this);
     }
 
     @Override
     public void loaded(OpenConversation conversation) {
-      Pen pen = new Pen(hand, conversation.document());
+      TypingCursor typingCursor = new TypingCursor(author, conversation.document());
       step =
           () -> {
-            conversation.edit(editor -> pen.perform(actions.next(), editor));
+            conversation.edit(editor -> typingCursor.perform(actions.next(), editor));
             conversation.endDelta();
           };
       for (int i = 0; i < IN_FLIGHT; i++) {

@@ -12,31 +12,32 @@ import org.lattice.load.progress.Timeline;
 import org.lattice.load.scenario.Scenario.Group;
 
 /** One of the scenario's clients. It acts on schedule, whatever its connection is doing. */
-final class Player {
-  final Lane lane;
+final class ScenarioClient {
+  final ClientThread thread;
   final ClientPlan plan;
   final Group group;
   final Session session;
   final List<View> views = new ArrayList<>(2);
 
-  private Pen.@Nullable Hand hand;
+  private TypingCursor.@Nullable Author author;
   private Runnable whenOpen = () -> {};
 
   /** When its next action is due, if it is typing. */
   private long nextMicros = Timeline.UNKNOWN;
 
-  Player(Lane lane, ClientPlan plan) {
-    this.lane = lane;
+  ScenarioClient(ClientThread thread, ClientPlan plan) {
+    this.thread = thread;
     this.plan = plan;
-    group = lane.stage.plan().groupOf(plan);
-    session = new Session(lane, plan.domain(), plan.account(), group.name() + "/" + plan.number());
+    group = thread.context.plan().groupOf(plan);
+    session =
+        new Session(thread, plan.domain(), plan.account(), group.name() + "/" + plan.number());
   }
 
   /** Runs {@code whenOpen} once all its conversations are readable. */
   void connect(long sinceMicros, Runnable whenOpen) {
     this.whenOpen = whenOpen;
     for (int index : plan.conversations().toArray()) {
-      views.add(new View(this, lane.stage.plan().conversations().get(index), sinceMicros));
+      views.add(new View(this, thread.context.plan().conversations().get(index), sinceMicros));
     }
     if (isLikeBrowser()) {
       session.client().watchInbox();
@@ -45,7 +46,7 @@ final class Player {
   }
 
   boolean isLikeBrowser() {
-    return lane.stage.run().manifest().overrides().likeBrowsers();
+    return thread.context.run().manifest().overrides().likeBrowsers();
   }
 
   void opened() {
@@ -55,48 +56,49 @@ final class Player {
   }
 
   void startTyping() {
-    Actions actions = lane.stage.plan().actionsOf(plan);
+    Actions actions = thread.context.plan().actionsOf(plan);
     typeFrom(actions.next(), actions);
   }
 
   private void typeFrom(Action first, Actions rest) {
-    Timeline timeline = lane.stage.timeline();
+    Timeline timeline = thread.context.timeline();
     for (Action action = first; ; action = rest.next()) {
       long dueMicros = timeline.beginMicros(group.start()) + action.offsetMicros();
       if (dueMicros >= timeline.beginMicros(group.stop())) {
         nextMicros = Timeline.UNKNOWN;
         return;
       }
-      long lagMicros = lane.micros() - dueMicros;
+      long lagMicros = thread.micros() - dueMicros;
       if (lagMicros < 0) {
         Action next = action;
         nextMicros = dueMicros;
-        lane.loop.schedule(-lagMicros * 1000, () -> typeFrom(next, rest));
+        thread.loop.schedule(-lagMicros * 1000, () -> typeFrom(next, rest));
         return;
       }
-      lane.noteAction(dueMicros, lagMicros);
+      thread.noteAction(dueMicros, lagMicros);
       views.get(action.slot()).act(action, dueMicros);
     }
   }
 
   /** Whether every action scheduled before a time is saved. */
   boolean savedBefore(long micros) {
-    boolean due = nextMicros < Math.min(micros, lane.stage.timeline().beginMicros(group.stop()));
+    boolean due =
+        nextMicros < Math.min(micros, thread.context.timeline().beginMicros(group.stop()));
     return !due && views.stream().allMatch(view -> view.oldestUnsavedMicros() >= micros);
   }
 
-  Pen.Hand hand() {
-    if (hand == null) {
-      Plan all = lane.stage.plan();
-      hand =
-          new Pen.Hand(
+  TypingCursor.Author author() {
+    if (author == null) {
+      Plan all = thread.context.plan();
+      author =
+          new TypingCursor.Author(
               group.typing().shared(),
               all.charactersOf(plan),
               session.client()::newId,
               all.scenario().domains().count(),
               domain -> Naming.guest(plan, domain));
     }
-    return hand;
+    return author;
   }
 
   void finish() {

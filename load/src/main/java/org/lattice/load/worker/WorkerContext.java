@@ -8,23 +8,24 @@ import org.lattice.load.progress.RunClock;
 import org.lattice.load.progress.Timeline;
 
 /** What every thread of a worker shares. */
-record Stage(
+record WorkerContext(
     RunFolder run,
     Plan plan,
     Share share,
     Federation federation,
     RunClock clock,
     Timeline timeline,
-    Troubles troubles) {
+    Problems problems) {
 
-  static Stage of(RunFolder run, int worker, RunClock clock, Timeline timeline) throws IOException {
-    return new Stage(
+  static WorkerContext of(RunFolder run, int worker, RunClock clock, Timeline timeline)
+      throws IOException {
+    return new WorkerContext(
         run,
         new Plan(run.scenario()),
         new Share(worker, run.inventory().workers().size()),
         new Federation(run),
         clock,
         timeline,
-        new Troubles());
+        new Problems());
   }
 }

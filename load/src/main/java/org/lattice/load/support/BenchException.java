@@ -1,4 +1,4 @@
-package org.lattice.load;
+package org.lattice.load.support;
 
 /** A run cannot start or go on. The message is for the person who started it. */
 public final class BenchException extends RuntimeException {

@@ -15,15 +15,13 @@ import org.lattice.load.measure.Latencies;
 import org.lattice.load.recording.JsonLines;
 import org.lattice.network.NettyLoop;
 
-/**
- * One thread of a worker, with its clients and its own counts. Lanes share nothing that changes.
- */
-final class Lane {
-  final Stage stage;
+/** One thread of a worker, with its clients and its own counts. It shares nothing that changes. */
+final class ClientThread {
+  final WorkerContext context;
   final NettyLoop loop;
   final ObservationLog observations;
   final @Nullable JsonLines recording;
-  final List<Player> players = new ArrayList<>();
+  final List<ScenarioClient> clients = new ArrayList<>();
   final List<Activity> phases;
   final Latencies firstOpens = new Latencies();
 
@@ -32,21 +30,23 @@ final class Lane {
 
   private Activity recent = Activity.empty();
 
-  Lane(Stage stage, int index, Path scratch, @Nullable Path recordDir) throws IOException {
-    this.stage = stage;
-    loop = new NettyLoop("lane-" + index, NettyLoop::halt);
+  ClientThread(WorkerContext context, int index, Path scratch, @Nullable Path recordDir)
+      throws IOException {
+    this.context = context;
+    loop = new NettyLoop("clients-" + index, NettyLoop::halt);
     observations = new ObservationLog(scratch.resolve("observations-" + index));
-    String file = "clients-" + stage.share().index() + "-" + index + ".jsonl";
+    String file = "clients-" + context.share().index() + "-" + index + ".jsonl";
     recording = recordDir == null ? null : new JsonLines(recordDir.resolve(file));
-    phases = IntStream.range(0, stage.timeline().phases()).mapToObj(_ -> Activity.empty()).toList();
+    phases =
+        IntStream.range(0, context.timeline().phases()).mapToObj(_ -> Activity.empty()).toList();
   }
 
   long micros() {
-    return stage.clock().micros();
+    return context.clock().micros();
   }
 
   Activity activityAt(long scheduledMicros) {
-    return phases.get(stage.timeline().phaseAt(scheduledMicros));
+    return phases.get(context.timeline().phaseAt(scheduledMicros));
   }
 
   /** An action has entered its document, or is waiting for it to load. */
@@ -77,20 +77,20 @@ final class Lane {
     return taken;
   }
 
-  /** From another thread: visits each player on the lane's, and waits for that. */
-  void visit(Consumer<Player> visitor) {
+  /** From another thread: visits each client on this one, and waits for that. */
+  void visit(Consumer<ScenarioClient> visitor) {
     loop.call(
         () -> {
-          players.forEach(visitor);
+          clients.forEach(visitor);
           return true;
         });
   }
 
-  /** From another thread: ends all activity, after which that thread may read the lane. */
+  /** From another thread: ends all activity, after which that thread may read the counts. */
   void finish() {
     loop.call(
         () -> {
-          players.forEach(Player::finish);
+          clients.forEach(ScenarioClient::finish);
           observations.seal();
           if (recording != null) {
             recording.close();

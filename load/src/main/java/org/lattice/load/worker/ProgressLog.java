@@ -4,23 +4,23 @@ import java.util.List;
 import org.lattice.load.measure.Activity;
 
 /** Logs how a worker's typists fare, so that a long run that goes badly can be stopped early. */
-final class Ticker {
+final class ProgressLog {
   private static final long EVERY_MICROS = 5_000_000;
 
-  private Ticker() {}
+  private ProgressLog() {}
 
-  static void start(List<Lane> lanes, Stage stage) {
+  static void start(List<ClientThread> threads, WorkerContext context) {
     Thread.startVirtualThread(
         () -> {
           try {
-            for (long next = stage.timeline().beginMicros(0) + EVERY_MICROS;
+            for (long next = context.timeline().beginMicros(0) + EVERY_MICROS;
                 ;
                 next += EVERY_MICROS) {
-              stage.clock().sleepUntil(next);
-              if (next >= stage.timeline().endMicros()) {
+              context.clock().sleepUntil(next);
+              if (next >= context.timeline().endMicros()) {
                 return;
               }
-              log(lanes, stage);
+              log(threads, context);
             }
           } catch (InterruptedException _) {
             // The process is ending.
@@ -28,9 +28,9 @@ final class Ticker {
         });
   }
 
-  private static void log(List<Lane> lanes, Stage stage) {
+  private static void log(List<ClientThread> threads, WorkerContext context) {
     Activity recent = Activity.empty();
-    lanes.forEach(lane -> recent.add(lane.loop.call(lane::takeRecent)));
+    threads.forEach(thread -> recent.add(thread.loop.call(thread::takeRecent)));
     WorkerMain.log(
         "%d actions, lag p99 %.1f ms; %d saved, p50 %.0f p99 %.0f max %.0f ms; %d disconnects so far"
             .formatted(
@@ -40,6 +40,6 @@ final class Ticker {
                 recent.saved().percentileMs(50),
                 recent.saved().percentileMs(99),
                 recent.saved().percentileMs(100),
-                stage.troubles().disconnects().values().stream().mapToLong(n -> n).sum()));
+                context.problems().disconnects().values().stream().mapToLong(n -> n).sum()));
   }
 }

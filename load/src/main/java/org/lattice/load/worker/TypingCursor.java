@@ -15,34 +15,34 @@ import org.lattice.load.plan.Draws;
 import org.lattice.load.scenario.ActionKind;
 
 /** One typist's cursor in one document. Each action makes one operation, and a reply one more. */
-final class Pen {
+final class TypingCursor {
   private static final String BOLD = "bold";
   private static final Attributes SET_BOLD = Attributes.of(BOLD, "true");
   private static final Attributes CLEAR_BOLD = Attributes.of(BOLD, "");
 
   /**
-   * Who holds the pen.
+   * Whose cursor it is.
    *
    * @param guestOn gives its guest's address on a domain, from 0 to {@code domains}
    */
-  record Hand(
+  record Author(
       boolean shared,
       Characters characters,
       LongSupplier messageIds,
       int domains,
       IntFunction<String> guestOn) {}
 
-  private final Hand hand;
+  private final Author author;
   private final LocalConversation document;
   private @Nullable Anchor cursor;
 
-  Pen(Hand hand, LocalConversation document) {
-    this.hand = hand;
+  TypingCursor(Author author, LocalConversation document) {
+    this.author = author;
     this.document = document;
   }
 
   void perform(Action action, Editor editor) {
-    if (cursor == null && hand.shared()) {
+    if (cursor == null && author.shared()) {
       long first = document.messageId(0);
       cursor = document.anchor(first, position(action, first));
     }
@@ -82,15 +82,15 @@ final class Pen {
   }
 
   private void insert(Editor editor, Anchor at, int position, int count) {
-    editor.insert(at.message(), position, hand.characters().next(count));
+    editor.insert(at.message(), position, author.characters().next(count));
     at.moveTo(position + count);
   }
 
   private void reply(Action action, Editor editor) {
     long parent = document.messageId(Draws.pick(action.where(), document.messageCount()));
-    long id = hand.messageIds().getAsLong();
-    editor.addMessage(id, parent).insert(id, 0, hand.characters().next(1));
-    if (!hand.shared()) {
+    long id = author.messageIds().getAsLong();
+    editor.addMessage(id, parent).insert(id, 0, author.characters().next(1));
+    if (!author.shared()) {
       if (cursor != null) {
         cursor.release();
       }
@@ -99,7 +99,7 @@ final class Pen {
   }
 
   private void toggleGuest(Action action, Editor editor) {
-    String guest = hand.guestOn().apply(Draws.pick(action.where(), hand.domains()));
+    String guest = author.guestOn().apply(Draws.pick(action.where(), author.domains()));
     if (document.role(guest) == null) {
       editor.setParticipant(guest, Role.EDITOR);
     } else {

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.lattice.load.BenchException;
+import org.lattice.load.support.BenchException;
 
 /** What went wrong for a worker's clients. Thread safe. */
-final class Troubles {
+final class Problems {
   private static final int MAX_PROBLEMS = 10;
   private static final int MAX_REASONS = 50;
 

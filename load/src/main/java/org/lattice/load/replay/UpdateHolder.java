@@ -19,14 +19,14 @@ import org.lattice.protocol.proto.ClientProto.Update;
  * Sits under one client and holds back chosen conversations' updates, as a slow network would, so
  * that the client edits without having seen them. Everything else passes at once.
  */
-final class Gate implements ClientTransport {
+final class UpdateHolder implements ClientTransport {
   private record Held(NavigableMap<Long, Change> byVersion, Runnable onArrival) {}
 
   private final ClientTransport transport;
   private final Map<String, Held> held = new HashMap<>();
   private @Nullable Receiver client;
 
-  Gate(ClientTransport transport) {
+  UpdateHolder(ClientTransport transport) {
     this.transport = transport;
   }
 

@@ -30,7 +30,7 @@ import org.lattice.load.scenario.ActionKind;
 import org.lattice.network.NettyLoop;
 
 /** A client that never connects edits "abcdefghi", and inserts only faces. */
-final class PenTest {
+final class TypingCursorTest {
   private static final long FIRST = 1;
 
   private final NettyLoop loop = new NettyLoop("test", _ -> {});
@@ -55,25 +55,25 @@ final class PenTest {
 
   @Test
   void aSharedTypistStartsAtItsFirstActionsPosition() {
-    Pen pen = pen(true);
+    TypingCursor typingCursor = typingCursor(true);
 
-    assertThat(act(pen, TYPE, 0.5, 1)).isEqualTo("abcde😀fghi");
-    assertThat(act(pen, PASTE, 0, 2)).isEqualTo("abcde😀😀😀fghi");
-    assertThat(act(pen, BACKSPACE, 0, 9)).isEqualTo("abcde😀😀fghi");
-    assertThat(act(pen, CUT, 0, 3)).isEqualTo("abcdfghi");
-    assertThat(act(pen, JUMP, 0.999, 9)).isEqualTo("abcdfghi😀");
-    assertThat(act(pen, REPLY, 0, 9)).isEqualTo("abcdfghi😀");
-    assertThat(act(pen, CUT, 0, 60)).isEmpty();
-    assertThat(act(pen, BACKSPACE, 0, 9)).as("nothing to act on").isEqualTo("😀");
+    assertThat(act(typingCursor, TYPE, 0.5, 1)).isEqualTo("abcde😀fghi");
+    assertThat(act(typingCursor, PASTE, 0, 2)).isEqualTo("abcde😀😀😀fghi");
+    assertThat(act(typingCursor, BACKSPACE, 0, 9)).isEqualTo("abcde😀😀fghi");
+    assertThat(act(typingCursor, CUT, 0, 3)).isEqualTo("abcdfghi");
+    assertThat(act(typingCursor, JUMP, 0.999, 9)).isEqualTo("abcdfghi😀");
+    assertThat(act(typingCursor, REPLY, 0, 9)).isEqualTo("abcdfghi😀");
+    assertThat(act(typingCursor, CUT, 0, 60)).isEmpty();
+    assertThat(act(typingCursor, BACKSPACE, 0, 9)).as("nothing to act on").isEqualTo("😀");
   }
 
   @Test
   void anotherTypistRepliesFirstAndMovesIntoEachReply() {
-    Pen pen = pen(false);
-    act(pen, CUT, 0, 5);
-    act(pen, TYPE, 0, 5);
-    act(pen, REPLY, 0.9, 5);
-    act(pen, PASTE, 0, 2);
+    TypingCursor typingCursor = typingCursor(false);
+    act(typingCursor, CUT, 0, 5);
+    act(typingCursor, TYPE, 0, 5);
+    act(typingCursor, REPLY, 0.9, 5);
+    act(typingCursor, PASTE, 0, 2);
 
     assertThat(document.messages())
         .map(message -> document.text(message.id()))
@@ -85,15 +85,15 @@ final class PenTest {
 
   @Test
   void formatAndParticipantToggle() {
-    Pen pen = pen(true);
-    act(pen, FORMAT, 0.5, 2);
-    act(pen, PARTICIPANT, 0.5, 1);
+    TypingCursor typingCursor = typingCursor(true);
+    act(typingCursor, FORMAT, 0.5, 2);
+    act(typingCursor, PARTICIPANT, 0.5, 1);
 
     assertThat(document.spans(FIRST)).map(Span::text).containsExactly("abc", "de", "fghi");
     assertThat(document.participants()).containsKey("guest@d1.test");
 
-    act(pen, FORMAT, 0, 2);
-    act(pen, PARTICIPANT, 0.5, 1);
+    act(typingCursor, FORMAT, 0, 2);
+    act(typingCursor, PARTICIPANT, 0.5, 1);
 
     assertThat(document.spans(FIRST)).hasSize(1);
     assertThat(document.participants()).containsOnlyKeys("u@d.test");
@@ -102,23 +102,24 @@ final class PenTest {
   @Test
   void theActionsInAMergedDeltaCanBeCountedFromItsOperations() {
     open.endDelta();
-    Pen pen = pen(true);
+    TypingCursor typingCursor = typingCursor(true);
     for (ActionKind kind : ActionKind.values()) {
-      act(pen, kind, 0.5, 3);
+      act(typingCursor, kind, 0.5, 3);
     }
 
     assertThat(Actions.countIn(client.unsaved().getFirst().deltas().getLast()))
         .isEqualTo(ActionKind.values().length);
   }
 
-  private Pen pen(boolean shared) {
+  private TypingCursor typingCursor(boolean shared) {
     var characters = new Characters(1, "test", "😀");
-    return new Pen(
-        new Pen.Hand(shared, characters, client::newId, 3, d -> "guest@d" + d + ".test"), document);
+    return new TypingCursor(
+        new TypingCursor.Author(shared, characters, client::newId, 3, d -> "guest@d" + d + ".test"),
+        document);
   }
 
-  private String act(Pen pen, ActionKind kind, double where, int span) {
-    open.edit(editor -> pen.perform(new Action(0, 0, kind, where, span), editor));
+  private String act(TypingCursor typingCursor, ActionKind kind, double where, int span) {
+    open.edit(editor -> typingCursor.perform(new Action(0, 0, kind, where, span), editor));
     return document.text(FIRST);
   }
 }

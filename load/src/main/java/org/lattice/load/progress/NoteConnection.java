@@ -12,14 +12,14 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A connection that carries one JSON note a line. */
-final class Line implements Closeable {
+final class NoteConnection implements Closeable {
   /** Clock readings pass every second, so this much silence means that a machine is gone. */
   private static final int SILENCE_MILLIS = 120_000;
 
   private final Socket socket;
   private final BufferedReader in;
 
-  Line(Socket socket) throws IOException {
+  NoteConnection(Socket socket) throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(SILENCE_MILLIS);

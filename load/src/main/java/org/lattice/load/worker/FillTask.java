@@ -20,7 +20,7 @@ import org.lattice.load.scenario.Typing;
 import org.lattice.protocol.proto.ClientProto.Closed;
 
 /** One creator or one filler at work. It takes each step once the one before is saved. */
-final class Chore implements ConversationListener {
+final class FillTask implements ConversationListener {
   sealed interface Order {
     ConversationPlan conversation();
   }
@@ -30,34 +30,36 @@ final class Chore implements ConversationListener {
   record Fill(ConversationPlan conversation, int viewer, String phase, int filler, int deltas)
       implements Order {}
 
-  /** A connection that does chores in turn. {@code left} counts down the steps of them all. */
-  record Desk(Lane lane, Session session, AtomicLong left) {}
+  /** A connection that does tasks in turn. {@code left} counts down the steps of them all. */
+  record FillConnection(ClientThread thread, Session session, AtomicLong left) {}
 
   private final Order order;
-  private final Desk desk;
+  private final FillConnection connection;
   private final Plan plan;
   private final Runnable done;
   private final OpenConversation conversation;
   private Runnable step = () -> {};
   private int stepsLeft;
 
-  private Chore(Order order, Desk desk, Runnable done) {
+  private FillTask(Order order, FillConnection connection, Runnable done) {
     this.order = order;
-    this.desk = desk;
+    this.connection = connection;
     this.done = done;
-    plan = desk.lane().stage.plan();
+    plan = connection.thread().context.plan();
     stepsLeft = order instanceof Fill fill ? fill.deltas() : 1;
     conversation =
         switch (order) {
           case Create(ConversationPlan planned, int viewer) ->
-              desk.session().create(planned, viewer, this, this::firstContents);
+              connection.session().create(planned, viewer, this, this::firstContents);
           case Fill fill ->
-              desk.session().open(fill.conversation(), fill.viewer(), desk.lane().micros(), this);
+              connection
+                  .session()
+                  .open(fill.conversation(), fill.viewer(), connection.thread().micros(), this);
         };
   }
 
-  static void start(Order order, Desk desk, Runnable done) {
-    var _ = new Chore(order, desk, done);
+  static void start(Order order, FillConnection connection, Runnable done) {
+    var _ = new FillTask(order, connection, done);
   }
 
   private void firstContents(Editor editor) {
@@ -68,7 +70,7 @@ final class Chore implements ConversationListener {
     for (ClientPlan client : plan.clientsOf(planned)) {
       editor.setParticipant(client.address(), Role.EDITOR);
     }
-    long message = desk.session().client().newId();
+    long message = connection.session().client().newId();
     var text = new Characters(plan.scenario().seed(), planned.stream(), Typing.DEFAULT_ALPHABET);
     editor.addMessage(message, 0).insert(message, 0, text.next(planned.set().chars()));
   }
@@ -82,27 +84,28 @@ final class Chore implements ConversationListener {
       var actions = new Actions(typing, Draws.of(seed, stream));
       var characters = new Characters(seed, stream, typing.alphabet());
       // The default mix has no guests.
-      var hand =
-          new Pen.Hand(typing.shared(), characters, desk.session().client()::newId, 0, _ -> "");
-      var pen = new Pen(hand, loaded.document());
-      step = () -> loaded.edit(editor -> pen.perform(actions.next(), editor));
+      var author =
+          new TypingCursor.Author(
+              typing.shared(), characters, connection.session().client()::newId, 0, _ -> "");
+      var typingCursor = new TypingCursor(author, loaded.document());
+      step = () -> loaded.edit(editor -> typingCursor.perform(actions.next(), editor));
       step.run();
     }
   }
 
   @Override
   public void saved(Delta delta, long version, ByteString hash) {
-    desk.lane().noteSaved(order.conversation().index(), version);
+    connection.thread().noteSaved(order.conversation().index(), version);
     if (conversation.saveState() != SaveState.SAVED) {
       return; // A long first message takes several deltas.
     }
-    desk.left().decrementAndGet();
+    connection.left().decrementAndGet();
     if (--stepsLeft > 0) {
       step.run();
     } else {
-      desk.session().close(conversation);
+      connection.session().close(conversation);
       // Only after the tap has seen this answer.
-      desk.lane().loop.execute(done);
+      connection.thread().loop.execute(done);
     }
   }
 
@@ -118,6 +121,6 @@ final class Chore implements ConversationListener {
 
   private void problem(String what) {
     step = () -> {};
-    desk.lane().stage.troubles().problem(conversation.id() + ": its creator " + what);
+    connection.thread().context.problems().problem(conversation.id() + ": its creator " + what);
   }
 }

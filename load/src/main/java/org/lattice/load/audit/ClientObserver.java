@@ -20,7 +20,7 @@ import org.lattice.protocol.proto.ClientProto.Snapshot;
  *
  * @param client its index in the plan; for a creator or filler, a negative number of its own
  */
-public record Witness(ObservationLog log, int conversation, int client) {
+public record ClientObserver(ObservationLog log, int conversation, int client) {
   public void opening(long micros) {
     note(Kind.OPENING, micros, 0, 0, 0, 0);
   }

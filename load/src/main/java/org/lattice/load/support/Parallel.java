@@ -1,4 +1,4 @@
-package org.lattice.load;
+package org.lattice.load.support;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
