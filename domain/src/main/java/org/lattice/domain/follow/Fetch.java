@@ -69,7 +69,8 @@ final class Fetch {
   record Arrival(Segment segment, boolean inStep, long weight) {}
 
   /** A want, and how things stood when it was sent. */
-  record Question(long id, long after, long target, boolean urgent, boolean check) {}
+  record Question(
+      long id, long after, long target, boolean urgent, boolean check, boolean inquiry) {}
 
   Fetch(String conversation, long sinceIndex, long nowNanos) {
     this.conversation = conversation;

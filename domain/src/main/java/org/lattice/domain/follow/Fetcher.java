@@ -164,6 +164,15 @@ final class Fetcher {
     return fetch;
   }
 
+  /** As {@link #check}, and tells the owner the head, from a want that is sent after this call. */
+  void inquire(Book book) {
+    Fetch fetch = fetchOf(book);
+    if (fetch != null) {
+      fetch.inquiry = true;
+      var _ = check(book, true);
+    }
+  }
+
   /** Call it once the packets before the answer have been handled. */
   void answered(Answer answer) {
     Head head = answer.getHead();
@@ -181,7 +190,7 @@ final class Fetcher {
     fetch.target = Math.max(fetch.target, head.getVersion());
     if (question.check()) {
       fetch.check = !agrees(fetch, book, question, answer);
-      if (fetch.inquiry) {
+      if (question.inquiry()) {
         fetch.inquiry = false;
         owner.reached(head);
       }

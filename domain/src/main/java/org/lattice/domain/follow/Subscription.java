@@ -142,10 +142,7 @@ public final class Subscription {
   /** As {@link #watch}, and has the nodes told how far the host has it. */
   public void inquire(Book book) {
     watch(book);
-    Fetch fetch = fetcher.check(book, true);
-    if (fetch != null) {
-      fetch.inquiry = true;
-    }
+    fetcher.inquire(book);
   }
 
   /** One node repeats what it has open. */

@@ -44,7 +44,10 @@ final class Wants {
   void ask(Fetch fetch) {
     Question open = fetch.question;
     boolean covered =
-        open != null && (open.urgent() || !fetch.urgent) && (open.check() || !fetch.check);
+        open != null
+            && (open.urgent() || !fetch.urgent)
+            && (open.check() || !fetch.check)
+            && (open.inquiry() || !fetch.inquiry);
     if (!covered && !(fetch.state == State.RESTING && fetch.failures > 0)) {
       queue(fetch);
     }
@@ -132,7 +135,13 @@ final class Wants {
   private void send(Fetch fetch) {
     move(fetch, State.ASKED);
     Question question =
-        new Question(++lastId, reached.applyAsLong(fetch), fetch.target, fetch.urgent, fetch.check);
+        new Question(
+            ++lastId,
+            reached.applyAsLong(fetch),
+            fetch.target,
+            fetch.urgent,
+            fetch.check,
+            fetch.inquiry);
     fetch.question = question;
     count(question, 1);
     loop.meters().counter("wants_sent", "Requests for history or for a head.").add(1);
