@@ -448,13 +448,16 @@ paths:
           schema: { $ref: "#/components/schemas/Version" }
         - name: Last-Event-ID
           in: header
-          description: The same, for reconnecting to any node. It wins over `after`.
-          schema: { $ref: "#/components/schemas/Version" }
+          description: |
+            The id of the last event, for reconnecting to any node. It wins over `after`. If a
+            restore may have lost that event, the stream ends as `diverged`.
+          schema: { type: string }
       responses:
         "200":
           description: |
-            Server-sent events: `ready` {version}, `change` (a Change; its id is its version),
-            `status` {state, reason} and `end` {cause}. Something is sent at least every 3.6 s.
+            Server-sent events: `ready` {version}, `change` (a Change; its id is its version,
+            with a suffix if it was written after a restore),
+            `status` {state, reason} and `end` {cause, reason}. Something is sent at least every 3.6 s.
           content:
             text/event-stream:
               schema: { type: string }
