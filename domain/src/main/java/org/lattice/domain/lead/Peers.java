@@ -236,7 +236,7 @@ final class Peers implements Links.Handler {
         host.subscription().missing(),
         feed.unsent(),
         feed.stopped(),
-        outbox == 0 && host.subscription().isCaughtUp() && feed.caughtUp(),
+        outbox == 0 && host.subscription().isCaughtUp() && feed.caughtUp() && feed.stopped() == 0,
         link.lastError());
   }
 

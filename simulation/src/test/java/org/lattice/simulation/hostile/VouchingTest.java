@@ -45,6 +45,8 @@ class VouchingTest extends HostileStory {
     assertThat(bobsStatuses.getLast().getState()).isEqualTo(Status.State.LIVE);
     assertThat(trust.keyring(B).domains()).doesNotContain(C);
 
+    assertThat(user(BOB, 1).open(bob.id()).status().getVouchedList()).containsExactly(C);
+
     // The history carries the vouching, so it outlives restarts and needs no host.
     federation.linkDown(A);
     federation.domain(B).nodes().forEach(SimulatedNode::restart);
@@ -83,12 +85,15 @@ class VouchingTest extends HostileStory {
 
     assertThat(stopped(B, bob.id())).isPresent();
     assertThat(bobsStatuses.getLast().getState()).isEqualTo(Status.State.STOPPED);
+    assertThat(peer(A, B).stoppedCopies()).isOne();
+    assertThat(peer(A, B).settled()).isFalse();
     assertThat(text(bob)).isEqualTo(">hi");
     assertThat(text(user(BOB, 1).open(bob.id()))).isEqualTo(">hi");
     assertThatThrownBy(() -> audit(bob, B)).hasMessageContaining("not trusted");
 
     trust.addRoot(B, C);
     awaitText(bob, ">hi more");
+    federation.await("the host calls B in step again", () -> peer(A, B).settled());
     assertThat(bobsStatuses.getLast().getState()).isEqualTo(Status.State.LIVE);
     assertThat(bobsStatuses.getLast().getVouchedList()).isEmpty();
   }
