@@ -92,6 +92,11 @@ public final class Connection {
     whenDrained = task;
   }
 
+  /** However many other sockets are ready, this one is read within a turn or a few milliseconds. */
+  void readUrgently() {
+    loop.readUrgently(channel);
+  }
+
   /** Refuses a peer whose certificate is for another role. In plain text, any peer passes. */
   public void requirePeer(Subject.Role role) throws ProtocolException {
     if (peer != null && peer.role() != role) {

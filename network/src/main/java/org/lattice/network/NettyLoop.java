@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
@@ -12,8 +13,10 @@ import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -41,6 +44,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Netty alone would let a task that keeps queuing itself shut out the sockets for a second. */
   private static final long TASK_NANOS_PER_TURN = MILLISECONDS.toNanos(1);
 
+  /** A read that finds nothing costs about a thousandth of this. */
+  private static final long WORK_NANOS_PER_URGENT_READ = MILLISECONDS.toNanos(2);
+
   private final EventLoopGroup group;
   private final SingleThreadEventLoop eventLoop;
   private final Consumer<Throwable> fatal;
@@ -48,6 +54,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tasksAnnounced = new AtomicBoolean();
   private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final List<Channel> urgent = new CopyOnWriteArrayList<>();
   private final Runnable endTurn = this::endTurn;
   private final Meters meters = new Meters(System::nanoTime);
   private final Stage turns = meters.stage("loop_turn");
@@ -55,6 +62,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private boolean inTurn;
   private long turnStartNanos;
   private long busyNanos;
+  private long urgentReadBusyNanos;
 
   public NettyLoop(String threadName, Consumer<Throwable> fatal) {
     this.group = Transport.newGroup(threadName, 1);
@@ -168,6 +176,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
+  /** Until it closes, the channel's input does not wait in line behind other sockets'. */
+  void readUrgently(Channel channel) {
+    urgent.add(channel);
+    channel.closeFuture().addListener(_ -> urgent.remove(channel));
+  }
+
   /** Runs work on the loop and waits for it. What it throws goes to the caller and is not fatal. */
   public <T extends @Nullable Object> T call(Supplier<T> work) {
     return eventLoop.submit(work::get).syncUninterruptibly().getNow();
@@ -215,6 +229,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   private void endTurn() {
+    if (busyNanos - urgentReadBusyNanos >= WORK_NANOS_PER_URGENT_READ) {
+      urgentReadBusyNanos = busyNanos;
+      urgent.forEach(Transport::readNow);
+    }
     for (Runnable flush = endOfTurn.poll(); flush != null; flush = endOfTurn.poll()) {
       guard(flush);
     }

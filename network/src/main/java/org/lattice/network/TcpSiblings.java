@@ -114,6 +114,8 @@ public final class TcpSiblings {
       if (stale != null) {
         stale.connection().close("the node has connected again");
       }
+      // Heartbeats that waited behind a crowd of clients would depose the leader.
+      connection.readUrgently();
       links[node] = new Multiplexer(connection, this::deliver);
     }
 

@@ -2,13 +2,17 @@ package org.lattice.network;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -47,6 +51,16 @@ public final class Transport {
         .channel(LINUX ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /**
+   * Reads a socket as if the kernel had just reported it ready. Netty has no priorities, and
+   * reports sockets in the order in which they became ready. Not for use during a read.
+   */
+  static void readNow(Channel channel) {
+    if (channel instanceof EpollSocketChannel && channel.isActive()) {
+      ((IoHandle) channel.unsafe()).handle(null, (EpollIoEvent) () -> EpollIoOps.EPOLLIN);
+    }
   }
 
   /** Keeps a backlog in the process, where urgent messages can pass it, and out of the kernel. */

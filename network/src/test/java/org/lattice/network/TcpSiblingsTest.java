@@ -4,16 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.network.Waiting.next;
 import static org.lattice.network.Waiting.until;
 
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +110,71 @@ class TcpSiblingsTest {
   void stop() {
     nodes.forEach(node -> node.loop.close());
     assertThat(bugs).isEmpty();
+  }
+
+  @Test
+  void aSiblingsMessageDoesNotWaitBehindACrowd() throws Exception {
+    int crowd = 640;
+    Node busy = nodes.get(1);
+    AtomicInteger accepted = new AtomicInteger();
+    AtomicInteger served = new AtomicInteger();
+    BlockingQueue<Integer> servedFirst = new LinkedBlockingQueue<>();
+    busy.loop.execute(
+        () -> busy.siblings.channel(3).listen((_, _) -> servedFirst.add(served.get())));
+    SocketAddress door = openDoor(busy.loop, accepted, served);
+
+    try (Closer clients = Closer.create()) {
+      List<SocketChannel> sockets = new ArrayList<>();
+      while (sockets.size() < crowd) {
+        sockets.add(clients.register(SocketChannel.open(door)));
+      }
+      until(() -> accepted.get() == crowd);
+      busy.loop.call(
+          () -> {
+            sockets.forEach(TcpSiblingsTest::knock);
+            nodes.getFirst().send(1, new Message(0, 3, ByteString.copyFromUtf8("heartbeat")));
+            return nodes.getFirst().loop.call(() -> flush(nodes.getFirst()));
+          });
+
+      assertThat(servedFirst.take()).isLessThan(crowd / 2);
+    }
+  }
+
+  private static boolean flush(Node node) {
+    node.siblings.channel(0).flush();
+    return true;
+  }
+
+  private static void knock(SocketChannel socket) {
+    try {
+      socket.write(ByteBuffer.allocate(1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Listens for clients, each of whose requests takes the loop a tenth of a millisecond. */
+  private static SocketAddress openDoor(
+      NettyLoop loop, AtomicInteger accepted, AtomicInteger served) {
+    @ChannelHandler.Sharable
+    final class Client extends SimpleChannelInboundHandler<Object> {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        accepted.incrementAndGet();
+      }
+
+      @Override
+      protected void channelRead0(ChannelHandlerContext context, Object request) {
+        loop.guard(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(100_000)));
+        served.incrementAndGet();
+      }
+    }
+    return Transport.server(loop.eventLoop())
+        .childHandler(new Client())
+        .bind(InetAddress.getLoopbackAddress(), 0)
+        .syncUninterruptibly()
+        .channel()
+        .localAddress();
   }
 
   private void awaitConnections() throws InterruptedException {

@@ -150,6 +150,7 @@ final class Leadership {
       }
       brisk = parts.scope().nanos() - proposedNanos < Timing.CONTACT;
       feeds.values().forEach(Feed::tick);
+      parts.scope().flush();
       heartbeat.set(brisk ? Timing.BUSY_HEARTBEAT : Timing.HEARTBEAT);
     }
   }
