@@ -80,6 +80,18 @@ final class FaultRun {
     }
   }
 
+  /** For simulation/planted/run: names the first of so many seeds that fails. */
+  public static void main(String[] arguments) {
+    for (long seed = 0; seed < Long.parseLong(arguments[0]); seed++) {
+      try {
+        new FaultRun(seed, 3).run();
+      } catch (RuntimeException e) {
+        System.out.println("seed " + seed + " failed: " + e.getMessage());
+        return;
+      }
+    }
+  }
+
   Outcome run() {
     healAll();
     work();
