@@ -75,11 +75,13 @@ final class Processes {
 
   private void addNode(int domain, int index) throws IOException {
     Path config = copied(deployment.nodeConfig(Naming.domain(domain), index));
-    boolean pinned = machine.options().nodeCores > 0;
+    int cores = machine.options().nodeCores;
     var flags =
         new ArrayList<>(
-            JvmOptions.sharing(
-                pinned ? 1 : Collections.frequency(run.inventory().nodes(), machine.host())));
+            cores > 0
+                ? JvmOptions.confinedTo(cores)
+                : JvmOptions.sharing(
+                    Collections.frequency(run.inventory().nodes(), machine.host())));
     flags.addAll(flags(Node.name(domain, index), machine.options().nodeFlags));
     nodes.add(new Node(domain, LocalNode.of(config, flags)));
   }

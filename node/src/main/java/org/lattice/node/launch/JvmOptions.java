@@ -22,10 +22,18 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** What nodes need when this many share the machine, instead of having a core and 4 GiB each. */
+  /**
+   * What a node needs to behave as on a machine of its own with so many cores, and 4 GiB for each.
+   */
+  public static List<String> confinedTo(int cores) {
+    return List.of("-XX:ActiveProcessorCount=" + cores, "-XX:MaxRAM=" + 4 * cores + "g");
+  }
+
+  /** What nodes need when this many share the machine, all of which each would take for its own. */
   public static List<String> sharing(int nodes) {
     List<String> options = new ArrayList<>();
     if (nodes > 1) {
+      options.addAll(confinedTo(1));
       options.addAll(List.of("-Xms" + LEAST_HEAP_MIB + "m", "-XX:-AlwaysPreTouch"));
     }
     if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
