@@ -46,6 +46,19 @@ test.each([
   await expect.poll(stored).toBe("one two three");
 });
 
+test.each(["Home", "Control+Home"])(
+  "%s works straight after a message gains the focus",
+  async (key) => {
+    const { bob, stored } = await bobComposes();
+    await bob.type("two");
+    await bob.press("Control+Enter");
+    await bob.page.clock.setFixedTime(Date.now());
+    await bob.press("Alt+ArrowUp", key);
+    await bob.type("one ");
+    await expect.poll(stored).toBe("one two");
+  },
+);
+
 test("a line keeps its tick and its style when lines come and go above it", async () => {
   const { bob } = await bobComposes();
   await bob.type("[x] Milk\nEggs\n\n\n# Plan");

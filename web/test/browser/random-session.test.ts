@@ -13,7 +13,7 @@ import {
 } from "../support/federation";
 import { Person } from "../support/person";
 
-const SEEDS = (process.env.LATTICE_SEEDS ?? "1,2,3").split(",").map(Number);
+const SEEDS = (process.env.LATTICE_SEEDS ?? "1,2,8").split(",").map(Number);
 const STEPS = 70;
 const WORD = /w\d+x/g;
 /** Typed and then deleted, so it must be nowhere in the end. */
