@@ -154,7 +154,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
 }
 
 function AbsenceNote({ address, absence }: { address: string; absence: Absence | undefined }) {
-  return absence ? <small class="error">{describeAbsence(address, absence)}</small> : null;
+  return absence ? <small class="error absence">{describeAbsence(address, absence)}</small> : null;
 }
 
 /** A private reply is only for people who are in the conversation that it answers. */

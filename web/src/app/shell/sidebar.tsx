@@ -172,7 +172,8 @@ function Entry({ entry, query }: { entry: InboxEntry; query: string }) {
         <IconButton
           icon={X}
           class="icon-button dismiss"
-          label={`Dismiss the invitation to ${titleOf(entry.title)}`}
+          label="Dismiss invitation"
+          aria-description={titleOf(entry.title)}
           onClick={() => dismiss(session, entry)}
         />
       )}
