@@ -262,7 +262,13 @@ final class Lane {
       defer(from + 1, full);
       return;
     }
+    // The outbox's limits see only what has been committed, so little more may be on its way.
     int bytes = 0;
+    if (!book.hosted() && from > known) {
+      for (Delta delta : pending.subMap(known, false, from, true).values()) {
+        bytes += delta.bytes().size();
+      }
+    }
     for (Delta delta : pending.tailMap(from, false).values()) {
       if (delta.number() > known + WINDOW_DELTAS || bytes > WINDOW_BYTES) {
         break;
