@@ -257,7 +257,12 @@ final class Lane {
     String full =
         book.hosted()
             ? null
-            : views.outboxShares().refusal(book, pending.higherEntry(from).getValue());
+            : views
+                .outboxShares()
+                .refusal(
+                    book,
+                    pending.higherEntry(from).getValue(),
+                    pending.subMap(known, false, from, true).values());
     if (full != null) {
       defer(from + 1, full);
       return;
