@@ -30,6 +30,11 @@ emptied through the log.
 
 Disabling an account states that only where it is an owner. Each statement is a version and moves its conversation to the top of inboxes.
 
+Earlier data gets one sweep. The first version decided on that as the store opened. A real upgrade from 0.1.0 then missed a disabled owner, whose
+invitation was still only in the log, so now the first leader decides.
+
+From the call that invites an unknown account until a read shows `unknown` took 0.03 to 0.11 s, in nine tries on `./lattice up`.
+
 ## Who has access
 
 An invitation counts if the account's creation has a lower log index. Rows outside a conversation reach the store at once, and so may be ahead

@@ -20,6 +20,10 @@ import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.domain.inbox.Inbox;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
@@ -105,6 +109,27 @@ final class InvitationTest extends Story {
     federation.domain(B).call(domain -> domain.accounts().enable("olga"));
     federation.runFor(ofSeconds(5));
     assertThat(absent(A)).containsOnlyKeys(TYPO);
+  }
+
+  @Test
+  void anOwnerWhomAnEarlierReleaseDisabledIsStatedAfterTheUpgrade() {
+    AccountRow disabled = AccountRow.newBuilder().setDisabled(true).build();
+    federation.enrol("olga@b.test");
+    invite(alice, "olga@b.test", Role.OWNER);
+    federation.runFor(ofSeconds(3));
+    Command asEarlierRelease =
+        Stored.write(
+            List.of(
+                Stored.put(Keys.ACCOUNT.of("olga"), disabled.toByteString()),
+                Stored.delete(Keys.SWEPT.of())));
+    federation
+        .domain(B)
+        .call(domain -> domain.call(live -> live.leadership().request(asEarlierRelease)));
+
+    powerCycle(B, ofSeconds(1));
+    federation.runFor(ofSeconds(15));
+
+    assertThat(absent(A)).isEqualTo(Map.of("olga@b.test", Standing.DISABLED));
   }
 
   @Test

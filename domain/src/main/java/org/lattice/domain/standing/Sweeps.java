@@ -12,7 +12,6 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.platform.Store;
 
 /** Lists an account's conversations for review, a page in each log entry. */
 public final class Sweeps implements Standings.Table {
@@ -27,14 +26,6 @@ public final class Sweeps implements Standings.Table {
   Sweeps(Ledger ledger, Consumer<Command> leader) {
     this.ledger = ledger;
     this.leader = leader;
-    Store store = ledger.store();
-    if (store.get(Keys.SWEPT.of()) == null) {
-      Store.Batch batch = new Store.Batch().put(Keys.SWEPT.of(), Keys.NOTHING);
-      if (first(Keys.INBOX.of(), Keys.INBOX) != null) {
-        batch.put(Keys.SWEEP.of(0L, EVERYONE), Keys.INBOX.of());
-      }
-      store.write(batch);
-    }
   }
 
   /** To be logged when an account is disabled or enabled. The number is new each time. */
@@ -48,6 +39,9 @@ public final class Sweeps implements Standings.Table {
 
   @Override
   public boolean rewind() {
+    if (ledger.store().get(Keys.SWEPT.of()) == null) {
+      sweepEarlierRelease();
+    }
     from = Keys.SWEEP.of();
     return first(from, Keys.SWEEP) != null;
   }
@@ -84,6 +78,15 @@ public final class Sweeps implements Standings.Table {
     leader.accept(Stored.write(rows));
     from = Keys.next(key);
     return true;
+  }
+
+  /** Only a leader is sure to have applied all that the earlier release logged. */
+  private void sweepEarlierRelease() {
+    List<Row> rows = new ArrayList<>(List.of(Stored.put(Keys.SWEPT.of(), ByteString.EMPTY)));
+    if (first(Keys.INBOX.of(), Keys.INBOX) != null) {
+      rows.add(Stored.put(Keys.SWEEP.of(0L, EVERYONE), Stored.wrap(Keys.INBOX.of())));
+    }
+    leader.accept(Stored.write(rows));
   }
 
   private Map.@Nullable Entry<byte[], byte[]> first(byte[] start, Keys table) {
