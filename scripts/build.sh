@@ -57,7 +57,8 @@ build_java() {
     done
     unpack_libraries "$install/lib" "$built/unpacked"
     for library in platform/target/native/*linux64.so "$built"/unpacked/*.so; do
-      shared=$built/native/$(fingerprint "$library")
+      # Netty reads the name of the file behind the link.
+      shared=$built/libraries/$(fingerprint "$library")/${library##*/}
       [[ -e $shared ]] || install -D "$library" "$shared"
       ln -sf "$shared" "$install/lib/${library##*/}"
     done

@@ -19,7 +19,7 @@ groups:
         expr: max by (job) (lattice_recovery_peers) > 0
         for: 1m
       - alert: LatticeConversationStopped
-        expr: max by (job) (lattice_stopped_conversations) > 0
+        expr: max by (job) (lattice_stopped_conversations) > 0 or max by (job, peer) (lattice_peer_stopped_copies) > 0
         for: 1m
       - alert: LatticeCertificateExpiring
         expr: lattice_certificate_expiry_timestamp_seconds - time() < 14 * 86400

@@ -28,6 +28,7 @@ tests:
       - { series: 'lattice_peer_reachable{instance="a", peer="p"}', values: 0x18 stale }
       - { series: 'lattice_peer_reachable{instance="b", peer="p"}', values: _x19 0 0 }
       - { series: 'lattice_recovery_peers{instance="a"}', values: 1x20 }
+      - { series: 'lattice_peer_stopped_copies{instance="a", peer="p"}', values: 1x20 }
       - { series: 'lattice_stopped_conversations{instance="a"}', values: 1x20 }
       - { series: 'lattice_problems{instance="a"}', values: 1x20 }
       - { series: 'lattice_certificate_expiry_timestamp_seconds{instance="r"}', values: 1e6x20 }
@@ -44,7 +45,7 @@ tests:
           - { labels: '{alertname="LatticeSlowSaves"}', value: 1 }
           - { labels: '{alertname="LatticePeerDown"}', value: 1 }
           - { labels: '{alertname="LatticeRestoreWaiting"}', value: 1 }
-          - { labels: '{alertname="LatticeConversationStopped"}', value: 1 }
+          - { labels: '{alertname="LatticeConversationStopped"}', value: 2 }
           - { labels: '{alertname="LatticeCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="LatticeDiskFilling"}', value: 1 }
           - { labels: '{alertname="LatticeRelayDropping"}', value: 1 }

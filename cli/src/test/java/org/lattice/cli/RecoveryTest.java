@@ -81,6 +81,7 @@ class RecoveryTest {
     beta.process().start();
     awaitStatus(beta, "lattice resume");
     assertThat(status(beta)).contains(PAD, "alpha.test signed two different histories");
+    awaitStatus(alpha, "node 0: beta.test has stopped following conversations of ours");
     on(beta, "export", PAD, dir.resolve("evidence")).succeeds();
 
     restore(late);

@@ -93,9 +93,17 @@ class TroubleTest {
   }
 
   @Test
-  void aBlockedPeerIsNoProblem() throws Exception {
+  void anIdleFollowerThatIsDownShowsAtItsHost() throws Exception {
+    alpha.process().kill();
+
+    await()
+        .atMost(User.PATIENCE)
+        .until(() -> on(beta, "status").output().contains("node 0: alpha.test does not answer"));
+  }
+
+  @Test
+  void anIdlePeerThatIsDownShowsUntilItIsBlocked() throws Exception {
     beta.process().kill();
-    page.type("b");
     awaitProblem("beta.test does not answer", "lattice_peer_reachable\\{peer=\"beta.test\"} 0");
 
     Run.lattice("trust", "block", "beta.test", "--keys", alpha.config().paths().keys()).succeeds();

@@ -76,8 +76,9 @@ public final class NodeKeys {
     return keyring;
   }
 
-  public boolean blocked(String domain) {
-    return keyring.blocked(domain);
+  /** Whether the operator wants traffic with the domain: it has a root and is not blocked. */
+  public boolean welcomes(String domain) {
+    return keyring.domains().contains(domain) && !keyring.blocked(domain);
   }
 
   Security siblings() throws IOException {

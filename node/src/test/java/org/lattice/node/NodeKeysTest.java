@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContext;
 import java.math.BigInteger;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -13,6 +14,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
@@ -25,8 +27,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lattice.domain.budget.Budget;
+import org.lattice.network.NettyLoop;
+import org.lattice.node.admin.AdminClient;
+import org.lattice.node.http.HttpServer;
+import org.lattice.node.http.Response;
+import org.lattice.node.http.Router;
 import org.lattice.node.launch.Deployment;
 import org.lattice.node.launch.Layout;
+import org.lattice.trust.folder.Inventory;
 import org.lattice.trust.folder.Issuer;
 import org.lattice.trust.folder.KeysFolder;
 
@@ -39,6 +48,31 @@ class NodeKeysTest {
     var domain = new Layout.Domain("a.test", List.of(new Layout.Node("localhost", 1, 2)));
     var layout = new Layout(List.of(domain), List.of(new Layout.Shard("localhost", 3)), false);
     file = Deployment.write(layout, dir).nodeConfig("a.test", 0);
+  }
+
+  @Test
+  void theOperatorsToolsRefuseANodeWhoseCertificateIsRevoked() throws Exception {
+    NodeConfig config = NodeConfig.read(file);
+    NodeKeys stolen = new NodeKeys(config);
+    try (var loop = new NettyLoop("thief", Throwable::printStackTrace)) {
+      Router router = new Router().add("GET", "/health", _ -> Response.empty(204).now());
+      int port =
+          new HttpServer(loop, router, Budget.USUAL)
+              .listen(new InetSocketAddress("localhost", 0), stolen.clients());
+      Files.writeString(file, Files.readString(file).replace("localhost:1", "localhost:" + port));
+      assertThat(AdminClient.of(NodeConfig.read(file), 0).answers()).isTrue();
+
+      var folder = new KeysFolder(config.paths().keys());
+      var certificates =
+          Inventory.of(folder, Instant.now()).stream()
+              .filter(item -> item.name().equals("node0"))
+              .map(Inventory.Item::certificate);
+      Issuer.open(folder, folder.rootKeyFile(), InstantSource.system())
+          .revoke(certificates.toList(), Instant.now());
+
+      assertThatThrownBy(AdminClient.of(NodeConfig.read(file), 0)::status)
+          .hasMessageContaining("its certificate has been revoked");
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.lattice.domain.lead.PeerStatus;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.AdminClient;
 import org.lattice.node.admin.NodeStatus;
+import org.lattice.protocol.Protocols;
 
 /** What each of a domain's nodes says of itself, and what that adds up to. */
 record DomainStatus(String domain, List<Answer> nodes) {
@@ -133,16 +134,31 @@ record DomainStatus(String domain, List<Answer> nodes) {
     return table;
   }
 
+  private static String stateOf(PeerStatus peer) {
+    if (peer.protocol() != Protocols.FEDERATION) {
+      return "incompatible";
+    }
+    if (!peer.reachable()) {
+      return "unreachable";
+    }
+    if (peer.stoppedCopies() > 0) {
+      return peer.stoppedCopies() + " stopped";
+    }
+    return peer.settled() ? "in step" : "exchanging";
+  }
+
   private static void describeFederation(NodeStatus leader, StringBuilder text) {
-    Table peers = new Table("PEER", "STATE", "ROUND TRIP", "LOSS", "OUTBOX", "LAG", "LAST ERROR");
+    Table peers =
+        new Table("PEER", "STATE", "ROUND TRIP", "LOSS", "OUTBOX", "LAG", "UNSENT", "LAST ERROR");
     for (PeerStatus peer : leader.peers()) {
       peers.add(
           peer.domain(),
-          !peer.reachable() ? "unreachable" : peer.settled() ? "in step" : "exchanging",
+          stateOf(peer),
           String.format(Locale.ROOT, "%.0f ms", peer.roundTripMillis()),
           String.format(Locale.ROOT, "%.1f%%", 100 * peer.loss()),
           peer.outbox(),
           peer.missing(),
+          peer.unsent(),
           peer.lastError());
     }
     text.append('\n').append(leader.peers().isEmpty() ? "No other domain is in touch.\n" : peers);

@@ -88,7 +88,7 @@ final class Metrics implements Router.Handler {
   }
 
   private void addPeers(MetricsPage page, List<PeerStatus> all) {
-    var peers = all.stream().filter(peer -> !node.keys().blocked(peer.domain())).toList();
+    var peers = all.stream().filter(peer -> node.keys().welcomes(peer.domain())).toList();
     add(
         page,
         "lattice_peer_reachable",
@@ -101,6 +101,25 @@ final class Metrics implements Router.Handler {
         "Through the relay.",
         peers,
         p -> p.roundTripMillis() / 1000);
+    add(
+        page,
+        "lattice_peer_silent_seconds",
+        "Since it was last heard.",
+        peers,
+        p -> p.silentMillis() / 1000.0);
+    add(page, "lattice_peer_protocol", "The version that it speaks.", peers, PeerStatus::protocol);
+    add(
+        page,
+        "lattice_peer_unsent",
+        "Our conversations with history yet to send it.",
+        peers,
+        PeerStatus::unsent);
+    add(
+        page,
+        "lattice_peer_stopped_copies",
+        "Our conversations that it has stopped.",
+        peers,
+        PeerStatus::stoppedCopies);
     add(page, "lattice_peer_loss_ratio", "Of its recent frames.", peers, PeerStatus::loss);
     add(page, "lattice_peer_outbox", "Edits that it has not answered.", peers, PeerStatus::outbox);
     add(

@@ -13,6 +13,7 @@ import org.lattice.domain.admin.SaveWaits;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.network.monitor.Problem;
 import org.lattice.network.monitor.ProblemLog;
+import org.lattice.protocol.Protocols;
 
 /** What an operator should look into. The status, the metrics and the log all get this one list. */
 final class Problems {
@@ -56,11 +57,11 @@ final class Problems {
     }
   }
 
-  /** By host. Edits for a blocked one wait because the operator chose so. */
+  /** By host. Edits for one that is not welcome wait because the operator chose so. */
   SortedMap<String, Double> saveWaitSeconds() {
     SortedMap<String, Double> seconds = waits.longestSeconds();
     seconds.putIfAbsent(node.config().domain(), 0.0);
-    seconds.keySet().removeIf(node.keys()::blocked);
+    seconds.keySet().removeIf(host -> !node.keys().welcomes(host));
     return seconds;
   }
 
@@ -109,15 +110,30 @@ final class Problems {
       problems.add(new Problem("conversations are stopped", some(ids)));
     }
     for (PeerStatus peer : status.peers()) {
-      if (!node.keys().blocked(peer.domain())) {
+      if (node.keys().welcomes(peer.domain())) {
         addPeer(problems, peer);
       }
     }
   }
 
   private static void addPeer(List<Problem> problems, PeerStatus peer) {
-    if (!peer.reachable()) {
-      problems.add(new Problem(peer.domain() + " does not answer", ""));
+    String name = peer.domain();
+    if (peer.protocol() != Protocols.FEDERATION) {
+      problems.add(
+          new Problem(
+              name + " speaks another federation protocol",
+              "version " + peer.protocol() + ", and we speak " + Protocols.FEDERATION));
+    } else if (!peer.reachable()) {
+      String silence = "silent for " + peer.silentMillis() / 1000 + " s";
+      problems.add(
+          new Problem(
+              name + " does not answer", peer.silentMillis() > 0 ? silence : peer.lastError()));
+    }
+    if (peer.stoppedCopies() > 0) {
+      problems.add(
+          new Problem(
+              name + " has stopped following conversations of ours",
+              peer.stoppedCopies() + " of them; its operator can see why"));
     }
   }
 
