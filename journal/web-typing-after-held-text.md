@@ -37,3 +37,9 @@ the old page had. When nobody else has typed, which is usual with the host down,
 
 Another open tab used to take a closed tab's deltas at once, so a reloaded page never saw them. It now
 waits two seconds.
+
+## What the random session found
+
+Of 20 seeds of 70 steps each, one failed, and not for this reason: for 200 ms after a message gains the
+focus, ProseMirror takes a move to the very start for the browser's doing and undoes it. The first guess,
+a caret that the editor had not heard of yet, was wrong. Home is now a command of our own there.
