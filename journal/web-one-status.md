@@ -44,3 +44,13 @@ deltas are stuck.
 Firefox delays a WebSocket to an address that has failed, by up to a minute. Once every node has failed,
 the client asks with a plain request and dials only a node that answers. The first round still dials at
 once, so moving from one dead node costs no extra round trip.
+
+Measured in Firefox 140 with the whole federation stopped and restarted, from "Ready" until the page was
+connected. With `network.websocket.delay-failed-reconnects` set on, outages of 100 and 115 s cost 2.0 and
+14.5 s before, and 0.07 s twice after. Two earlier outages under the automation's own preferences showed
+little difference: 0.02 and 2.1 s before, 0.7 and 0.02 s after. The full minute was not seen.
+
+## What it costs
+
+With all of this, typing in hot.json's shared message took 34 and 41 ms at p99 in the first and second
+minute, on 32 shared cores at a load average of 33. That is one run.
