@@ -1,6 +1,5 @@
 package org.lattice.domain.ledger;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,24 +29,19 @@ public final class OutboxShares {
     this.ofHost = budget.outboxOfHost();
   }
 
-  /**
-   * Why the delta cannot join this book's outbox now, or null if there is room. {@code onTheirWay}
-   * are its writer's earlier deltas that the log has yet to bring.
-   */
-  public @Nullable String refusal(Book book, Delta delta, Collection<Delta> onTheirWay) {
-    if (total < ofHost.shareBytes() / 2) {
+  /** Why the delta cannot join this book's outbox now, or null if there is room. */
+  public @Nullable String refusal(Book book, Delta delta) {
+    if (total < ofHost.shareBytes()) {
       return null;
     }
     String author = delta.writer().author();
     String host = book.host();
-    long coming = onTheirWay.stream().mapToLong(OutboxShares::weight).sum();
     long route = byRoute.getOrDefault(new Route(author, host), 0L);
     boolean newHere = book.outbox.holdsLess(author, LITTLE_IN_CONVERSATION_BYTES - weight(delta));
     boolean light = route < LITTLE_FOR_HOST_BYTES;
-    if (isFull(route + coming, ofHost.shareBytes(), newHere)) {
+    if (isFull(route, ofHost.shareBytes(), newHere)) {
       return "your share of the outbox is full until " + host + " answers";
-    } else if (isFull(
-        byAuthor.getOrDefault(author, 0L) + coming, whole.shareBytes(), newHere || light)) {
+    } else if (isFull(byAuthor.getOrDefault(author, 0L), whole.shareBytes(), newHere || light)) {
       return "your share of the outbox is full of edits that their hosts have not answered";
     } else if (isFull(byHost.getOrDefault(host, 0L), ofHost.totalBytes(), light)) {
       return "the outbox is full until " + host + " answers";

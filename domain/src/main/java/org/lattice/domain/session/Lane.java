@@ -257,12 +257,7 @@ final class Lane {
     String full =
         book.hosted()
             ? null
-            : views
-                .outboxShares()
-                .refusal(
-                    book,
-                    pending.higherEntry(from).getValue(),
-                    pending.subMap(known, false, from, true).values());
+            : views.outboxShares().refusal(book, pending.higherEntry(from).getValue());
     if (full != null) {
       defer(from + 1, full);
       return;
