@@ -39,7 +39,7 @@ A keystroke pays for none of this beyond a few hash lookups: a writable socket w
 
 - "One claim may be any size" had no end, so a lone socket was never shed. An older test caught it. The limit is twice the pool.
 - The outbox's reserve for newcomers let in a whole window of pastes for each new conversation: 37.9 MiB against a share of 24.
-  It now counts the delta that asks, and those of its writer that are on their way through the log.
+  It now counts the delta that asks.
 - Pacing loads where a client asks was not enough, because the host loads for remote writers too. Without the pace in `Intake`,
   held edits to 60 documents brought 87 MB into a node with a 48 MiB budget.
 - Opening six 10 MB conversations on each node at once gave other people a p99 of 249 ms, from encoding the snapshots back to back.
@@ -48,7 +48,8 @@ A keystroke pays for none of this beyond a few hash lookups: a writable socket w
 ## What is still weak
 
 Writing is the worst phase, not memory. An account may submit 32 MiB a second to each node, and at about 30 MB a second of pastes
-others' p99 was 168 ms in one run, and 471 ms in another while the machine's load average reached 80 on 32 cores. A fair queue for the log would help more than a lower rate.
+others' p99 was 471, 168 and 543 ms in three runs, on 32 shared cores at a load average of up to 80. In the last the leader changed
+during the phase; why is not known. A lower rate and a fair queue for the log are both untried.
 
 Shares are by account. Several accounts together can fill a part, and then only newcomers with little get in.
 A conversation's weight is an estimate, and an inbox's listing loads documents without a pace, though within the cache's limit.
