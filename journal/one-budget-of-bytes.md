@@ -48,8 +48,8 @@ A keystroke pays for none of this beyond a few hash lookups: a writable socket w
 ## What is still weak
 
 Writing is the worst phase, not memory. An account may submit 32 MiB a second to each node, and at about 30 MB a second of pastes
-others' p99 was 471, 168 and 543 ms in three runs, on 32 shared cores at a load average of up to 80. In the last the leader changed
-during the phase; why is not known. A lower rate and a fair queue for the log are both untried.
+others' p99 was 471, 168 and 543 ms in three runs, on 32 shared cores at a load average of up to 80. The leader changed
+during the phase, once in the second and three times in the last; why is not known. A lower rate and a fair queue for the log are both untried.
 
 Shares are by account. Several accounts together can fill a part, and then only newcomers with little get in.
 A conversation's weight is an estimate, and an inbox's listing loads documents without a pace, though within the cache's limit.
