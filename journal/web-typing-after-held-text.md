@@ -43,3 +43,11 @@ waits two seconds.
 Of 20 seeds of 70 steps each, one failed, and not for this reason: for 200 ms after a message gains the
 focus, ProseMirror takes a move to the very start for the browser's doing and undoes it. The first guess,
 a caret that the editor had not heard of yet, was wrong. Home is now a command of our own there.
+
+## Gathered keystrokes
+
+A server past its capacity asks for fewer deltas. The browser then rewrites its newest, unsent delta at each
+keystroke and stores it again, so the status, the kept text and a reload need no second format. Others' edits
+arrive meanwhile. Holding them back would delay the screen by 0.7 s, so the positions are read again from the
+items. The delta is sent only once its final form is stored: a crash could otherwise leave an earlier form under
+the same number.

@@ -90,3 +90,20 @@ test("held typing stands in its place after the browser has crashed", async () =
   wake();
   await expect.poll(() => markup(conversation)).toBe("Start. first second");
 });
+
+test("gathered keystrokes make fewer versions, and a closed tab loses none", async () => {
+  const conversation = await start();
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.gatherMs = 700;
+  await bob.point(0, "Start.");
+  await bob.type(" ");
+  await bob.hasStatus("Saved");
+  const { version } = conversation;
+  const words = "Every one of these letters is stored before it is sent.";
+  await bob.type(words);
+  await bob.page.close();
+
+  await bob.newTab();
+  await expect.poll(() => markup(conversation)).toBe(`Start. ${words}`);
+  expect(conversation.version - version).toBeLessThan(words.length);
+});

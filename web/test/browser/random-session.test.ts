@@ -1,4 +1,5 @@
-// One person works through random outages and reloads. Set LATTICE_SEEDS=1,2,3 to try others.
+// One person works through random outages and reloads. With even seeds, keystrokes gather.
+// Set LATTICE_SEEDS=1,2,3 to try others.
 import { expect, onTestFinished, test } from "vitest";
 import { type Conversation, HttpApi, NO_ATTRIBUTES } from "../../src/client";
 import { randomFrom } from "../support/documents";
@@ -187,6 +188,7 @@ test.each(SEEDS)("every keystroke is saved in its place, or kept: seed %i", asyn
     for (let i = 0; i < 3; i++) edits.post(`Message ${i}:; `);
   });
   const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
+  bob.gatherMs = seed % 2 === 0 ? 300 : 0;
   onTestFinished(() => discardKeptText(alice.id));
   const session = new Session(alice, bob, randomFrom(Math.imul(seed, 0x9e3779b1)));
   for (let step = 0; step < STEPS; step++) await session.step();

@@ -10,6 +10,14 @@ export function frameOf(kind: ServerKind): Uint8Array {
   return toBinary(wire.ServerFrameSchema, create(wire.ServerFrameSchema, { messages: [{ kind }] }));
 }
 
+export function askingToGather(frame: string | Buffer, gatherMs: number): string | Buffer {
+  if (gatherMs === 0 || typeof frame === "string") return frame;
+  const fields = fromBinary(wire.ServerFrameSchema, frame);
+  for (const { kind } of fields.messages)
+    if (kind.case === "held" || kind.case === "saved") kind.value.gatherMs = gatherMs;
+  return Buffer.from(toBinary(wire.ServerFrameSchema, fields));
+}
+
 /** The far end of one socket, which does only what a test tells it to. */
 export class FakeNode implements Socket {
   binaryType = "";

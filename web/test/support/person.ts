@@ -8,7 +8,7 @@ import {
 } from "playwright-core";
 import { expect, inject, onTestFinished } from "vitest";
 import { openContext } from "./browser";
-import { frameOf, type ServerKind } from "./fake-node";
+import { askingToGather, frameOf, type ServerKind } from "./fake-node";
 import { credentialsOf, homeOf, passwordOf } from "./federation";
 
 export interface Options extends BrowserContextOptions {
@@ -23,6 +23,8 @@ export interface Options extends BrowserContextOptions {
 export class Person {
   /** While false, a cuttable person's sockets carry nothing, and nobody is told. */
   linked = true;
+  /** Makes a cuttable person's server seem past its capacity. */
+  gatherMs = 0;
   private readonly sockets = new Set<WebSocketRoute>();
 
   private constructor(
@@ -235,7 +237,9 @@ export class Person {
       // A socket that has lost a message stays dead, as a real one would.
       let alive = true;
       socket.onMessage((message) => (alive &&= this.linked) && server.send(message));
-      server.onMessage((message) => (alive &&= this.linked) && socket.send(message));
+      server.onMessage(
+        (message) => (alive &&= this.linked) && socket.send(askingToGather(message, this.gatherMs)),
+      );
       socket.onClose(() => {
         this.sockets.delete(socket);
         if (alive && this.linked) void server.close();

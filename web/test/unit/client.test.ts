@@ -227,6 +227,25 @@ test("after a refusal, keeps the text and carries on as a new writer", async () 
   expect(node().deltas.at(-1)?.writer).not.toBe(old.writer);
 });
 
+test("keystrokes gather for as long as the server asks, up to 700 ms", async () => {
+  const sent = () => node().deltas.map(({ number, ops }) => `${number}:${ops.length}`);
+  await type("a");
+  node().tell({ case: "held", value: { ...answer(1), gatherMs: 5000 } });
+  await type("bcd");
+  await tick(699);
+  expect(sent()).toEqual(["1:1"]);
+  expect(conversation.saveState).toBe("device");
+  await tick(1);
+  expect(sent()).toEqual(["1:1", "2:3"]);
+  await tick(700);
+  await type("ef");
+  expect(sent()).toEqual(["1:1", "2:3", "3:1"]);
+  await tick(700);
+  node().tell({ case: "saved", value: answer(4) });
+  await type("gh");
+  expect(sent()).toEqual(["1:1", "2:3", "3:1", "4:1", "5:1", "6:1"]);
+});
+
 test("an earlier writer's typing is shown until it is saved", async () => {
   await type("abc");
   client.release(conversation);

@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
 import { attributesOf, type Change, Edits, LocalDocument, type Op } from "../../src/client";
+import { currentOps } from "../../src/client/document/current-ops";
 import type { LocalOp } from "../../src/client/document/local-document";
 import { type UnsavedDelta, UnsavedDeltas } from "../../src/client/document/unsaved-deltas";
 import { randomFrom } from "../support/documents";
@@ -61,5 +62,31 @@ test("unsaved deltas stand in a later snapshot where they stood for their writer
     const unsaved = new UnsavedDeltas(reloaded, { after, changes: changes.slice(after) }, ME);
     for (const delta of deltas) unsaved.apply(delta);
     expect(reloaded.messages[0]?.runs, `seed ${seed}`).toEqual(mine.messages[0]?.runs);
+  }
+});
+
+test("ops gathered over several versions mean the same at the latest", () => {
+  for (let seed = 1; seed <= 500; seed++) {
+    const random = randomFrom(seed * 7919);
+    const host = new LocalDocument();
+    const first = new Edits(host, "");
+    first.post("start");
+    host.confirm(first.ops, 0);
+    const mine = LocalDocument.load(host.content());
+    const change = (locals: LocalOp[]) => ({
+      ...THEM,
+      number: 1,
+      timeMs: 0,
+      ops: locals.map(({ op }) => op),
+    });
+    let gathered: LocalOp[] = [];
+    for (let step = 0; step < 8; step++) {
+      const theirs = randomEdit(host, random);
+      host.confirm(theirs, 0);
+      mine.applyRemote(change(theirs));
+      gathered = currentOps(mine, [...gathered, ...randomEdit(mine, random)]);
+    }
+    host.applyRemote(change(gathered));
+    expect(host.messages[0]?.runs, `seed ${seed}`).toEqual(mine.messages[0]?.runs);
   }
 });

@@ -109,6 +109,7 @@ export class DeviceStore implements SubmissionStore {
   /** It gives up on a disk that hangs, which must not keep typing from the server. */
   written(): Promise<void> {
     const sinceMs = performance.now();
+    if (this.failed || this.unwrittenSinceMs > sinceMs) return Promise.resolve();
     return new Promise((resolve) => {
       const settle = () => {
         clearTimeout(timer);

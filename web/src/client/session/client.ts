@@ -132,9 +132,11 @@ export class Client {
   private receive(message: Incoming): void {
     switch (message.case) {
       case "held":
+        this.outbox.pacing.ask(message.value.conversation, message.value.gatherMs);
         this.outbox.held(message.value);
         break;
       case "saved":
+        this.outbox.pacing.ask(message.value.conversation, message.value.gatherMs);
         this.outbox.saved(Number(message.value.writer), Number(message.value.number));
         break;
       case "refused":

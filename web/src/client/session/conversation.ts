@@ -108,7 +108,11 @@ export class Conversation {
     try {
       return change(edits);
     } finally {
-      for (const delta of this.writer.write(edits.ops, this.head)) this.parts.outbox.submit(delta);
+      const { writer, head, parts } = this;
+      const deltas = parts.outbox.isGathering(writer.id)
+        ? writer.extend(edits.ops, head, edits.document)
+        : writer.write(edits.ops, head);
+      for (const delta of deltas) parts.outbox.submit(delta);
     }
   }
 

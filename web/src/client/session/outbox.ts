@@ -1,5 +1,6 @@
 import type * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
+import { Pacing } from "./pacing";
 import { isDeparture, typedText } from "./typed-text";
 import type { Submission } from "./writer";
 
@@ -55,15 +56,18 @@ export interface Backlog {
   heldNumber: number;
   /** Whether the newest delta is stored as `last`. */
   isComplete: boolean;
-  /** Set while a delta that follows a `last` one is on its way to the store. Nothing is sent. */
-  awaited?: Submission;
+  /** Deltas from this number on are not sent yet: they are gathering, or must be stored first. */
+  awaited?: number;
+  /** Set while the newest delta is gathering. */
+  gatherTimer?: ReturnType<typeof setTimeout>;
   idleTimer?: ReturnType<typeof setTimeout>;
   /** Set while the server has asked for a pause. */
   deferral?: { readonly reason: string; readonly timer: ReturnType<typeof setTimeout> };
 }
 
-/** Sends each delta at once, and again until it is saved or refused, whatever is open. */
+/** Sends each delta at once, unless the server asks for fewer, and again until it is saved or refused, whatever is open. */
 export class Outbox {
+  readonly pacing = new Pacing();
   private readonly backlogs = new Map<number, Backlog>();
   private readonly sinceMs = new WeakMap<Submission, number>();
 
@@ -92,15 +96,24 @@ export class Outbox {
     });
   }
 
+  /** Whether the writer's newest delta is waiting for more edits, and so may be replaced. */
+  isGathering(writer: number): boolean {
+    return this.backlogs.get(writer)?.gatherTimer !== undefined;
+  }
+
+  /** Takes a writer's next delta, or a fuller form of the one that is gathering. */
   submit(submission: Submission): void {
     const { store } = this.parts;
-    const earlier = this.backlogs.get(submission.writer);
-    const mustWait = earlier?.isComplete === true && store?.written !== undefined;
-    if (mustWait) earlier.awaited ??= submission;
-    const backlog = this.resume(submission);
+    const backlog = this.backlogOf(submission);
+    const canReplace = !store || store.written !== undefined;
+    const waitMs = canReplace && !backlog.gatherTimer ? this.pacing.book(backlog.conversation) : 0;
+    if (waitMs > 0) backlog.gatherTimer = setTimeout(() => this.sendOnceStored(backlog), waitMs);
+    const followsLast = backlog.isComplete && store?.written !== undefined;
+    if (backlog.gatherTimer !== undefined || followsLast) backlog.awaited ??= submission.number;
+    this.resume(submission);
     store?.add(submission);
+    if (followsLast && !backlog.gatherTimer) this.sendOnceStored(backlog);
     if (!store?.written) return;
-    if (mustWait) void store.written().then(() => this.stopWaiting(backlog));
     clearTimeout(backlog.idleTimer);
     backlog.idleTimer = setTimeout(() => this.complete(backlog.writer), IDLE_MS);
   }
@@ -122,22 +135,16 @@ export class Outbox {
   }
 
   /** Takes over a delta that is already in the store. */
-  resume(submission: Submission): Backlog {
-    const { conversation, writer } = submission;
-    const backlog = this.backlogs.get(writer) ?? {
-      conversation,
-      writer,
-      submissions: [],
-      heldNumber: 0,
-      isComplete: false,
-    };
-    this.backlogs.set(writer, backlog);
-    backlog.submissions.push(submission);
-    this.sinceMs.set(submission, performance.now());
+  resume(submission: Submission): void {
+    const backlog = this.backlogOf(submission);
+    const { submissions } = backlog;
+    const replaced =
+      submissions.at(-1)?.number === submission.number ? submissions.pop() : undefined;
+    submissions.push(submission);
+    this.sinceMs.set(submission, (replaced && this.sinceMs.get(replaced)) ?? performance.now());
     backlog.isComplete = submission.last === true;
     if (!backlog.deferral && !backlog.awaited) this.send(submission);
-    this.parts.changed(conversation);
-    return backlog;
+    this.parts.changed(backlog.conversation);
   }
 
   resendAll(): void {
@@ -184,7 +191,10 @@ export class Outbox {
   }
 
   close(): void {
-    for (const backlog of this.backlogs.values()) stopTimers(backlog);
+    for (const backlog of this.backlogs.values()) {
+      if (backlog.gatherTimer) this.sendOnceStored(backlog);
+      stopTimers(backlog);
+    }
   }
 
   private giveUp(backlog: Backlog, reason: string): void {
@@ -196,11 +206,32 @@ export class Outbox {
     this.parts.changed(conversation);
   }
 
+  private backlogOf({ conversation, writer }: Submission): Backlog {
+    const backlog = this.backlogs.get(writer) ?? {
+      conversation,
+      writer,
+      submissions: [],
+      heldNumber: 0,
+      isComplete: false,
+    };
+    this.backlogs.set(writer, backlog);
+    return backlog;
+  }
+
+  /** Otherwise a crash could leave the store with a delta other than the one that was sent. */
+  private sendOnceStored(backlog: Backlog): void {
+    clearTimeout(backlog.gatherTimer);
+    backlog.gatherTimer = undefined;
+    const written = this.parts.store?.written?.();
+    if (written) void written.then(() => this.stopWaiting(backlog));
+    else this.stopWaiting(backlog);
+  }
+
   private stopWaiting(backlog: Backlog): void {
-    const { awaited, deferral, writer } = backlog;
-    backlog.awaited = undefined;
+    const { awaited, deferral, writer, gatherTimer, submissions } = backlog;
+    backlog.awaited = gatherTimer ? submissions.at(-1)?.number : undefined;
     if (awaited && !deferral && this.backlogs.get(writer) === backlog)
-      this.resend(backlog, awaited.number);
+      this.resend(backlog, awaited);
   }
 
   private forget(backlog: Backlog): void {
@@ -212,7 +243,7 @@ export class Outbox {
     clearTimeout(backlog.deferral?.timer);
     backlog.deferral = undefined;
     for (const submission of backlog.submissions) {
-      if (submission === backlog.awaited) break;
+      if (submission.number === backlog.awaited) break;
       if (submission.number >= fromNumber) this.send(submission);
     }
   }
@@ -222,7 +253,8 @@ export class Outbox {
   }
 }
 
-function stopTimers({ deferral, idleTimer }: Backlog): void {
+function stopTimers({ deferral, idleTimer, gatherTimer }: Backlog): void {
   clearTimeout(deferral?.timer);
   clearTimeout(idleTimer);
+  clearTimeout(gatherTimer);
 }

@@ -1,12 +1,15 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { encodeOp } from "../document/codec";
+import { currentOps } from "../document/current-ops";
 import { LIMITS } from "../document/limits";
-import type { LocalOp } from "../document/local-document";
+import type { LocalDocument, LocalOp } from "../document/local-document";
 import { randomId } from "../document/ops";
 import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
 
 const LINK_BYTES = 16;
+/** Each keystroke encodes and stores a gathered delta again, so it stays small. */
+const MOST_GATHERED_ITEMS = 256;
 
 const linkTo = (delta: Uint8Array) => sha256(delta).slice(0, LINK_BYTES);
 
@@ -16,7 +19,7 @@ export interface Head {
   readonly hash: Uint8Array;
 }
 
-/** A delta as it is stored and sent. Its bytes never change. */
+/** A delta as it is stored and sent. Its bytes never change once it may have been sent. */
 export interface Submission {
   readonly conversation: string;
   readonly writer: number;
@@ -37,6 +40,8 @@ export function firstHead(conversation: string): Head {
 export class Writer {
   lastNumber = 0;
   private previous = new Uint8Array();
+  /** What the newest delta links to. */
+  private beforeNewest = this.previous;
   private readonly unconfirmed = new Map<number, LocalOp[]>();
 
   constructor(
@@ -64,6 +69,16 @@ export class Writer {
       this.unconfirmed.set(++this.lastNumber, local);
       return this.submission(encoded, base);
     });
+  }
+
+  /** As `write`, but makes the newest delta again with these ops too. It must not have been sent. */
+  extend(ops: readonly LocalOp[], base: Head, document: LocalDocument): Submission[] {
+    const all = [...(this.unconfirmed.get(this.lastNumber) ?? []), ...ops];
+    const items = all.reduce((sum, { marked }) => sum + (marked?.length ?? 1), 0);
+    if (ops.length === 0 || items > MOST_GATHERED_ITEMS) return this.write(ops, base);
+    this.lastNumber--;
+    this.previous = this.beforeNewest;
+    return this.write(currentOps(document, all), base);
   }
 
   /** Carries on after a delta that this writer made earlier. `ops` are given while it is unsaved. */
@@ -98,6 +113,7 @@ export class Writer {
       ops,
     });
     const bytes = toBinary(DeltaSchema, delta);
+    this.beforeNewest = this.previous;
     this.previous = linkTo(bytes);
     return { conversation: this.conversation, writer: this.id, number: this.lastNumber, bytes };
   }
