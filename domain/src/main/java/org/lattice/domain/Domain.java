@@ -3,8 +3,8 @@ package org.lattice.domain;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
@@ -37,8 +37,7 @@ public final class Domain {
 
   /**
    * {@code aside} is for computing that nobody waits for. {@code siblings} is a channel apart from
-   * the log's. {@code spareCore}, if there is one, checks signatures ahead of the loop, and may
-   * drop jobs.
+   * the log's. {@code spareCores}, if there are any, parse and check what peers send.
    */
   public record Parts(
       Loop loop,
@@ -48,9 +47,9 @@ public final class Domain {
       Siblings siblings,
       RelayPort relay,
       Keyring keyring,
-      @Nullable Executor spareCore) {
+      List<Worker> spareCores) {
     Parts on(Loop other) {
-      return new Parts(other, aside, store, log, siblings, relay, keyring, spareCore);
+      return new Parts(other, aside, store, log, siblings, relay, keyring, spareCores);
     }
   }
 

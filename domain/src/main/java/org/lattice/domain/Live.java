@@ -14,7 +14,6 @@ import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Acquaintances;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Lookahead;
 import org.lattice.domain.program.Rewinds;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.schedule.Scope;
@@ -60,9 +59,7 @@ public final class Live {
     scope.execute(ledger.keyClock()::keepSaving);
     standings = new Standings(scope, ledger, leadership::send);
     leadership.listen(views);
-    if (parts.spareCore() != null) {
-      ledger.listen(new Lookahead(ledger, parts.spareCore()));
-    }
+
     ledger.listen(views);
     ledger.listen(sessions);
     ledger.listen(inboxes);

@@ -29,7 +29,14 @@ class DomainTest {
     var keyring = new TestFederation(1).keyring("a.test");
     var parts =
         new Domain.Parts(
-            process, (_, _, _) -> {}, store, new Log(), siblings, new NoRelay(), keyring, null);
+            process,
+            (_, _, _) -> {},
+            store,
+            new Log(),
+            siblings,
+            new NoRelay(),
+            keyring,
+            List.of());
     new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts).start();
     ReplicatedLog.StateMachine machine = machines.getFirst();
 

@@ -7,9 +7,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
@@ -30,7 +27,9 @@ import org.lattice.node.session.PasswordHasher;
 import org.lattice.node.session.SignIn;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
+import org.lattice.platform.Worker;
 import org.lattice.platform.local.DataFolder;
+import org.lattice.platform.local.ThreadWorker;
 import org.lattice.relay.CrossThreadPort;
 import org.lattice.relay.RelayClient;
 import org.lattice.replication.Replica;
@@ -55,7 +54,7 @@ public final class Node {
    */
   private static final int CORES_FOR_HELPERS = 3;
 
-  private static final int MOST_WAITING_CHECKS = 256;
+  private static final int MOST_SPARE_CORES = 4;
 
   private final NodeConfig config;
   private final NodeKeys keys;
@@ -120,19 +119,17 @@ public final class Node {
                 siblings.channel(DOMAIN_CHANNEL),
                 new MeteredPort(loop, helped ? new CrossThreadPort(loop, relayLoop, relay) : relay),
                 keys.keyring(),
-                helped ? spareCore() : null));
+                spareCores(hardware.cores())));
   }
 
-  /** The loop has long since done the oldest jobs itself. */
-  private static Executor spareCore() {
-    return new ThreadPoolExecutor(
-        1,
-        1,
-        0,
-        SECONDS,
-        new ArrayBlockingQueue<>(MOST_WAITING_CHECKS),
-        Thread.ofPlatform().name("signatures").daemon().factory(),
-        new ThreadPoolExecutor.DiscardOldestPolicy());
+  /**
+   * Half of the cores, once the loop has one to itself. Sockets and the collector need the rest.
+   */
+  private List<Worker> spareCores(int cores) {
+    return IntStream.range(0, Math.min(MOST_SPARE_CORES, cores / 2))
+        .<Worker>mapToObj(
+            n -> new ThreadWorker("packets-" + n, Thread.NORM_PRIORITY, loop::execute))
+        .toList();
   }
 
   public void start() throws IOException {

@@ -30,6 +30,9 @@ public final class Segment {
   private @Nullable Proof head;
   private @Nullable ByteString encoded;
 
+  /** Kept for {@link Signatures}. */
+  @Nullable List<Signatures.Claim> claims;
+
   public Segment(
       String conversation, ByteString afterHash, List<Version> versions, @Nullable Proof head) {
     this.conversation = conversation;

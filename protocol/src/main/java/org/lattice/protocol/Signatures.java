@@ -79,13 +79,20 @@ public final class Signatures {
 
   /** The signatures that together cover every entry. No cryptography runs but hashing. */
   public static List<Claim> claims(Segment segment) throws BadHistoryException {
+    if (segment.claims == null) {
+      segment.claims = findClaims(segment);
+    }
+    return segment.claims;
+  }
+
+  private static List<Claim> findClaims(Segment segment) throws BadHistoryException {
     String host = Names.hostOf(segment.conversation());
     List<Version> versions = segment.versions();
     Proof head = segment.head();
     if (head == null) {
       throw new BadHistoryException("version " + segment.end() + " lacks the host's signature");
     }
-    List<Claim> claims = new ArrayList<>();
+    List<Claim> claims = new ArrayList<>(2);
     claims.add(new Claim(host, head, versions.getLast(), true));
     Map<WriterId, Delta> successors = new HashMap<>();
     for (Version version : versions.reversed()) {

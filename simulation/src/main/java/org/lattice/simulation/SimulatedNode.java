@@ -2,15 +2,18 @@ package org.lattice.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Settings;
 import org.lattice.platform.Storage;
+import org.lattice.platform.Worker;
 import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.replication.Replica;
 
 /** One node of a simulated domain, through all its lives. */
 public final class SimulatedNode {
+  private static final long SPARE_CORE_NANOS = 100_000;
   private static final int LOG_CHANNEL = 0;
   private static final int DOMAIN_CHANNEL = 1;
 
@@ -120,8 +123,15 @@ public final class SimulatedNode {
                 federation.relay().attach(settings.domain(), process),
                 federation.trust().keyring(settings.domain()),
                 // So that a domain has nodes of both kinds.
-                node == 1 ? Runnable::run : null));
+                node == 1 ? List.of(spareCore(process), spareCore(process)) : List.of()));
     process.execute(domain::start);
     return new Life(process, replica, domain);
+  }
+
+  private static Worker spareCore(SimulatedProcess process) {
+    return (job, done, _) -> {
+      job.run();
+      process.schedule(SPARE_CORE_NANOS, done);
+    };
   }
 }

@@ -82,8 +82,10 @@ final class Appender {
    * @param suspect has its signatures checked before it is logged
    * @param hurried starts a round for it
    */
-  Outcome append(Book book, Segment segment, boolean inStep, boolean suspect, boolean hurried)
+  Outcome append(
+      Book book, ReceivedSegment received, boolean inStep, boolean suspect, boolean hurried)
       throws BadHistoryException {
+    Segment segment = received.segment();
     Segment last = unapplied.get(book.id());
     long proposed = last == null ? book.version() : last.end();
     ByteString proposedHash = last == null ? book.hash() : last.endHash();
@@ -107,11 +109,12 @@ final class Appender {
       return Outcome.CONFLICTS;
     }
     // Checking here spares the siblings, when this node would have to check anyway.
-    boolean verify = book.pinned() || book.hosted() || suspect;
-    if (verify) {
+    boolean verified = received.verified() || book.pinned() || book.hosted() || suspect;
+    if (verified && !received.verified()) {
       office.ledger().signers().signatures().verify(segment);
     }
-    Command command = Appends.command(book, segment, verify, office.time().recency(book, segment));
+    Command command =
+        Appends.command(book, segment, verified, office.time().recency(book, segment));
     if (hurried) {
       office.rounds().add(command);
     } else {

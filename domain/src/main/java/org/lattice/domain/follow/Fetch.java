@@ -48,6 +48,9 @@ final class Fetch {
   /** A version for which the host has another hash, or 0. Its signed segment is the evidence. */
   long disputed;
 
+  /** Its next want only adds to one that is being served. */
+  boolean continues;
+
   int failures;
 
   /** Why its history was last turned down. Until some passes, all of it is checked on arrival. */
@@ -66,7 +69,11 @@ final class Fetch {
   }
 
   /** {@code inStep} if nothing of the conversation was known to be missing when it came. */
-  record Arrival(Segment segment, boolean inStep, long weight) {}
+  record Arrival(ReceivedSegment received, boolean inStep, long weight) {
+    Segment segment() {
+      return received.segment();
+    }
+  }
 
   /** A want, and how things stood when it was sent. */
   record Question(

@@ -109,7 +109,8 @@ final class Fetcher {
   }
 
   /** Nobody waits for a {@code bulk} one. */
-  void segment(Segment segment, boolean bulk) {
+  void segment(ReceivedSegment received, boolean bulk) {
+    Segment segment = received.segment();
     Book book = belongs(segment.conversation()) ? office.book(segment.conversation()) : null;
     if (book == null || book.forked()) {
       return;
@@ -117,7 +118,9 @@ final class Fetcher {
     Fetch fetch = fetches.get(book.id());
     boolean inStep = fetch == null && link.connectedNanos() > SETTLING_NANOS;
     long proposed = appender.proposed(book);
-    if (fetch == null && segment.after() <= proposed && appendAtOnce(book, segment, inStep, bulk)) {
+    if (fetch == null
+        && segment.after() <= proposed
+        && appendAtOnce(book, received, inStep, bulk)) {
       return;
     }
     fetch = fetchOf(book);
@@ -129,7 +132,7 @@ final class Fetcher {
     if ((rival == null || rival.segment().end() <= segment.end())
         && waiting.hasRoom(link.peer(), segment.after() <= proposed)) {
       waiting.release(link.peer(), rival);
-      fetch.arrived.put(segment.after(), waiting.hold(link.peer(), segment, inStep));
+      fetch.arrived.put(segment.after(), waiting.hold(link.peer(), received, inStep));
     }
     drain(fetch);
     if (fetch.state != State.DONE && reached(fetch) < segment.end()) {
@@ -241,9 +244,9 @@ final class Fetcher {
     signerWait.retryAll();
   }
 
-  private boolean appendAtOnce(Book book, Segment segment, boolean inStep, boolean bulk) {
+  private boolean appendAtOnce(Book book, ReceivedSegment received, boolean inStep, boolean bulk) {
     try {
-      Outcome outcome = appender.append(book, segment, inStep, false, !bulk);
+      Outcome outcome = appender.append(book, received, inStep, false, !bulk);
       return outcome instanceof Outcome.Logged || outcome instanceof Outcome.Known;
     } catch (BadHistoryException _) {
       return false; // Its fetch finds the same, and acts on it.
@@ -267,7 +270,7 @@ final class Fetcher {
       Arrival next = fetch.arrived.firstEntry().getValue();
       try {
         switch (appender.append(
-            book, next.segment(), next.inStep(), fetch.problem != null, fetch.urgent)) {
+            book, next.received(), next.inStep(), fetch.problem != null, fetch.urgent)) {
           case Outcome.NeedsSigners needs -> {
             signerWait.add(fetch, needs.claims());
             return;

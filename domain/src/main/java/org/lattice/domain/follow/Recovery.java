@@ -101,7 +101,7 @@ public final class Recovery implements Ledger.Listener {
   }
 
   /** Takes a segment of one of our own conversations. Returns false if none is expected. */
-  public boolean segment(Link link, Segment segment) {
+  public boolean segment(Link link, ReceivedSegment segment) {
     Witness witness = witnesses.get(link.peer());
     if (witness != null) {
       witness.fetcher.segment(segment, false);

@@ -300,7 +300,10 @@ public final class Submitter {
     }
     if (!slice.leaves.isEmpty()) {
       Proof stem = office.ledger().signers().signAlone(new MerkleTree(slice.leaves));
-      link.sendPaced(Packet.newBuilder().setSubmission(slice.submission(stem)), Traffic.URGENT);
+      link.sendPaced(
+          Packet.newBuilder().setSubmission(slice.submission(stem)),
+          Traffic.URGENT,
+          backlog.isEmpty());
     }
     return !backlog.isEmpty();
   }

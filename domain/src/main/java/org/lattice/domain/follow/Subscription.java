@@ -15,7 +15,6 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Interest;
 import org.lattice.domain.link.Link;
 import org.lattice.protocol.BadHistoryException;
-import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Answer;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
@@ -85,7 +84,7 @@ public final class Subscription {
     position.close();
   }
 
-  public void segment(Segment segment, boolean bulk) {
+  public void segment(ReceivedSegment segment, boolean bulk) {
     fetcher.segment(segment, bulk);
   }
 

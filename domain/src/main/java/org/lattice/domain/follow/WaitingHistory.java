@@ -5,7 +5,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.meter.Meters;
 import org.lattice.platform.meter.QueueMeter;
-import org.lattice.protocol.Segment;
 
 /**
  * Bounds the memory of segments that wait for an earlier one, or for signer info. They hold no
@@ -33,8 +32,8 @@ public final class WaitingHistory {
         || bytesByPeer.getOrDefault(peer, 0L) < (nextInLine ? PEER_BYTES : ASSURED_BYTES);
   }
 
-  Fetch.Arrival hold(String peer, Segment segment, boolean inStep) {
-    Fetch.Arrival arrival = new Fetch.Arrival(segment, inStep, segment.weight());
+  Fetch.Arrival hold(String peer, ReceivedSegment received, boolean inStep) {
+    Fetch.Arrival arrival = new Fetch.Arrival(received, inStep, received.segment().weight());
     count(peer, arrival.weight());
     meter.park(arrival.weight());
     return arrival;

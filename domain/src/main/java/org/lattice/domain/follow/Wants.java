@@ -49,12 +49,15 @@ final class Wants {
             && (open.check() || !fetch.check)
             && (open.inquiry() || !fetch.inquiry);
     if (!covered && !(fetch.state == State.RESTING && fetch.failures > 0)) {
+      boolean continues = open != null || (fetch.state == State.QUEUED && fetch.continues);
       queue(fetch);
+      fetch.continues = continues;
     }
   }
 
   /** Has the peer asked, whatever came before. */
   void queue(Fetch fetch) {
+    fetch.continues = false;
     if (fetch.state != State.DONE) {
       if (fetch.state != State.QUEUED || (fetch.urgent && !urgent.contains(fetch))) {
         move(fetch, State.QUEUED);
@@ -151,6 +154,7 @@ final class Wants {
         .setConversation(fetch.conversation)
         .setAfter(fetch.disputed > 0 ? fetch.disputed - 1 : question.after())
         .setUrgent(fetch.urgent)
+        .setContinues(fetch.continues)
         .setWantsHash(fetch.check);
   }
 }

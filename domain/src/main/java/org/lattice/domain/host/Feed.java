@@ -236,7 +236,8 @@ final class Feed {
       entry = new Unsent(want.getConversation(), 0);
       unsent.put(entry.conversation, entry);
     }
-    entry.sent = want.getAfter();
+    boolean continues = want.getContinues() && entry.want != null;
+    entry.sent = continues ? Math.max(entry.sent, want.getAfter()) : want.getAfter();
     entry.want = want;
     raise(entry, want.getUrgent() ? Urgency.URGENT : Urgency.DUE, false);
   }
@@ -294,7 +295,7 @@ final class Feed {
     }
     if (steps > 0) {
       addPosition(packet);
-      link.sendPaced(packet, traffic);
+      link.sendPaced(packet, traffic, packet.getHeadsCount() == 0);
     }
     return !queue.isEmpty();
   }
@@ -374,7 +375,7 @@ final class Feed {
             Packet.newBuilder()
                 .setListing(Listing.newBuilder().addAllHeads(heads).setMore(!listing.isDone()));
         addPosition(packet);
-        link.sendPaced(packet, traffic);
+        link.sendPaced(packet, traffic, listing.isDone());
       }
     }
     return mayList();

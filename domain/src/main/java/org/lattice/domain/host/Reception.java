@@ -1,7 +1,5 @@
 package org.lattice.domain.host;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.lattice.document.Delta;
-import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
@@ -21,11 +18,8 @@ import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.proto.FederationProto.Submission;
-import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
-import org.lattice.trust.MerkleTree;
 import org.lattice.trust.Signer;
 import org.lattice.trust.proto.TrustProto.Proof;
 
@@ -34,8 +28,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * senders about refusals. The acknowledgement itself is the pushed entry.
  */
 public final class Reception implements Ledger.Listener {
-  private static final int SUBMISSION_DELTAS = 1024;
-  private static final int MOST_STEM_BYTES = 20 * 32;
+
   private static final int OUTSIDER_FAVOURS = 4;
   private static final int DOMAIN_DELTAS_PER_SECOND = 100_000;
 
@@ -67,21 +60,22 @@ public final class Reception implements Ledger.Listener {
   }
 
   /** Deltas from a peer. */
-  public void submit(Link link, Submission submission) {
+  public void submit(Link link, ReceivedSubmission received) {
+    Submission submission = received.submission;
     int count = submission.getDeltasCount();
-    if (count == 0 || count > SUBMISSION_DELTAS) {
-      link.blame("submitted " + count + " deltas under one signature");
+    if (received.problem != null) {
+      link.blame(received.problem);
       return;
     }
     if (!allowance(link).take(count, office.loop().nanos())) {
       link.blame("submits more than " + DOMAIN_DELTAS_PER_SECOND + " deltas a second");
       return;
     }
-    List<Delta> deltas = read(link, submission);
-    if (deltas.isEmpty() || isRepeat(link, submission, deltas)) {
+    List<Delta> deltas = received.deltas;
+    if (isRepeat(link, submission, deltas)) {
       return;
     }
-    List<Proof> proofs = authenticate(link, submission, deltas);
+    List<Proof> proofs = authenticate(link, received);
 
     for (int i = 0; i < proofs.size(); i++) {
       Book book = office.book(submission.getDeltas(i).getConversation());
@@ -101,25 +95,6 @@ public final class Reception implements Ledger.Listener {
     }
   }
 
-  /** Only makes a later {@link #submit} cheaper. For any thread. */
-  public static void checkAhead(Signatures signatures, String peer, Submission submission) {
-    int count = submission.getDeltasCount();
-    if (count == 0
-        || count > SUBMISSION_DELTAS
-        || submission.getSiblings().size() > MOST_STEM_BYTES) {
-      return;
-    }
-    List<Delta> deltas = new ArrayList<>(count);
-    try {
-      for (SubmittedDelta submitted : submission.getDeltasList()) {
-        deltas.add(Delta.parse(submitted.getDelta()));
-      }
-    } catch (MalformedException _) {
-      return;
-    }
-    var _ = proofsIfSigned(signatures, peer, submission, deltas);
-  }
-
   @Override
   public void appended(Book book, Segment segment) {
     if (segment.after() == 0) {
@@ -134,29 +109,6 @@ public final class Reception implements Ledger.Listener {
       creations.refused(book, Refusals.writer(refusal));
       send(refusal);
     }
-  }
-
-  /** The deltas, or none if one is malformed or not the peer's to submit here. */
-  private List<Delta> read(Link link, Submission submission) {
-    List<Delta> deltas = new ArrayList<>(submission.getDeltasCount());
-    for (SubmittedDelta submitted : submission.getDeltasList()) {
-      String conversation = submitted.getConversation();
-      if (!Names.isConversation(conversation)
-          || !Names.hostOf(conversation).equals(office.ledger().domain())) {
-        return reject(link, "submitted to a conversation that we do not host");
-      }
-      Delta delta;
-      try {
-        delta = Delta.parse(submitted.getDelta());
-      } catch (MalformedException e) {
-        return reject(link, "submitted a malformed delta to " + conversation);
-      }
-      if (!Names.domainOf(delta.writer().author()).equals(link.peer())) {
-        return reject(link, "submitted a delta as " + delta.writer().author());
-      }
-      deltas.add(delta);
-    }
-    return deltas;
   }
 
   /**
@@ -179,7 +131,8 @@ public final class Reception implements Ledger.Listener {
   }
 
   /** A proof for each delta, or none if the peer's signature does not hold. */
-  private List<Proof> authenticate(Link link, Submission submission, List<Delta> deltas) {
+  private List<Proof> authenticate(Link link, ReceivedSubmission received) {
+    Submission submission = received.submission;
     Signer signer = office.admissions().find(submission.getSigner());
     if (signer == null) {
       link.out().addSignerRequests(submission.getSigner());
@@ -188,30 +141,8 @@ public final class Reception implements Ledger.Listener {
     if (!office.admissions().takesDeltas(signer, submission)) {
       return reject(link, "signed deltas with an expired or revoked key");
     }
-    if (submission.getSiblings().size() > MOST_STEM_BYTES) {
-      return reject(link, "submitted deltas with an oversized signature");
-    }
-    List<Proof> proofs =
-        proofsIfSigned(office.ledger().signers().signatures(), link.peer(), submission, deltas);
+    List<Proof> proofs = received.proofs(office.ledger().signers().signatures());
     return proofs.isEmpty() ? reject(link, "submitted deltas that it had not signed") : proofs;
-  }
-
-  private static List<Proof> proofsIfSigned(
-      Signatures signatures, String peer, Submission submission, List<Delta> deltas) {
-    List<ByteString> leaves = new ArrayList<>(deltas.size());
-    for (int i = 0; i < deltas.size(); i++) {
-      leaves.add(Leaves.delta(submission.getDeltas(i).getConversation(), deltas.get(i)));
-    }
-    Proof stem =
-        Proof.newBuilder()
-            .setSigner(submission.getSigner())
-            .setSignature(submission.getSignature())
-            .setTurns(submission.getTurns())
-            .setSiblings(submission.getSiblings())
-            .build();
-    List<Proof> proofs = new MerkleTree(leaves).proofs(stem);
-    // The first leaf lies deepest, so if its proof holds they all do.
-    return signatures.signed(peer, leaves.getFirst(), proofs.getFirst()) ? proofs : List.of();
   }
 
   private void send(Refusal refusal) {

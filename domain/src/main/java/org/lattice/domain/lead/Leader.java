@@ -15,7 +15,6 @@ import org.lattice.domain.ledger.Admissions;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Lookahead;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Signing;
@@ -81,7 +80,7 @@ public final class Leader implements Ledger.Listener {
             relay,
             parts.keyring(),
             new Publisher.Term(epoch, lease::confirm, gatherMillis),
-            parts.spareCore() == null ? null : new Lookahead(ledger, parts.spareCore()),
+            parts.spareCores().stream().map(worker -> scope.guard(worker)).toList(),
             nodes);
   }
 

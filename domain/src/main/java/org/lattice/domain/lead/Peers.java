@@ -13,15 +13,16 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.follow.Comparisons;
+import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Recovery;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.follow.Subscription;
 import org.lattice.domain.follow.WaitingHistory;
 import org.lattice.domain.host.Publisher;
+import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.host.Reception;
 import org.lattice.domain.ledger.Admissions;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Lookahead;
 import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
@@ -30,12 +31,12 @@ import org.lattice.domain.presence.Exchange;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.platform.RelayPort;
+import org.lattice.platform.Worker;
 import org.lattice.protocol.BadHistoryException;
-import org.lattice.protocol.Segment;
+import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Refusal;
-import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
 
@@ -53,7 +54,7 @@ final class Peers implements Links.Handler {
   private final Publisher publisher;
   private final Comparisons comparisons;
   private final Exchange exchange;
-  private final @Nullable Lookahead lookahead;
+  private final Signatures signaturesForAnyThread;
   private final IntSupplier gatherMillis;
   private final Consumer<Head> reached;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
@@ -67,15 +68,15 @@ final class Peers implements Links.Handler {
       RelayPort relay,
       Keyring keyring,
       Publisher.Term term,
-      @Nullable Lookahead lookahead,
+      List<Worker> spareCores,
       Consumer<Note.Builder> nodes) {
     this.office = office;
     this.ledger = office.ledger();
-    this.lookahead = lookahead;
+    this.signaturesForAnyThread = ledger.signers().signaturesForAnyThread();
     this.waiting = new WaitingHistory(office.loop().meters());
     this.gatherMillis = term.gatherMillis();
     this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
-    this.links = new Links(office.loop(), relay, keyring, office.chores(), this);
+    this.links = new Links(office.loop(), relay, keyring, office.chores(), spareCores, this);
     this.recovery = new Recovery(office, links, waiting);
     this.reception = new Reception(office, links, recovery::takesEdits);
     this.publisher = new Publisher(office.loop(), ledger, links, office.signing(), term);
@@ -149,16 +150,50 @@ final class Peers implements Links.Handler {
   }
 
   @Override
-  public void receive(Link link, Packet packet, boolean bulk) {
+  public Runnable read(Link link, Packet packet, boolean bulk, boolean onSpareCore) {
+    // History that nobody watches may never be read, so its signatures are left until then.
+    Signatures signatures = onSpareCore ? signaturesForAnyThread : null;
+    ReceivedSubmission submission =
+        packet.hasSubmission()
+            ? ReceivedSubmission.parse(
+                packet.getSubmission(), link.peer(), ledger.domain(), signatures)
+            : null;
+    List<ReceivedSegment> segments = new ArrayList<>(packet.getSegmentsCount());
+    try {
+      for (ByteString bytes : packet.getSegmentsList()) {
+        segments.add(ReceivedSegment.parse(bytes, bulk ? null : signatures));
+      }
+    } catch (BadHistoryException e) {
+      return () -> {
+        host(link.peer()).subscription().unreadable(e);
+        receive(link, packet, submission, segments, bulk);
+      };
+    }
+    return () -> receive(link, packet, submission, segments, bulk);
+  }
+
+  private void receive(
+      Link link,
+      Packet packet,
+      @Nullable ReceivedSubmission submission,
+      List<ReceivedSegment> segments,
+      boolean bulk) {
     Host host = host(link.peer());
     exchangeSigners(host, packet);
     // As host.
     publisher.receive(link, packet);
-    if (packet.hasSubmission()) {
-      submit(link, packet.getSubmission());
+    if (submission != null) {
+      reception.submit(link, submission);
     }
     // As follower.
-    packet.getSegmentsList().forEach(bytes -> segment(host, bytes, bulk));
+    for (ReceivedSegment segment : segments) {
+      boolean ours =
+          !recovery.takesEdits()
+              && Names.hostOf(segment.segment().conversation()).equals(ledger.domain());
+      if (!ours || !recovery.segment(link, segment)) {
+        host.subscription().segment(segment, bulk);
+      }
+    }
     host.subscription().receive(packet);
     for (Refusal refusal : packet.getRefusalsList()) {
       if (!host.submitter().refused(refusal)) {
@@ -238,30 +273,6 @@ final class Peers implements Links.Handler {
         feed.stopped(),
         outbox == 0 && host.subscription().isCaughtUp() && feed.caughtUp() && feed.stopped() == 0,
         link.lastError());
-  }
-
-  private void segment(Host host, ByteString bytes, boolean bulk) {
-    Segment segment;
-    try {
-      segment = Segment.parse(bytes);
-    } catch (BadHistoryException e) {
-      host.subscription().unreadable(e);
-      return;
-    }
-    boolean ours = Names.hostOf(segment.conversation()).equals(ledger.domain());
-    if (!ours || !recovery.segment(host.link(), segment)) {
-      host.subscription().segment(segment, bulk);
-    }
-  }
-
-  private void submit(Link link, Submission submission) {
-    if (lookahead == null) {
-      reception.submit(link, submission);
-      return;
-    }
-    // The spare core checks it while the loop reads the frames that came with it.
-    lookahead.check(signatures -> Reception.checkAhead(signatures, link.peer(), submission));
-    office.loop().execute(() -> reception.submit(link, submission));
   }
 
   private void exchangeSigners(Host host, Packet packet) {

@@ -50,7 +50,7 @@ public final class Signers {
   }
 
   /** Knows only the signers in memory. What it has verified, {@link #signatures} need not. */
-  Signatures signaturesForAnyThread() {
+  public Signatures signaturesForAnyThread() {
     return new Signatures(known::get, verifier);
   }
 

@@ -13,6 +13,10 @@ final class Congestion {
 
   // Jitter and stalls delay some frames. A queue delays every one, for at least this long.
   private static final long LASTING_NANOS = SECOND;
+
+  /** A stall begins with a leap, and a queue grows. One that is seen to grow is believed sooner. */
+  private static final long GROWN_NANOS = 200 * MILLI;
+
   private static final int LASTING_FRAMES = 16;
 
   /** The least delay rises by this fraction of the time: clocks drift, and paths change. */
@@ -26,6 +30,8 @@ final class Congestion {
   private long heardNanos;
   private long queuedSinceNanos;
   private int queuedFrames;
+  private long lastDelayNanos;
+  private boolean grew;
   private long holdNanos = SHORTEST_HOLD_NANOS;
   private long heldUntilNanos;
 
@@ -48,11 +54,16 @@ final class Congestion {
     leastNanos = heard ? Math.min(delayNanos, leastNanos + (now - heardNanos) / CREEP) : delayNanos;
     heard = true;
     heardNanos = now;
+    boolean leapt = delayNanos - lastDelayNanos > 2 * QUEUE_NANOS;
+    lastDelayNanos = delayNanos;
+    grew &= !leapt;
     if (delayNanos - leastNanos < QUEUE_NANOS) {
       queuedFrames = 0;
     } else if (queuedFrames++ == 0) {
       queuedSinceNanos = now;
-    } else if (queuedFrames >= LASTING_FRAMES && now - queuedSinceNanos >= LASTING_NANOS) {
+      grew = !leapt;
+    } else if (queuedFrames >= LASTING_FRAMES / (grew ? 2 : 1)
+        && now - queuedSinceNanos >= (grew ? GROWN_NANOS : LASTING_NANOS)) {
       hold(now);
     }
   }

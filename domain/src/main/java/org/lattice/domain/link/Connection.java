@@ -103,17 +103,22 @@ final class Connection {
     return heardNanos;
   }
 
-  /** How often a packet would be sent. Larger ones are sent again quickly instead. */
-  int copies(Traffic traffic, int bytes) {
-    return traffic == Traffic.BULK || bytes > RESENT_BYTES ? 0 : copies;
+  /**
+   * How often to send a packet that someone waits for. Larger ones are sent again quickly instead.
+   */
+  int copies(int bytes) {
+    return bytes > RESENT_BYTES ? 0 : copies;
   }
 
-  /** {@code wantsReply} has the peer acknowledge it at once. */
-  void send(ByteString packet, Traffic traffic, boolean wantsReply) {
+  /**
+   * {@code times} is 0 for a packet that is not live. {@code wantsReply} has the peer acknowledge
+   * it at once.
+   */
+  void send(ByteString packet, Traffic traffic, int times, boolean wantsReply) {
     if (sent.isEmpty()) {
       progressNanos = loop.nanos();
     }
-    int times = copies(traffic, packet.size());
+
     // Two copies are both lost too seldom to pay for noticing it sooner.
     transmit(
         sent.add(packet, traffic), times, wantsReply || (traffic != Traffic.BULK && times != 2));
@@ -131,7 +136,7 @@ final class Connection {
 
   /** Frames have probably been lost. */
   void probe() {
-    send(ByteString.EMPTY, Traffic.LIVE, true);
+    send(ByteString.EMPTY, Traffic.LIVE, copies, true);
   }
 
   /** Returns whether the frame's packet is new. */

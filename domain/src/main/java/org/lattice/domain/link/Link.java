@@ -46,7 +46,7 @@ public final class Link {
   private final Pacer pacer;
   private final PacedSender.Queue urgentSources;
   private final PacedSender.Queue bulkSources;
-  private final PacketQueue.Sender inbound = new PacketQueue.Sender();
+  private final PacketQueue.Sender inbound;
   private final Alarm probe;
   private final Allowance favours;
   private final Allowance offers;
@@ -75,6 +75,7 @@ public final class Link {
     this.handshake = new Handshake(loop.random());
     this.congestion = new Congestion(now);
     this.pacer = new Pacer(now);
+    this.inbound = links.inbound().newSender();
     this.urgentSources = new PacedSender.Queue(this, pacer, Traffic.URGENT);
     this.bulkSources = new PacedSender.Queue(this, pacer, Traffic.BULK);
     this.probe = new Alarm(loop, this::probe);
@@ -196,7 +197,11 @@ public final class Link {
     if (Packets.holdsOnlyCursors(packet)) {
       connection.sendUnnumbered(packet.toByteString());
     } else {
-      connection.send(packet.toByteString(), Traffic.LIVE, false);
+      connection.send(
+          packet.toByteString(),
+          Traffic.LIVE,
+          connection.copies(packet.getSerializedSize()),
+          false);
       pacer.sentLive(packet.getSerializedSize(), loop.nanos());
       links.paced().pacer().sentLive(packet.getSerializedSize(), loop.nanos());
       restartIfOverfull();
@@ -210,14 +215,15 @@ public final class Link {
     }
   }
 
-  /** For a source. */
-  public void sendPaced(Packet.Builder builder, Traffic traffic) {
+  /** For a source. Only the {@code last} packet that someone waits for is worth its copies. */
+  public void sendPaced(Packet.Builder builder, Traffic traffic, boolean last) {
     if (connection == null) {
       return;
     }
     ByteString packet = builder.build().toByteString();
     long now = loop.nanos();
-    long bytes = (long) packet.size() * Math.max(1, connection.copies(traffic, packet.size()));
+    int copies = last && traffic != Traffic.BULK ? connection.copies(packet.size()) : 0;
+    long bytes = (long) packet.size() * Math.max(1, copies);
     Pacer shared = links.paced().pacer();
     pacer.sent(bytes, now);
     shared.sent(bytes, now);
@@ -230,7 +236,7 @@ public final class Link {
       unreportedBytes = 0;
       reportOwed = true;
     }
-    connection.send(packet, traffic, report);
+    connection.send(packet, traffic, copies, report);
   }
 
   /** The number of the packet that is being handled. */
@@ -371,7 +377,7 @@ public final class Link {
     if (fresh && (number != 0 || !packet.isEmpty())) {
       if (!links
           .inbound()
-          .add(inbound, bulk, packet.size(), () -> handle(current, header, packet))) {
+          .add(inbound, bulk, packet.size(), spare -> read(current, header, packet, spare))) {
         blame("sends more than it was granted");
         restart();
       }
@@ -388,26 +394,35 @@ public final class Link {
     }
   }
 
-  private void handle(Connection from, Header header, ByteString bytes) {
-    if (from.isClosed()) {
-      return;
-    }
-    handling = header.getNumber();
+  /** On any thread. */
+  private Runnable read(Connection from, Header header, ByteString bytes, boolean onSpareCore) {
+    Runnable rest;
     try {
       CodedInputStream in = bytes.newCodedInput();
       in.enableAliasing(true);
       Packet packet = Packet.parseFrom(in);
       if (Packets.isOversized(packet)) {
-        blame("sent an oversized packet");
-      } else if (handling != 0 || Packets.holdsOnlyCursors(packet)) {
-        links.handler().receive(this, packet, header.getTraffic() == Traffic.BULK);
+        rest = () -> blame("sent an oversized packet");
+      } else if (header.getNumber() == 0 && !Packets.holdsOnlyCursors(packet)) {
+        rest = () -> blame("sent a packet without its number");
+      } else {
+        rest = links.handler().read(this, packet, header.getTraffic() == Traffic.BULK, onSpareCore);
       }
     } catch (IOException e) {
-      blame("sent a packet that cannot be read");
+      rest = () -> blame("sent a packet that cannot be read");
     }
-    if (header.getNumber() != 0) {
-      from.handled(header.getNumber(), bytes.size(), header.getTraffic());
-      restartIfOverfull();
+    Runnable handle = rest;
+    return () -> handle(from, header, bytes.size(), handle);
+  }
+
+  private void handle(Connection from, Header header, int bytes, Runnable handle) {
+    if (!from.isClosed()) {
+      handling = header.getNumber();
+      handle.run();
+      if (header.getNumber() != 0) {
+        from.handled(header.getNumber(), bytes, header.getTraffic());
+        restartIfOverfull();
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.RelayPort;
+import org.lattice.platform.Worker;
 import org.lattice.protocol.proto.FederationProto.Envelope;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.trust.Keyring;
@@ -67,8 +68,13 @@ public final class Links implements RelayPort.Receiver {
 
     void disconnected(Link link);
 
-    /** Nobody waits for a {@code bulk} packet. */
-    void receive(Link link, Packet packet, boolean bulk);
+    /**
+     * Does what needs no state, on any thread, and returns the rest, for the loop.
+     *
+     * @param bulk if nobody waits for the packet
+     * @param onSpareCore if it costs the loop nothing, so that even what is optional should be done
+     */
+    Runnable read(Link link, Packet packet, boolean bulk, boolean onSpareCore);
 
     /** The peer's wall clock, before any packet that came with it. */
     void clock(Link link, long wallMillis);
@@ -83,7 +89,13 @@ public final class Links implements RelayPort.Receiver {
     int gatherMillis();
   }
 
-  public Links(Loop loop, RelayPort relay, Keyring keyring, Chores chores, Handler handler) {
+  public Links(
+      Loop loop,
+      RelayPort relay,
+      Keyring keyring,
+      Chores chores,
+      List<Worker> spareCores,
+      Handler handler) {
     this.domain = keyring.own().domain();
     this.loop = loop;
     this.chores = chores;
@@ -92,7 +104,7 @@ public final class Links implements RelayPort.Receiver {
     this.handler = handler;
     this.meters = LinkMeters.of(loop.meters());
     this.paced = new PacedSender(loop, chores);
-    this.inbound = new PacketQueue(loop, chores, handler);
+    this.inbound = new PacketQueue(loop, chores, spareCores, handler);
     this.flusher = new Batcher(loop, 0, this::flush);
     this.logLines = new Allowance(1, 50, loop.nanos());
   }

@@ -3,9 +3,12 @@ package org.lattice.domain.link;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Worker;
 import org.lattice.platform.meter.QueueMeter;
 import org.lattice.platform.meter.Stage;
 
@@ -30,6 +33,8 @@ public final class PacketQueue {
   private final Loop loop;
   private final Chores chores;
   private final Log log;
+  private final Preparation preparation;
+  private int senders;
   private final ArrayDeque<Line> liveTurns = new ArrayDeque<>();
   private final ArrayDeque<Line> bulkTurns = new ArrayDeque<>();
   private final Alarm retry;
@@ -47,9 +52,14 @@ public final class PacketQueue {
 
   /** One peer's packets. */
   static final class Sender {
+    private final int number;
     private final Line live = new Line(this);
     private final Line bulk = new Line(this);
     private long bytes;
+
+    private Sender(int number) {
+      this.number = number;
+    }
   }
 
   private static final class Line {
@@ -61,9 +71,42 @@ public final class PacketQueue {
     }
   }
 
-  private record Waiting(int bytes, long sinceNanos, Runnable handle) {}
+  /** A packet as it arrived. */
+  interface Unread {
+    /** Does what needs no state, on any thread. Returns the rest, for the loop. */
+    Runnable read(boolean onSpareCore);
+  }
 
-  PacketQueue(Loop loop, Chores chores, Log log) {
+  private final class Waiting implements Preparation.Job {
+    final Line line;
+    final int bytes;
+    final long sinceNanos = loop.nanos();
+    final Unread packet;
+    @Nullable Runnable rest;
+
+    Waiting(Line line, int bytes, Unread packet) {
+      this.line = line;
+      this.bytes = bytes;
+      this.packet = packet;
+    }
+
+    @Override
+    public void prepare() {
+      rest = packet.read(true);
+    }
+
+    @Override
+    public void prepared() {
+      if (line.packets.isEmpty()) {
+        (line == line.sender.bulk ? bulkTurns : liveTurns).add(line);
+      }
+      line.packets.add(this);
+      schedule();
+    }
+  }
+
+  PacketQueue(Loop loop, Chores chores, List<Worker> spareCores, Log log) {
+    this.preparation = new Preparation(loop, spareCores);
     this.loop = loop;
     this.chores = chores;
     this.log = log;
@@ -72,28 +115,32 @@ public final class PacketQueue {
     this.retry = new Alarm(loop, this::schedule);
   }
 
+  Sender newSender() {
+    return new Sender(senders++);
+  }
+
   /** How long the live packet whose turn is next has waited. */
   public long waitNanos() {
     return liveTurns.isEmpty()
         ? 0
-        : loop.nanos() - liveTurns.getFirst().packets.getFirst().sinceNanos();
+        : loop.nanos() - liveTurns.getFirst().packets.getFirst().sinceNanos;
   }
 
   /** Returns false if the sender has far more waiting than it can have been granted. */
-  boolean add(Sender sender, boolean bulk, int packetBytes, Runnable handle) {
+  boolean add(Sender sender, boolean bulk, int packetBytes, Unread packet) {
     if (sender.bytes > (bytes > MOST_BYTES ? ASSURED_BYTES : MOST_SENDER_BYTES)) {
       meter.drop(packetBytes);
       return false;
     }
-    Line line = bulk ? sender.bulk : sender.live;
-    if (line.packets.isEmpty()) {
-      (bulk ? bulkTurns : liveTurns).add(line);
-    }
     int weight = packetBytes + PACKET_OVERHEAD_BYTES;
-    line.packets.add(new Waiting(weight, loop.nanos(), handle));
+    Waiting waiting = new Waiting(bulk ? sender.bulk : sender.live, weight, packet);
     sender.bytes += weight;
     bytes += weight;
-    schedule();
+    if (preparation.hasWorkers()) {
+      preparation.add(sender.number, waiting);
+    } else {
+      waiting.prepared();
+    }
     return true;
   }
 
@@ -140,14 +187,14 @@ public final class PacketQueue {
     Line line = turns.remove();
     for (int taken = 0; taken < TURN_BYTES && !line.packets.isEmpty(); ) {
       Waiting next = line.packets.remove();
-      taken += next.bytes();
-      line.sender.bytes -= next.bytes();
-      bytes -= next.bytes();
+      taken += next.bytes;
+      line.sender.bytes -= next.bytes;
+      bytes -= next.bytes;
       if (line == line.sender.live) {
-        liveWaits.record(loop.nanos() - next.sinceNanos());
+        liveWaits.record(loop.nanos() - next.sinceNanos);
       }
       meter.holds(bytes);
-      next.handle().run();
+      (next.rest != null ? next.rest : next.packet.read(false)).run();
     }
     if (!line.packets.isEmpty()) {
       turns.add(line);

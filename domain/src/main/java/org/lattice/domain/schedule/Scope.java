@@ -2,6 +2,7 @@ package org.lattice.domain.schedule;
 
 import java.util.random.RandomGenerator;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Meters;
 
 /** A loop whose waiting tasks can all be dropped at once, as when a leadership ends. */
@@ -24,6 +25,11 @@ public final class Scope implements Loop {
         task.run();
       }
     };
+  }
+
+  /** The worker, made to call back only while this scope is open. */
+  public Worker guard(Worker worker) {
+    return (job, done, failed) -> worker.submit(job, guard(done), failed);
   }
 
   @Override

@@ -4,15 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.Settings;
+import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
+import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.trust.testing.TestFederation;
@@ -37,44 +38,43 @@ class FollowingTest {
           trust.keyring("a.test"),
           _ -> {});
   private final Book book = ledger.library().get(ID);
-  private final List<Runnable> spareCore = new ArrayList<>();
 
   @BeforeEach
   void open() {
     ledger.signers().keep(trust.keyring("b.test").own());
-    ledger.listen(new Lookahead(ledger, spareCore::add));
+
     book.pin();
   }
 
   @Test
-  void theLoopDoesNotRepeatTheSpareCoresChecks() throws Exception {
-    log(type(3));
-    spareCore.forEach(Runnable::run);
+  void noNodeRepeatsTheChecksOfALeadersSpareCore() throws Exception {
+    ReceivedSegment received = onSpareCore(type(3).getFirst());
+    Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
+    round.addCommands(Appends.command(book, received.segment(), received.verified(), 0));
+    ledger.apply(1, round.build().toByteArray());
     long checks = ledger.signers().verifier.signatureChecks();
 
     show();
 
-    assertThat(checks).isPositive();
-    assertThat(ledger.signers().verifier.signatureChecks()).isEqualTo(checks);
-    assertThat(ledger.documents().of(book).version()).isEqualTo(4);
+    assertThat(received.verified()).isTrue();
+    assertThat(ledger.signers().verifier.signatureChecks()).isEqualTo(checks).isPositive();
+    assertThat(ledger.documents().of(book).version()).isEqualTo(1);
   }
 
   @Test
-  void aForgeryFailsOnTheLoopAfterTheSpareCoreHasSeenIt() {
+  void aForgeryFailsOnTheLoopAfterTheSpareCoreHasSeenIt() throws Exception {
     Segment genuine = type(0).getFirst();
     var wrongLeaf = ByteString.copyFrom(new byte[32]);
-    log(List.of(genuine.signed(trust.keyring("b.test").sign(List.of(wrongLeaf)).getFirst())));
-    spareCore.forEach(Runnable::run);
+    Segment forged = genuine.signed(trust.keyring("b.test").sign(List.of(wrongLeaf)).getFirst());
 
-    assertThat(spareCore).isNotEmpty();
+    assertThat(onSpareCore(forged).verified()).isFalse();
+    log(List.of(forged));
     assertThatThrownBy(this::show).isInstanceOf(Documents.FailedCheck.class);
   }
 
   @Test
-  void historyThatNobodyWatchesIsLeftAlone() {
-    book.unpin();
-    log(type(3));
-    assertThat(spareCore).isEmpty();
+  void historyThatIsOnlyParsedDoesNotPassForChecked() throws Exception {
+    assertThat(ReceivedSegment.parse(type(0).getFirst().bytes(), null).verified()).isFalse();
   }
 
   @Test
@@ -112,6 +112,10 @@ class FollowingTest {
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
     segments.forEach(segment -> round.addCommands(Appends.command(book, segment, false, 0)));
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
+  }
+
+  private ReceivedSegment onSpareCore(Segment segment) throws BadHistoryException {
+    return ReceivedSegment.parse(segment.bytes(), ledger.signers().signaturesForAnyThread());
   }
 
   private void show() throws Documents.FailedCheck {

@@ -9,12 +9,12 @@ import java.util.function.Consumer;
 import org.lattice.platform.Worker;
 
 /** A worker with a thread of its own. Once closed, it ignores new jobs. */
-final class ThreadWorker implements Worker, AutoCloseable {
+public final class ThreadWorker implements Worker, AutoCloseable {
   private final ExecutorService thread;
   private final Executor loop;
 
   @SuppressWarnings("ThreadPriorityCheck") // A node may have one core.
-  ThreadWorker(String name, int priority, Executor loop) {
+  public ThreadWorker(String name, int priority, Executor loop) {
     this.loop = loop;
     this.thread =
         new ThreadPoolExecutor(
