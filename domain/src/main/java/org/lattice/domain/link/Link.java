@@ -32,6 +32,7 @@ public final class Link {
   private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
   private static final int FAVOURS_PER_SECOND = 200;
   private static final int FAVOURS_AT_ONCE = 512;
+  private static final int PROBES_PER_HELLO = 4;
   private static final int OFFERS_PER_SECOND = 20;
 
   /** A pace needs reports of the delay that it causes, but a trickle causes none. */
@@ -62,6 +63,7 @@ public final class Link {
   private boolean reportOwed;
   private long connectedNanos;
   private long silentSinceNanos;
+  private int probes;
   private long lastProbeNanos;
   private long lastWantedNanos;
   private int protocol = Protocols.FEDERATION;
@@ -298,7 +300,7 @@ public final class Link {
     }
     switch (handshake.judge(header.getFrom(), header.getTo())) {
       case LATE -> {}
-      case UNKNOWN -> offer(header.getFrom());
+      case UNKNOWN -> offer(header.getFrom(), 2);
       case NEW -> {
         session = fromSession;
         connect(header, sequence, envelope.getPacket());
@@ -316,7 +318,7 @@ public final class Link {
   /** Frames may have been lost, or the peer has shown a key that lets it be sent some. */
   void check() {
     if (connection == null) {
-      offer(0);
+      offer(0, 2);
     } else if (offers.take(1, loop.nanos())) {
       connection.probe();
     }
@@ -437,6 +439,7 @@ public final class Link {
     endConnection();
     handshake.disconnect();
     silentSinceNanos = sinceNanos;
+    probes = 0;
     probe.after(0);
   }
 
@@ -454,23 +457,26 @@ public final class Link {
 
   private void probe() {
     lastProbeNanos = loop.nanos();
-    links.greet(peer);
-    offer(0);
+    // A peer that cannot open the offer asks for our hello. But it may have a key that we lack.
+    if (probes++ % PROBES_PER_HELLO == 0) {
+      links.greet(peer);
+    }
+    offer(0, isLost() ? 1 : 2);
     probe.after(Math.max(2 * timeoutNanos(), probeGap(16)));
   }
 
   private long probeGap(int fractionOfSilence) {
-    return Math.clamp(
-        silentNanos() / fractionOfSilence, SHORTEST_PROBE_GAP_NANOS, LONGEST_PROBE_GAP_NANOS);
+    long gap = Math.max(silentNanos() / fractionOfSilence, isLost() ? links.probeGapNanos() : 0);
+    return Math.clamp(gap, SHORTEST_PROBE_GAP_NANOS, LONGEST_PROBE_GAP_NANOS);
   }
 
-  private void offer(int to) {
+  private void offer(int to, int times) {
     if (offers.take(1, loop.nanos())) {
       Header.Builder header = Header.newBuilder().setFrom(handshake.offer()).setTo(to);
       header
           .addAllCredits(Collections.nCopies(Credit.KINDS, (long) Credit.FIRST_BYTES))
           .setWantedCopies(2);
-      send(header, ByteString.EMPTY, 2);
+      send(header, ByteString.EMPTY, times);
     }
   }
 

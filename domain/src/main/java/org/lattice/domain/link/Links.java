@@ -1,6 +1,7 @@
 package org.lattice.domain.link;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class Links implements RelayPort.Receiver {
   /** A node that asks for this much gathering would rather have a repair than a second copy. */
   private static final int ONE_COPY_FROM_MILLIS = 100;
 
+  private static final int PROBES_PER_SECOND = 200;
   private static final int MOST_STRANGERS = 1024;
   private static final int MOST_WAITING_HELLOS = 4096;
   private static final int LONGEST_HELLO_BYTES = 16 << 10;
@@ -183,6 +185,11 @@ public final class Links implements RelayPort.Receiver {
 
   static boolean dropsCopies(int gatherMillis) {
     return gatherMillis >= ONE_COPY_FROM_MILLIS;
+  }
+
+  /** When hundreds of peers are away, probing each at its own pace would flood the relay. */
+  long probeGapNanos() {
+    return links.size() * SECOND / PROBES_PER_SECOND;
   }
 
   long mostWindowBytes() {
