@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.lattice.load.support.Parallel;
+import org.lattice.load.support.BenchException;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
 import org.lattice.node.Node;
@@ -30,15 +30,19 @@ public final class StandInMain {
     long commitNanos = Math.round(job.commitMs() * 1e6);
     var hardware =
         new Node.Hardware(1, (storage, loop) -> TimedCommits.of(storage, loop, commitNanos));
-    Parallel.forEach(job.configs(), config -> start(config, hardware));
+    // Threads that all meet the same classes for the first time can deadlock, so one node goes
+    // ahead.
+    start(job.configs().getFirst(), hardware);
+    job.configs().subList(1, job.configs().size()).parallelStream()
+        .forEach(config -> start(config, hardware));
     Thread.currentThread().join();
   }
 
-  private static void start(Path config, Node.Hardware hardware) throws IOException {
+  private static void start(Path config, Node.Hardware hardware) {
     try {
       new Node(NodeConfig.read(config), hardware).start();
-    } catch (ConfigException e) {
-      throw new IOException(e.getMessage(), e);
+    } catch (ConfigException | IOException e) {
+      throw new BenchException(config + ": " + e.getMessage(), e);
     }
   }
 }
