@@ -49,7 +49,7 @@ One run of each cannot rule out chance, since a leader at 89% is near the edge.
   A collector with pauses might be cheaper, but the pauses would count as latency.
 - Stand-ins were first started on virtual threads, all at once. About one start in ten hung, with
   threads waiting on classes that others were initialising. One node now starts first, and the
-  rest on platform threads.
+  rest on platform threads; 36 starts in a row then came up.
 - On a machine that others were using, half the typing had a p99 of 1.5 s in one run and 29 s in
   another. A loop's busy share is by the clock, so it includes waiting for a core.
 
