@@ -7,7 +7,7 @@ import org.lattice.platform.local.DataFolder;
 
 /** How long the store holds up a loop that leaves it no idle time. See README.md. */
 final class FullCoreWrites {
-  private static final int SECONDS = 180;
+  private static final int SECONDS = 600;
   private static final int ROW_BYTES = 200;
   private static final long ROW_NANOS = 50_000;
   private static final int ROWS_PER_FLUSH = 60_000;
