@@ -1,5 +1,7 @@
 package org.lattice.network;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.ProtocolException;
@@ -14,6 +16,9 @@ public final class Connection {
   static final int LENGTH_BYTES = 4;
   private static final int FIRST_BUFFER_BYTES = 4 << 10;
   private static final int BUFFER_BYTES = 128 << 10;
+
+  /** The gap between heartbeats. See journal/heartbeats-and-crowds.md before shortening it. */
+  private static final long MOST_WORK_NANOS_UNREAD = MILLISECONDS.toNanos(50);
 
   /** What happens on a connection. Anything thrown but a ProtocolException is fatal. */
   public interface Listener {
@@ -43,6 +48,9 @@ public final class Connection {
   @Nullable Subject peer;
   @Nullable String closeReason;
   boolean sentSinceHeartbeat;
+
+  /** How much work the loop had done when it last read the socket. */
+  long readBusyNanos;
 
   Connection(NettyLoop loop, Channel channel, long maxQueuedBytes) {
     this.loop = loop;
@@ -92,9 +100,16 @@ public final class Connection {
     whenDrained = task;
   }
 
-  /** However many other sockets are ready, this one is read within a turn or a few milliseconds. */
+  /** However many other sockets are ready, this one does not go unread for long. */
   void readUrgently() {
-    loop.readUrgently(channel);
+    loop.beforeWrites(channel, this::readIfOverdue);
+  }
+
+  private void readIfOverdue() {
+    if (loop.busyNanos() - readBusyNanos >= MOST_WORK_NANOS_UNREAD) {
+      readBusyNanos = loop.busyNanos();
+      Transport.readNow(channel);
+    }
   }
 
   /** Refuses a peer whose certificate is for another role. In plain text, any peer passes. */

@@ -65,6 +65,7 @@ final class FrameReader extends ByteToMessageDecoder {
     if (open) {
       silentBeats = 0;
     }
+    connection.readBusyNanos = endpoint.loop().busyNanos();
     endpoint.loop().guard(() -> readFrames(input));
     if (connection.closeReason != null) {
       input.skipBytes(input.readableBytes());

@@ -44,9 +44,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Netty alone would let a task that keeps queuing itself shut out the sockets for a second. */
   private static final long TASK_NANOS_PER_TURN = MILLISECONDS.toNanos(1);
 
-  /** A read that finds nothing costs about a thousandth of this. */
-  private static final long WORK_NANOS_PER_URGENT_READ = MILLISECONDS.toNanos(2);
-
   private final EventLoopGroup group;
   private final SingleThreadEventLoop eventLoop;
   private final Consumer<Throwable> fatal;
@@ -54,7 +51,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tasksAnnounced = new AtomicBoolean();
   private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
-  private final List<Channel> urgent = new CopyOnWriteArrayList<>();
+  private final List<Runnable> beforeWrites = new CopyOnWriteArrayList<>();
   private final Runnable endTurn = this::endTurn;
   private final Meters meters = new Meters(System::nanoTime);
   private final Stage turns = meters.stage("loop_turn");
@@ -62,7 +59,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private boolean inTurn;
   private long turnStartNanos;
   private long busyNanos;
-  private long urgentReadBusyNanos;
 
   public NettyLoop(String threadName, Consumer<Throwable> fatal) {
     this.group = Transport.newGroup(threadName, 1);
@@ -176,10 +172,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  /** Until it closes, the channel's input does not wait in line behind other sockets'. */
-  void readUrgently(Channel channel) {
-    urgent.add(channel);
-    channel.closeFuture().addListener(_ -> urgent.remove(channel));
+  /** Runs a task before the writes of every turn, until the channel closes. */
+  void beforeWrites(Channel channel, Runnable task) {
+    beforeWrites.add(task);
+    channel.closeFuture().addListener(_ -> beforeWrites.remove(task));
   }
 
   /** Runs work on the loop and waits for it. What it throws goes to the caller and is not fatal. */
@@ -229,10 +225,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   private void endTurn() {
-    if (busyNanos - urgentReadBusyNanos >= WORK_NANOS_PER_URGENT_READ) {
-      urgentReadBusyNanos = busyNanos;
-      urgent.forEach(Transport::readNow);
-    }
+    beforeWrites.forEach(Runnable::run);
     for (Runnable flush = endOfTurn.poll(); flush != null; flush = endOfTurn.poll()) {
       guard(flush);
     }

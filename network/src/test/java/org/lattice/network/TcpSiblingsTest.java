@@ -153,7 +153,7 @@ class TcpSiblingsTest {
     }
   }
 
-  /** Listens for clients, each of whose requests takes the loop a tenth of a millisecond. */
+  /** Listens for clients, each of whose requests takes the loop a millisecond. */
   private static SocketAddress openDoor(
       NettyLoop loop, AtomicInteger accepted, AtomicInteger served) {
     @ChannelHandler.Sharable
@@ -165,7 +165,7 @@ class TcpSiblingsTest {
 
       @Override
       protected void channelRead0(ChannelHandlerContext context, Object request) {
-        loop.guard(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(100_000)));
+        loop.guard(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1)));
         served.incrementAndGet();
       }
     }
