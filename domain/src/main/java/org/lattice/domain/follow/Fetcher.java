@@ -76,7 +76,7 @@ final class Fetcher {
     this.waiting = waiting;
     this.owner = owner;
     this.appender = new Appender(office, link);
-    this.wants = new Wants(office.loop(), link, this::reached);
+    this.wants = new Wants(office.loop(), Wants.Peer.over(link), this::reached);
     this.signerWait = new SignerWait(office, link, this::drain, this::dropNext);
   }
 

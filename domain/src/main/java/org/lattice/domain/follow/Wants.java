@@ -11,6 +11,7 @@ import org.lattice.domain.link.Link;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.FederationProto.Want;
 
 /**
  * Moves one peer's fetches from state to state, and sends their wants. Only so many are open at
@@ -23,7 +24,7 @@ final class Wants {
   private static final long LONGEST_REST_NANOS = 30 * SECOND;
 
   private final Loop loop;
-  private final Link link;
+  private final Peer peer;
   private final ToLongFunction<Fetch> reached;
   private final Batcher sender;
   private final LinkedHashSet<Fetch> urgent = new LinkedHashSet<>();
@@ -32,10 +33,39 @@ final class Wants {
   private int openOrdinary;
   private long lastId;
 
+  /** Where wants go. */
+  interface Peer {
+    boolean canBeAsked();
+
+    void send(Want.Builder want);
+
+    long timeoutNanos();
+
+    static Peer over(Link link) {
+      return new Peer() {
+        @Override
+        public boolean canBeAsked() {
+          link.wantConnection();
+          return link.isConnected();
+        }
+
+        @Override
+        public void send(Want.Builder want) {
+          link.out().addWants(want);
+        }
+
+        @Override
+        public long timeoutNanos() {
+          return link.timeoutNanos();
+        }
+      };
+    }
+  }
+
   /** {@code reached} gives the version after which a fetch needs history. */
-  Wants(Loop loop, Link link, ToLongFunction<Fetch> reached) {
+  Wants(Loop loop, Peer peer, ToLongFunction<Fetch> reached) {
     this.loop = loop;
-    this.link = link;
+    this.peer = peer;
     this.reached = reached;
     this.sender = new Batcher(loop, 0, this::send);
   }
@@ -82,7 +112,7 @@ final class Wants {
     if (fetch.state != State.RESTING && fetch.state != State.DONE) {
       move(fetch, State.RESTING);
       loop.schedule(
-          Nanos.backoff(link.timeoutNanos(), fetch.failures, LONGEST_REST_NANOS),
+          Nanos.backoff(peer.timeoutNanos(), fetch.failures, LONGEST_REST_NANOS),
           () -> {
             if (fetch.state == State.RESTING) {
               queue(fetch);
@@ -120,8 +150,7 @@ final class Wants {
   }
 
   private void send() {
-    if (!link.isConnected()) {
-      link.wantConnection();
+    if (!peer.canBeAsked()) {
       return;
     }
     while (!urgent.isEmpty() && openUrgent < MOST_URGENT) {
@@ -148,13 +177,13 @@ final class Wants {
     fetch.question = question;
     count(question, 1);
     loop.meters().counter("wants_sent", "Requests for history or for a head.").add(1);
-    link.out()
-        .addWantsBuilder()
-        .setId(question.id())
-        .setConversation(fetch.conversation)
-        .setAfter(fetch.disputed > 0 ? fetch.disputed - 1 : question.after())
-        .setUrgent(fetch.urgent)
-        .setContinues(fetch.continues)
-        .setWantsHash(fetch.check);
+    peer.send(
+        Want.newBuilder()
+            .setId(question.id())
+            .setConversation(fetch.conversation)
+            .setAfter(fetch.disputed > 0 ? fetch.disputed - 1 : question.after())
+            .setUrgent(fetch.urgent)
+            .setContinues(fetch.continues)
+            .setWantsHash(fetch.check));
   }
 }

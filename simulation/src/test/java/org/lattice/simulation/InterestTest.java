@@ -1,0 +1,101 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.type;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.document.Role;
+import org.lattice.domain.program.Reads;
+
+/** A domain is sent at once what its readers wait for, and the rest in a while. */
+class InterestTest extends Story {
+  private static final Duration ONE_WAY = ofMillis(80);
+  private static final Duration ROUND_TRIP = ofMillis(150);
+
+  private final OpenConversation alice = startPad(BOB);
+
+  @BeforeEach
+  void settle() {
+    converge();
+    federation.runFor(ofSeconds(2));
+  }
+
+  @Test
+  void whatNobodyWatchesIsGatheredAndStillArrives() {
+    AtomicInteger frames = new AtomicInteger();
+    federation.relay().intercept(parcel -> !parcel.to().equals(B) || frames.incrementAndGet() > 0);
+    typeFor(100);
+
+    assertThat(frames.get()).isLessThan(25);
+    awaitStored(ofSeconds(3));
+  }
+
+  @Test
+  void theFirstChangeAfterALullAndAChangeOfParticipantsGoAtOnce() {
+    federation.runFor(ofSeconds(40));
+    type(alice, "news");
+    awaitStored(ROUND_TRIP);
+
+    alice.edit(edit -> edit.setParticipant(BOB, Role.READER));
+    awaitStored(ROUND_TRIP);
+  }
+
+  @Test
+  void anOpenShowsTheLocalCopyAtOnceAndTheHeadARoundTripLater() {
+    User bob = federation.user(BOB);
+    typeFor(5);
+    OpenConversation open = bob.open(PAD);
+
+    assertThat(open.version()).isLessThan(alice.version());
+    awaitText(open, ">xxxxx", ROUND_TRIP);
+  }
+
+  @Test
+  void interestOutlastsIdlenessAndEveryLeader() {
+    OpenConversation open = federation.user(BOB).open(PAD);
+    federation.runFor(ofSeconds(200));
+    federation.domain(A).leader().restart();
+    federation.domain(B).leader().restart();
+    federation.runFor(ofSeconds(5));
+    typeFor(3);
+
+    awaitText(open, ">xxx", ONE_WAY);
+  }
+
+  @Test
+  void interestEndsSoonAfterTheLastReaderLeaves() {
+    federation.user(BOB).open(PAD).close();
+    federation.runFor(ofSeconds(70));
+    typeFor(5);
+
+    assertThat(checker.history(PAD).stored(B)).isLessThan(alice.version() - 2);
+  }
+
+  @Test
+  void aProgramThatNamesAVersionIsMadeToWaitForIt() {
+    typeFor(5);
+    long version = alice.version();
+    assertThat(checker.history(PAD).stored(B)).isLessThan(version);
+
+    var changes = federation.domain(B).call(node -> new Reads(node, BOB).changes(PAD, version, 9));
+    assertThat(changes.head()).isEqualTo(version);
+  }
+
+  private void typeFor(int keys) {
+    for (int i = 0; i < keys; i++) {
+      type(alice, "x");
+      federation.runFor(ofMillis(100));
+    }
+  }
+
+  private void awaitStored(Duration limit) {
+    awaitSaved(alice);
+    federation.await("B has it", limit, () -> checker.history(PAD).stored(B) == alice.version());
+  }
+}
