@@ -20,12 +20,14 @@ import org.lattice.protocol.Segment;
  */
 public final class Stored {
   /** The version of the log's entries, the store's rows and the siblings' notes. */
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
+
+  private static final int OLDEST_FORMAT = 1;
 
   private Stored() {}
 
   public static void checkFormat(int format) {
-    if (format != FORMAT) {
+    if (format < OLDEST_FORMAT || format > FORMAT) {
       throw new IllegalStateException(
           "found data of format " + format + ", but this release reads " + FORMAT + ": upgrade it");
     }
