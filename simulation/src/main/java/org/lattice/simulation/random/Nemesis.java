@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.lattice.platform.simulated.SimulatedNetwork;
 import org.lattice.platform.simulated.SimulatedProcess;
@@ -26,6 +27,7 @@ final class Nemesis {
   private static final int LONGEST_FAULT_MILLIS = 12_000;
   private static final int LONGEST_TASK_MICROS = 30_000;
   private static final int LONGEST_JUMP_MILLIS = 2 * 24 * 3600 * 1000;
+  private static final int LARGE_FRAME_BYTES = 64 << 10;
 
   private final World world;
   private final Dice dice;
@@ -34,6 +36,7 @@ final class Nemesis {
   private final List<Fault> kinds = new ArrayList<>();
   private final Map<String, Disks> disks = new HashMap<>();
   private final Set<Direction> cutLinks = new HashSet<>();
+  private final List<String> losingLargeFrames = new ArrayList<>();
   private final List<Runnable> remedies = new ArrayList<>();
 
   /** Half of all faults strike here, so that they overlap. */
@@ -54,7 +57,11 @@ final class Nemesis {
       kinds.add(dice.pick(List.of(Fault.values())));
     }
     world.domains().forEach(domain -> disks.put(domain.name(), new Disks(world, domain)));
-    relay.intercept(parcel -> !cutLinks.contains(new Direction(parcel.from(), parcel.to())));
+    relay.intercept(
+        parcel ->
+            !cutLinks.contains(new Direction(parcel.from(), parcel.to()))
+                && (parcel.frame().length < LARGE_FRAME_BYTES
+                    || !losingLargeFrames.contains(parcel.from())));
     impair(0.01);
   }
 
@@ -96,6 +103,11 @@ final class Nemesis {
           domain.nodes().forEach(each -> until(fault, each::losePower, () -> revive(each)));
       case PAUSE -> until(fault, process::pause, process::resume);
       case STEP_DOWN -> process.execute(node.replica()::stepDown);
+      case DEPOSED_LEADER -> {
+        Optional<SimulatedNode> leader = domain.currentLeader();
+        leader.ifPresent(sleeper -> depose(domain, sleeper));
+        return leader.isPresent();
+      }
       case OVERLOAD -> overload(domain, dice.oneIn(2) ? List.of(node) : domain.nodes());
       case CHANGING_INTEREST -> {
         Visitor visitor = new Visitor(world, domain);
@@ -145,20 +157,68 @@ final class Nemesis {
         return !direction.from().equals(direction.to());
       }
       case BAD_RELAY -> until(fault, () -> impair(0.5), () -> impair(0.01));
+      case DELAYED_PASTE -> delayPaste(domain, dice.millis(500, LONGEST_FAULT_MILLIS));
     }
     return true;
   }
 
   private void until(Fault fault, Runnable harm, Runnable remedy) {
+    until(fault, dice.millis(5, LONGEST_FAULT_MILLIS), harm, remedy);
+  }
+
+  private void until(Fault fault, Duration length, Runnable harm, Runnable remedy) {
     harm.run();
     remedies.add(remedy);
     world.after(
-        dice.millis(5, LONGEST_FAULT_MILLIS),
+        length,
         () -> {
           if (remedies.remove(remedy)) {
             world.trace().add(() -> "END of a " + fault);
             remedy.run();
           }
+        });
+  }
+
+  /**
+   * The leader sleeps through the whole term of its successor. With that one dead, the relay
+   * delivers to the sleeper again, which wakes with no sibling to tell it that it was replaced.
+   */
+  private void depose(SimulatedDomain domain, SimulatedNode leader) {
+    Duration term = dice.millis(700, 5000);
+    Duration sleep = term.plus(dice.millis(10, 3000));
+    Duration isolation = sleep.plus(dice.millis(300, 3000));
+    SimulatedProcess process = leader.process();
+    SimulatedNetwork network = domain.network();
+    Runnable rejoin = network::heal;
+    until(Fault.DEPOSED_LEADER, sleep, process::pause, process::resume);
+    until(Fault.DEPOSED_LEADER, isolation, () -> network.isolate(leader.number()), rejoin);
+    if (dice.oneIn(2)) {
+      delayPaste(domain, sleep);
+    }
+    world.after(
+        term,
+        () -> {
+          for (SimulatedNode node : domain.nodes()) {
+            if (remedies.contains(rejoin) && !node.equals(leader) && node.isLeading()) {
+              until(Fault.DEPOSED_LEADER, isolation.minus(term), node::kill, () -> revive(node));
+            }
+          }
+        });
+  }
+
+  /** Followers hear of a large paste, but the frames that hold it are lost. */
+  private void delayPaste(SimulatedDomain domain, Duration length) {
+    Visitor visitor = new Visitor(world, domain);
+    until(
+        Fault.DELAYED_PASTE,
+        length,
+        () -> {
+          losingLargeFrames.add(domain.name());
+          visitor.paste(domain.name() + "/all");
+        },
+        () -> {
+          losingLargeFrames.remove(domain.name());
+          visitor.leave();
         });
   }
 

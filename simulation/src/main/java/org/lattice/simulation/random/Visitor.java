@@ -12,6 +12,7 @@ final class Visitor {
   private final World world;
   private final Dice dice;
   private final Device device;
+  private boolean pasted;
 
   Visitor(World world, SimulatedDomain domain) {
     this.world = world;
@@ -43,6 +44,20 @@ final class Visitor {
             OpenConversation open = dice.pick(device.editable());
             new Edits(dice, device.user().client(), open).type();
             open.endDelta();
+          }
+        });
+  }
+
+  /** Pastes more than a host sends unannounced, as soon as the conversation is open. */
+  void paste(String conversation) {
+    device.open(conversation);
+    repeat(
+        100,
+        () -> {
+          if (!pasted && !device.editable().isEmpty()) {
+            pasted = true;
+            new Edits(dice, device.user().client(), device.editable().getFirst())
+                .paste(dice.between(140_000, 250_000));
           }
         });
   }
