@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.lattice.client.ClientListener;
 import org.lattice.document.Entry;
 import org.lattice.document.Names;
@@ -37,6 +38,9 @@ final class ClientWatch implements ClientListener {
   /** For each open conversation, the version that the next update must follow. */
   private final Map<String, Long> positions = new HashMap<>();
 
+  /** A departure that was known to be refused by the first Open is no ground for closing it. */
+  private final Map<String, Set<WriterId>> refusedBeforeOpen = new HashMap<>();
+
   /** How often the domain had been restored when this connection began. */
   private int restores;
 
@@ -51,12 +55,14 @@ final class ClientWatch implements ClientListener {
     switch (message.getKindCase()) {
       case HELLO -> {
         floors.clear();
+        refusedBeforeOpen.clear();
         positions.clear();
         restores = checker.restores(domain);
       }
       case OPEN -> {
         String id = message.getOpen().getConversation();
         floors.putIfAbsent(id, checker.history(id).shown(domain));
+        refusedBeforeOpen.computeIfAbsent(id, _ -> Set.copyOf(checker.history(id).toldRefused()));
       }
       case SUBMIT ->
           checker
@@ -194,6 +200,9 @@ final class ClientWatch implements ClientListener {
         "%s: %s got a refusal that the host did not commit",
         history.id(),
         address);
+    if (isCurrent()) {
+      history.toldRefused().add(writer(refused.getWriter()));
+    }
   }
 
   private void closed(Closed closed) {
@@ -208,7 +217,8 @@ final class ClientWatch implements ClientListener {
     require(
         denied
             && (history.wasOutside(address, since)
-                || history.wasLeaving(address, since)
+                || history.wasLeaving(
+                    address, since, refusedBeforeOpen.getOrDefault(history.id(), Set.of()))
                 || history.isInvitedTooEarly(address)),
         "%s: %s was wrongly told %s",
         history.id(),

@@ -18,6 +18,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
+import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.Version;
 
@@ -49,6 +50,8 @@ public final class History {
   private final Map<String, Long> addedAt = new HashMap<>();
 
   private final Set<String> invitedTooEarly = new HashSet<>();
+  private final Set<String> everInvitedTooEarly = new HashSet<>();
+  private final Set<WriterId> toldRefused = new HashSet<>();
 
   // By domain.
   private final Map<String, Long> stored = new HashMap<>();
@@ -183,8 +186,13 @@ public final class History {
     return invitedTooEarly.contains(address);
   }
 
-  /** Whether the address has sent its own departure, which the host had not taken by then. */
-  boolean wasLeaving(String address, long since) {
+  /** The writers whose refusal has reached a client, and so their own domain's log. */
+  Set<WriterId> toldRefused() {
+    return toldRefused;
+  }
+
+  /** Whether the address has sent its own departure, which the host had not answered by then. */
+  boolean wasLeaving(String address, long since, Set<WriterId> refusedByThen) {
     Op departure = new Op.RemoveParticipant(address);
     return submitted.values().stream()
         .flatMap(deltas -> deltas.values().stream())
@@ -193,7 +201,9 @@ public final class History {
         .anyMatch(
             delta ->
                 document.lastNumber(delta.writer()) < delta.number()
-                    || document.lastVersion(delta.writer()) > since);
+                    ? !refusedByThen.contains(delta.writer())
+                        || !toldRefused.contains(delta.writer())
+                    : document.lastVersion(delta.writer()) > since);
   }
 
   long shown(String domain) {
@@ -213,6 +223,7 @@ public final class History {
         .removeIf(
             writer ->
                 Names.domainOf(writer.author()).equals(domain) || refusedFrom.containsKey(writer));
+    toldRefused.clear();
     if (domain.equals(Names.hostOf(id))) {
       revocable.addAll(refusedFrom.keySet());
     }
@@ -246,6 +257,16 @@ public final class History {
             hasAccount.test(set.address())
                 ? invitedTooEarly.remove(set.address())
                 : invitedTooEarly.add(set.address());
+        everInvitedTooEarly.addAll(invitedTooEarly);
+      } else if (op instanceof Op.SetStanding set) {
+        require(
+            set.standing() == Standing.PRESENT
+                || set.standing() == Standing.DISABLED
+                || everInvitedTooEarly.contains(set.address()),
+            "%s: %s has an account, but is called %s",
+            id,
+            set.address(),
+            set.standing());
       }
     }
     justifyRefusals();

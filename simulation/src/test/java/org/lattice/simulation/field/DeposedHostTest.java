@@ -58,15 +58,18 @@ class DeposedHostTest extends Story {
     SimulatedNode deposed = host.leader();
     host.network().isolate(deposed.number());
     deposed.process().pause();
-    seeded.runFor(ofSeconds(4));
 
-    // The follower hears of a large paste, but its content is lost on the way.
+    // A listing names a large paste and moves the follower's position, but the content is lost.
+    seeded.relay().intercept(_ -> false);
+    type(alice, new String(new Random(1).ints(200_000, '!', '~').toArray(), 0, 200_000));
+    seeded.await("it is saved", () -> alice.version() == 2);
     SimulatedNode successor = host.leader();
     seeded.relay().intercept(parcel -> parcel.frame().length < 100_000);
-    type(alice, new String(new Random(1).ints(200_000, '!', '~').toArray(), 0, 200_000));
+    seeded.relay().reconnect(A);
     var follower = seeded.domain(B).leader().domain().inspector();
     seeded.await(
         "announced", () -> follower.status().peers().stream().anyMatch(peer -> peer.missing() > 0));
+    seeded.runFor(ofMillis(100));
     successor.kill();
     seeded.relay().intercept(_ -> true);
     seeded.runFor(ofMillis(100));

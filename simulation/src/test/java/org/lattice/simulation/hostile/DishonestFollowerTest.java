@@ -110,7 +110,7 @@ class DishonestFollowerTest extends HostileStory {
       awaitBlame(asked, EVIL, "may not read");
     }
 
-    assertThat(segmentsHeard()).noneMatch(segment -> segment.conversation().equals(CALM));
+    assertThat(segmentsHeard()).allMatch(segment -> segment.conversation().equals(pad.id()));
     assertThat(headsHeard().filter(head -> head.getConversation().equals(CALM)))
         .isNotEmpty()
         .allMatch(head -> head.getVersion() == 0);

@@ -1,0 +1,49 @@
+package org.lattice.domain.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.domain.schedule.Chores;
+import org.lattice.platform.Loop;
+import org.lattice.platform.simulated.Scheduler;
+
+final class PacketQueueTest {
+  private static final int PACKET_BYTES = 4096;
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final Loop loop = scheduler.newProcess("node");
+  private final PacketQueue queue =
+      new PacketQueue(loop, new Chores(loop, 0.5), List.of(), _ -> true);
+  private int handled;
+
+  @Test
+  void allThatPeersCanHaveBeenGrantedIsKept() {
+    int each = (int) (Links.LARGEST_WINDOW_BYTES / PACKET_BYTES);
+    int peers = (int) (Links.ALL_WINDOWS_BYTES / Links.LARGEST_WINDOW_BYTES);
+    for (int peer = 0; peer < peers; peer++) {
+      arrive(queue.newSender(), Credit.KINDS * each);
+    }
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(handled).isEqualTo(peers * Credit.KINDS * each);
+  }
+
+  @Test
+  void anEndlessBacklogIsCutShortAndLeavesRoomForOtherPeers() {
+    for (int peer = 0; peer < 10; peer++) {
+      arrive(queue.newSender(), 100_000);
+    }
+    assertThat(queue.add(queue.newSender(), false, PACKET_BYTES, _ -> () -> {})).isTrue();
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(handled).isLessThan(25_000);
+  }
+
+  private void arrive(PacketQueue.Sender sender, int packets) {
+    for (int i = 0; i < packets; i++) {
+      var _ = queue.add(sender, false, PACKET_BYTES, _ -> () -> handled++);
+    }
+  }
+}
