@@ -11,6 +11,7 @@ from checker.outages import Outages
 from checker.recording import Event
 from checker.sessions import Tokens
 from checker.wire import MalformedError
+from checker.wire import Json
 
 
 @dataclass(slots=True)
@@ -88,7 +89,8 @@ class Answers:
         self._check_reachable(event, submission, self._history.host)
         if submission.saved or submission.last is not submission.first:
             first = submission.saved or event
-            same = first.body == event.body and version == event.version
+            advice = {"gather_ms": 0}  # It tells of the load, and is no part of the answer.
+            same = first.body | advice == event.body | advice and version == event.version
             self._expect(Promise.SAME_ANSWER, same, event, "a repeat got another answer")
         submission.saved = submission.saved or event
 
@@ -142,6 +144,14 @@ class Answers:
     def _is_settled(self, writer: Writer, number: int) -> bool:
         return number <= self._history.last_number(writer) or self._is_refused(writer, number)
 
+    def _is_true(self, statement: Json) -> bool:
+        """Recorded runs make each account before they invite it, and all domains federate."""
+        if statement["standing"] == "DISABLED":
+            return statement["address"] in self._tokens.disabled
+        return (
+            statement["standing"] == "PRESENT" or statement["address"] not in self._tokens.welcomed
+        )
+
     def _check_authors(self, by_programs: set[int]) -> None:
         for version, delta in enumerate(self._history.deltas, 1):
             sent = self._submissions.get((delta.writer, delta.number))
@@ -149,6 +159,7 @@ class Answers:
                 Promise.AUTHENTIC,
                 version in by_programs
                 or is_server(delta.writer.author)
+                and all(self._is_true(op["set_standing"]) for op in delta.ops)
                 or sent is not None
                 and sent.data == delta.data
                 and sent.first.address == delta.writer.author,

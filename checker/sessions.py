@@ -12,6 +12,8 @@ class Tokens:
 
     ended_us: dict[str, int] = field(default_factory=dict)  # When the call that ended it returned.
     never_repeat: set[str] = field(default_factory=set)  # These give up a delta without an answer.
+    welcomed: set[str] = field(default_factory=set)  # Addresses, which therefore have accounts.
+    disabled: set[str] = field(default_factory=set)  # Addresses that an operator may have disabled.
 
 
 class Sessions:
@@ -41,12 +43,15 @@ class Sessions:
                 self._expect(Promise.PASSWORD_CHANGES, accepted == current, where, problem)
             case {"event": "token_ending"}:
                 self._ending.add(client)
+                if event.get("way") == "disable":
+                    self.tokens.disabled.add(event["address"])
             case {"event": "token_ended"}:
                 self.tokens.ended_us[client] = event["time_us"]
             case {"hello": _} if client in self.tokens.ended_us:
                 self._too_late.add(client)
             case {"welcome": welcome}:
                 self._nodes[client] = welcome.get("nodes", [])
+                self.tokens.welcomed.add(event["address"])
                 own = welcome.get("address") == event["address"]
                 self._expect(Promise.TRUE_NOTICES, own, where, "welcomed as someone else")
                 if client in self._ending:

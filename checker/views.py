@@ -32,6 +32,7 @@ class _View:
     opens: list[Event] = field(default_factory=list)  # Unanswered, oldest first.
     version: int | None = None  # Where the next update must start; None if none may come.
     resumed: Event | None = None  # The Open, if the last message received was its Resumed.
+    opened_us: int = 0  # When the first Open was sent.
 
 
 class Views:
@@ -71,6 +72,7 @@ class Views:
 
     def _open(self, event: Event, view: _View) -> None:
         view.opens.append(event)
+        view.opened_us = view.opened_us or event.time_us
 
     def _answered(self, event: Event, view: _View, fitting: list[Event]) -> Event | None:
         """Takes the oldest Open that fits, since answers do not say which one they are for."""
@@ -181,19 +183,26 @@ class Views:
             case cause:
                 true = cause == "TOO_MANY"
         if not true and event.body.get("cause") in ("REMOVED", "NOT_FOUND"):
-            true = self._is_leaving(event)
+            true = self._is_leaving(event, view.opened_us)
         self._expect(Promise.TRUE_NOTICES, true, event, "the history does not bear it out")
         view.version = None
 
-    def _is_leaving(self, event: Event) -> bool:
+    def _is_leaving(self, event: Event, opened_us: int) -> bool:
         """A server shuts out someone whose departure it holds, before the host has answered."""
-        for each in self._events:
-            sent = each.time_us < event.time_us + CLOCK_SLACK_US
-            if each.kind == "submit" and each.address == event.address and sent:
+        own = [each for each in self._events if each.address == event.address]
+        floor = self._floors.get(domain_of(event.address))
+        shown = max(self._shown[event.client], floor.before(opened_us) if floor else 0)
+        refused = {
+            each.body["writer"]
+            for each in own
+            if each.kind == "refused" and each.time_us < opened_us - CLOCK_SLACK_US
+        }
+        for each in own:
+            if each.kind == "submit" and each.time_us < event.time_us + CLOCK_SLACK_US:
                 delta = parse_delta(each.bytes_of("delta"))
                 version = self._history.version_of(delta.writer, delta.number)
-                unshown = version is None or version > self._shown[event.client]
-                if unshown and delta.ops[-1] == {"remove_participant": event.address}:
+                pending = delta.writer.id not in refused if version is None else version > shown
+                if pending and delta.ops[-1] == {"remove_participant": event.address}:
                     return True
         return False
 

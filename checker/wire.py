@@ -48,8 +48,8 @@ _FIELDS = {
     "Leap": "conversation:text after:int version:int hash:bytes content:bytes number:int "
     "unseen:*Unseen authorships:bytes",
     "Change": "author:text writer:int number:int time_ms:int ops:*Op",
-    "Held": "conversation:text writer:int number:int",
-    "Saved": "conversation:text writer:int number:int version:int hash:bytes",
+    "Held": "conversation:text writer:int number:int gather_ms:int",
+    "Saved": "conversation:text writer:int number:int version:int hash:bytes gather_ms:int",
     "Refused": "conversation:text writer:int number:int code:text reason:text",
     "Deferred": "conversation:text writer:int number:int reason:text retry_ms:int",
     "Closed": "conversation:text cause:cause",

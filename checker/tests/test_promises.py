@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 from checker import recording
 from checker.check import check_recording
-from checker.delta import host_of
+from checker.delta import domain_of, host_of
 from checker.findings import Findings, Promise
 from checker.recording import RecordingError
 from checker.wire import Json, decode, encode
@@ -128,6 +128,33 @@ class OutageTest(RecordingTest):
 
     def test_refuses_a_limit_for_no_phase(self) -> None:
         self.assertRaises(RecordingError, self.check, outgae=1)
+
+    def state(self, address: str, standing: str) -> None:
+        """Adds a version by the address's server to the host's history."""
+        head = self.last("hash", domain=HOST)
+        delta = {
+            "author": f"_server@{domain_of(address)}",
+            "writer": 1,
+            "number": 1,
+            "base_version": head["version"],
+            "base_hash": b64decode(head["hash"]),
+            "ops": [{"set_standing": {"address": address, "standing": standing}}],
+        }
+        time_ms = decode("Entry", b64decode(self.entries()[-1]))["time_ms"]
+        entry = encode("Entry", {"delta": encode("Delta", delta), "time_ms": time_ms})
+        self.entries().append(b64encode(entry).decode())
+
+    def test_server_calls_a_stranger_unknown(self) -> None:
+        self.state(f"typo@{HOST}", "UNKNOWN")
+        self.assertFalse({Promise.AUTHENTIC, Promise.VALID_HISTORY} & set(self.check().broken))
+
+    def test_server_calls_its_user_unknown(self) -> None:
+        self.state(self.last("welcome")["address"], "UNKNOWN")
+        self.assert_breaks(Promise.AUTHENTIC)
+
+    def test_server_calls_its_user_disabled(self) -> None:
+        self.state(self.last("welcome")["address"], "DISABLED")
+        self.assert_breaks(Promise.AUTHENTIC)
 
     def test_saved_at_another_version(self) -> None:
         self.last("saved")["saved"]["version"] -= 1
@@ -294,6 +321,26 @@ class ChurnTest(RecordingTest):
         )
         self.add_after(own[-1], update=following)
         self.assert_breaks(Promise.ACCESS)
+
+    def is_shut_out_falsely(self, departure_refused: bool) -> bool:
+        """A client is told that it was removed, having sent a departure that was never applied."""
+        first = self.all("submit")[0]
+        conversation = first["submit"]["conversation"]
+        departure = {"writer": 1, "ops": [{"remove_participant": first["address"]}]}
+        delta = changed(b64decode(first["submit"]["delta"]), **departure)
+        if departure_refused:
+            refusal = {"conversation": conversation, "writer": 1, "number": 1, "code": "last_owner"}
+            self.add_after(first, refused=refusal)
+        self.add_after(first, submit=first["submit"] | {"delta": b64encode(delta).decode()})
+        late = self.last("update", address=first["address"])
+        self.add_after(late, closed={"conversation": conversation, "cause": "REMOVED"})
+        return Promise.TRUE_NOTICES in self.check().broken
+
+    def test_client_is_shut_out_while_its_departure_waits(self) -> None:
+        self.assertFalse(self.is_shut_out_falsely(departure_refused=False))
+
+    def test_client_is_shut_out_long_after_its_departure_was_refused(self) -> None:
+        self.assertTrue(self.is_shut_out_falsely(departure_refused=True))
 
     def test_refusal_changes_its_code(self) -> None:
         event = self.last("refused")
