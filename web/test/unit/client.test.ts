@@ -246,6 +246,16 @@ test("keystrokes gather for as long as the server asks, up to 700 ms", async () 
   expect(sent()).toEqual(["1:1", "2:3", "3:1", "4:1", "5:1", "6:1"]);
 });
 
+test("a node that asks for gathering is allowed as much longer", async () => {
+  await type("a");
+  node().tell({ case: "held", value: { ...answer(1), gatherMs: 5000 } });
+  node().heartbeat(600);
+  await tick(1299);
+  expect(sockets).toHaveLength(1);
+  await tick(1);
+  expect(sockets).toHaveLength(2);
+});
+
 test("an earlier writer's typing is shown until it is saved", async () => {
   await type("abc");
   client.release(conversation);

@@ -175,6 +175,7 @@ export class Connection {
     this.vigil.heard(nextMs);
     for (const { kind } of messages) {
       if (kind.case === "welcome") this.welcome(kind.value);
+      if (kind.case === "held" || kind.case === "saved") this.vigil.gatherMs = kind.value.gatherMs;
       if (kind.case === "update") this.activeAt = performance.now();
       this.listener.received(kind);
       if (kind.case === "goodbye") this.goodbye(kind.value);
@@ -217,6 +218,7 @@ export class Connection {
 
   private welcome({ nodes, silenceMs, answerMs }: wire.Welcome): void {
     this.vigil.answerMs = answerMs;
+    this.vigil.gatherMs = 0;
     this.nodes = [...new Set([...this.nodes, ...nodes])];
     this.silenceMs = silenceMs;
     this.failures = 0;

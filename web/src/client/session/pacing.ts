@@ -1,4 +1,4 @@
-const LONGEST_GATHER_MS = 700;
+export const LONGEST_GATHER_MS = 700;
 
 /** How far apart a server that is past its capacity wants each conversation's deltas. */
 export class Pacing {

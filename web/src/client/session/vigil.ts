@@ -1,3 +1,5 @@
+import { LONGEST_GATHER_MS } from "./pacing";
+
 const DOUBT_MEMORY_MS = 20_000;
 const DOUBT_MS = 600;
 const MAX_DOUBTS = 5;
@@ -17,6 +19,8 @@ export class Vigil {
   answerMs = 0;
   /** What the node's crowd last added to an idle promise: a millisecond for each client. */
   crowdMs = 0;
+  /** A node that asks for edits to be gathered is short of time, and so are its siblings. */
+  gatherMs = 0;
   private dueAt = Infinity;
   private doubts = 0;
   private doubtedAt = 0;
@@ -42,7 +46,8 @@ export class Vigil {
   }
 
   private expect(promisedMs: number, excused = false): void {
-    const allowedMs = promisedMs + this.doubts * DOUBT_MS;
+    const allowedMs =
+      promisedMs + this.doubts * DOUBT_MS + Math.min(this.gatherMs, LONGEST_GATHER_MS);
     if (promisedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
     clearTimeout(this.timer);
     this.dueAt = performance.now() + allowedMs;

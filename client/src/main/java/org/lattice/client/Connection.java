@@ -39,6 +39,9 @@ final class Connection {
   /** A node that welcomes clients and drops them at once must not make them spin. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A node writes at least this often to a client that it has not yet welcomed. */
+  private static final long ANSWERING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final String BROKE_PROTOCOL = "the node broke the protocol: ";
 
   private final Client client;
@@ -70,7 +73,7 @@ final class Connection {
   void start() {
     if (attempt == null) {
       activeAt = loop.nanos();
-      redial.reset();
+      redial.start();
       dial();
     }
   }
@@ -178,12 +181,19 @@ final class Connection {
 
   private void await(Attempt next) {
     attempt = next;
-    setTimer(
-        redial.handshakeNanos(),
-        () -> {
-          redial.timedOut();
-          fail("the node did not answer");
-        });
+    setTimer(redial.handshakeNanos(), () -> checkAttempt(next, loop.nanos()));
+  }
+
+  /** A node that has begun to answer is only busy, and to leave it is to join another queue. */
+  private void checkAttempt(Attempt current, long lateSince) {
+    long now = loop.nanos();
+    long left = current.answeredAt + ANSWERING_NANOS - now;
+    if (current.answered && left > 0 && now - lateSince < Redial.LEAST_QUEUE_NANOS) {
+      setTimer(left, () -> checkAttempt(current, lateSince));
+    } else {
+      redial.timedOut();
+      fail("the node did not answer");
+    }
   }
 
   private void keepVigil() {
@@ -256,6 +266,8 @@ final class Connection {
   private final class Attempt implements ClientTransport.Receiver {
     final URI node;
     final ClientTransport.Socket socket;
+    boolean answered;
+    long answeredAt;
     boolean open;
     boolean welcomed;
     long welcomedAt;
@@ -280,6 +292,8 @@ final class Connection {
 
     @Override
     public void progressed() {
+      answered = true;
+      answeredAt = loop.nanos();
       if (attempt == this) {
         vigil.heard(loop.nanos());
         if (doubting) {
@@ -354,6 +368,10 @@ final class Connection {
         welcome(message.getWelcome());
       } else if (message.hasGoodbye()) {
         goodbye(message.getGoodbye());
+      } else if (message.hasHeld()) {
+        vigil.askedToGather(message.getHeld().getGatherMs());
+      } else if (message.hasSaved()) {
+        vigil.askedToGather(message.getSaved().getGatherMs());
       }
     }
 

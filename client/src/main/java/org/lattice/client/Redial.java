@@ -23,7 +23,7 @@ final class Redial {
 
   private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
   private static final long LONG_IDLE_NANOS = TimeUnit.SECONDS.toNanos(50);
-  private static final long LEAST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(6500);
+  static final long LEAST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(6500);
   private static final long SHORTEST_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int IDLE_PER_PATIENCE = 3;
   private static final int MAX_LEARNED_NODES = 64;
@@ -33,6 +33,7 @@ final class Redial {
   private int failures;
   private int timeouts;
   private long queueNanos;
+  private boolean starting;
 
   Redial(List<URI> nodes) {
     checkArgument(!nodes.isEmpty(), "a client needs the URL of at least one node");
@@ -84,8 +85,14 @@ final class Redial {
     queueNanos = Math.min(idleNanos, LONG_IDLE_NANOS) / IDLE_PER_PATIENCE + LEAST_QUEUE_NANOS;
   }
 
+  /** Nothing is known to have failed, so the first node's silence is more likely a crowd. */
+  void start() {
+    reset();
+    starting = true;
+  }
+
   long handshakeNanos() {
-    int doublings = Math.min(timeouts / nodes.size(), MAX_HANDSHAKE_DOUBLINGS);
+    int doublings = starting ? 1 : Math.min(timeouts / nodes.size(), MAX_HANDSHAKE_DOUBLINGS);
     return (FIRST_HANDSHAKE_NANOS << doublings) + queueNanos;
   }
 
@@ -102,6 +109,7 @@ final class Redial {
 
   /** Moves on to the next node, and returns how long to wait before trying it. */
   long failed(RandomGenerator random) {
+    starting = false;
     index = (index + 1) % nodes.size();
     int round = failures++ / nodes.size();
     if (round == 0) {

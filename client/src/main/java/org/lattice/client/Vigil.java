@@ -3,6 +3,7 @@ package org.lattice.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.Welcome;
 
 /**
@@ -28,6 +29,7 @@ final class Vigil {
   private long crowdNanos;
   private long silenceNanos;
   private long answerNanos;
+  private long gatherNanos;
   private long heardAt;
   private long promisedAt;
   private long promiseNanos;
@@ -38,6 +40,7 @@ final class Vigil {
   void welcomed(Welcome welcome) {
     silenceNanos = nanos(welcome.getSilenceMs());
     answerNanos = nanos(welcome.getAnswerMs());
+    gatherNanos = 0;
   }
 
   /** Some bytes arrived. */
@@ -64,10 +67,15 @@ final class Vigil {
   }
 
   void submitted(long now) {
-    if (answerNanos > 0 && answerNanos + doubts * DOUBT_NANOS < untilOverdue(now)) {
+    if (answerNanos > 0 && answerNanos + allowanceNanos() < untilOverdue(now)) {
       promisedAt = now;
       promiseNanos = answerNanos;
     }
+  }
+
+  /** A node that asks for edits to be gathered is short of time, and so are its siblings. */
+  void askedToGather(int millis) {
+    gatherNanos = nanos(Math.clamp(millis, 0, Protocols.LONGEST_GATHER_MILLIS));
   }
 
   /** If this client was frozen itself, frames may be waiting unread. That excuses a node once. */
@@ -86,13 +94,15 @@ final class Vigil {
   }
 
   long untilOverdue(long now) {
-    return promiseNanos == 0
-        ? Long.MAX_VALUE
-        : promisedAt + promiseNanos + doubts * DOUBT_NANOS - now;
+    return promiseNanos == 0 ? Long.MAX_VALUE : promisedAt + promiseNanos + allowanceNanos() - now;
   }
 
   long untilSilent(long now) {
     return silenceNanos == 0 ? Long.MAX_VALUE : heardAt + silenceNanos - now;
+  }
+
+  private long allowanceNanos() {
+    return doubts * DOUBT_NANOS + gatherNanos;
   }
 
   private static long nanos(int millis) {

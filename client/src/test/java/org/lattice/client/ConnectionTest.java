@@ -14,6 +14,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Ops;
 import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Held;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.Status;
 import org.lattice.protocol.proto.ClientProto.Update;
@@ -43,6 +44,42 @@ class ConnectionTest {
     world.pass(1400);
     assertThat(bob.client.isConnected()).isFalse();
     world.assertEveryoneSees("a");
+  }
+
+  @Test
+  void givesItsFirstNodeTwiceAsLong() {
+    bob.client.disconnect();
+    world.paused.add(NODES.getFirst());
+    bob.client.connect();
+    world.pass(2990);
+    assertThat(bob.dialled).containsExactly("n0", "n0");
+    world.pass(100);
+    assertThat(bob.client.isConnected()).isTrue();
+  }
+
+  @Test
+  void staysInTheQueueOfANodeThatHasBegunToAnswer() {
+    world.paused.add(NODES.get(1));
+    bob.wire.cut();
+    for (int second = 0; second < 6; second++) {
+      world.pass(1000);
+      bob.wire.receiver.progressed();
+    }
+    assertThat(bob.dialled).hasSize(2);
+    world.pass(3100);
+    assertThat(bob.client.isConnected()).isTrue();
+  }
+
+  @Test
+  void leavesANodeThatKeepsAnsweringAndNeverWelcomes() {
+    world.paused.add(NODES.get(1));
+    bob.wire.cut();
+    world.pass(100);
+    for (int second = 0; second < 12 && bob.dialled.size() == 2; second++) {
+      bob.wire.receiver.progressed();
+      world.pass(1000);
+    }
+    assertThat(bob.dialled).hasSize(3);
   }
 
   @Test
@@ -104,6 +141,17 @@ class ConnectionTest {
     world.assertEveryoneSees("a");
     assertThat(bob.dialled).containsExactly("n0", "n1");
     assertThat(bob.events).startsWith("disconnected: the node was overdue");
+  }
+
+  @Test
+  void allowsANodeThatAsksForGatheringAsMuchLonger() {
+    bob.wire.session.send(message().setHeld(Held.newBuilder().setGatherMs(700)));
+    world.settle();
+    bob.wire.receiver.received(heartbeat(600));
+    world.pass(1295);
+    assertThat(bob.dialled).containsExactly("n0");
+    world.pass(10);
+    assertThat(bob.dialled).containsExactly("n0", "n1");
   }
 
   @Test
