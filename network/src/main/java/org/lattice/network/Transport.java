@@ -23,8 +23,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** The one place that chooses Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class Transport {
-  /** A crowd of arriving clients must not keep timers and writes waiting. */
-  private static final int SOCKETS_PER_TURN = 64;
+  /**
+   * A crowd of arriving clients must not keep timers and writes waiting. With far fewer, a full
+   * loop, whose turns are long, would not get round its sockets.
+   */
+  private static final int SOCKETS_PER_TURN = 512;
 
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 

@@ -8,21 +8,26 @@ import org.lattice.platform.Loop;
 
 /**
  * Long work, done in steps so that a keystroke never waits for more than one. Chores take turns,
- * and the loop rests between slices in proportion to what each slice took.
+ * and the loop rests between slices in proportion to what each slice took. A slice that was kept
+ * waiting is longer, or on a full loop with its few turns chores would get almost no time.
  */
 public final class Chores {
   private static final long SLICE_NANOS = 800 * MICRO;
+  private static final long LONGEST_SLICE_NANOS = 8 * SLICE_NANOS;
   private static final int SLICE_STEPS = 64;
   private static final long LEAST_REST_NANOS = 50 * MICRO;
 
   private final Loop loop;
+  private final double share;
   private final double restPerWork;
   private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>();
   private boolean scheduled;
+  private long dueNanos;
 
   /** Uses at most {@code share} of the thread's time. */
   public Chores(Loop loop, double share) {
     this.loop = loop;
+    this.share = share;
     this.restPerWork = (1 - share) / share;
   }
 
@@ -31,6 +36,7 @@ public final class Chores {
     queue.add(step);
     if (!scheduled) {
       scheduled = true;
+      dueNanos = loop.nanos();
       loop.execute(this::slice);
     }
   }
@@ -38,7 +44,10 @@ public final class Chores {
   private void slice() {
     long start = loop.nanos();
     long took = 0;
-    for (int i = 0; i < SLICE_STEPS && took < SLICE_NANOS && !queue.isEmpty(); i++) {
+    long owed = (long) ((start - dueNanos) * share / 2);
+    long slice = Math.clamp(owed, SLICE_NANOS, LONGEST_SLICE_NANOS);
+    long steps = SLICE_STEPS * slice / SLICE_NANOS;
+    for (int i = 0; i < steps && took < slice && !queue.isEmpty(); i++) {
       BooleanSupplier step = queue.remove();
       if (step.getAsBoolean()) {
         queue.add(step);
@@ -48,8 +57,10 @@ public final class Chores {
     scheduled = !queue.isEmpty();
     if (scheduled) {
       // A pause of the whole process is not work to rest from.
-      long work = Math.min(took, 8 * SLICE_NANOS);
-      loop.schedule(Math.max(LEAST_REST_NANOS, (long) (work * restPerWork)), this::slice);
+      long work = Math.min(took, LONGEST_SLICE_NANOS);
+      long rest = Math.max(LEAST_REST_NANOS, (long) (work * restPerWork));
+      dueNanos = loop.nanos() + rest;
+      loop.schedule(rest, this::slice);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Counter;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 
 /**
@@ -27,6 +28,10 @@ final class Heartbeats {
 
   private static final long BATCH_NANOS = 50 * MILLI;
   private static final int WRITES_PER_TURN = 64;
+
+  /** A full loop has few turns, and a client that leaves costs far more than its heartbeat. */
+  private static final int LATE_WRITES_PER_TURN = 512;
+
   private static final long LATENESS_MEMORY_NANOS = 5 * SECOND;
   private static final long WARNING_GAP_NANOS = 10 * SECOND;
   private static final long IDLE_WARNING_NANOS = 300 * MILLI;
@@ -35,6 +40,7 @@ final class Heartbeats {
       ServerFrame.newBuilder().setNextMs(1).build().toByteString();
 
   private final Loop loop;
+  private final Counter sent;
   private final Alarm alarm;
   private final List<Pulse> pulses =
       List.of(
@@ -75,6 +81,7 @@ final class Heartbeats {
 
   Heartbeats(Loop loop) {
     this.loop = loop;
+    this.sent = loop.meters().counter("heartbeats_sent", "Frames sent to clients that were quiet.");
     this.alarm = new Alarm(loop, this::beat);
     this.latenessSeenNanos = loop.nanos();
     this.warnedNanos = loop.nanos() - WARNING_GAP_NANOS;
@@ -153,11 +160,13 @@ final class Heartbeats {
       while (!pulse.sessions.isEmpty()) {
         Session session = pulse.sessions.getFirst();
         long left = session.beatDueNanos - now;
-        if (left > 0 || writes++ >= WRITES_PER_TURN) {
+        if (left > 0
+            || writes++ >= (-left > 2 * BATCH_NANOS ? LATE_WRITES_PER_TURN : WRITES_PER_TURN)) {
           alarm.within(left > 0 ? Math.max(left, BATCH_NANOS) : MILLI);
           break;
         }
         noteLateness(Math.max(0, -left - BATCH_NANOS), now);
+        sent.add(1);
         write(session, slower, now);
       }
     }
