@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
@@ -61,9 +62,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private long busyNanos;
 
   public NettyLoop(String threadName, Consumer<Throwable> fatal) {
-    this.group = Transport.newGroup(threadName, 1);
+    this(Transport.newGroup(threadName, 1), fatal);
+  }
+
+  private NettyLoop(EventLoopGroup group, Consumer<Throwable> fatal) {
+    this.group = group;
     this.eventLoop = (SingleThreadEventLoop) group.next();
     this.fatal = fatal;
+  }
+
+  /** Loops of one group, among which a listener can deal its connections. They close together. */
+  public static List<NettyLoop> several(String threadName, int count, Consumer<Throwable> fatal) {
+    EventLoopGroup group = Transport.newGroup(threadName, count);
+    return Stream.generate(() -> new NettyLoop(group, fatal)).limit(count).toList();
   }
 
   /** The fatal handler of a server process: logs the cause and exits at once with status 70. */

@@ -38,7 +38,7 @@ import org.lattice.replication.ReplicatedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts a {@link Domain} on real sockets and a real disk, all served by one event loop. */
+/** Puts a {@link Domain} on real sockets and a real disk, with one event loop for its logic. */
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int LOG_CHANNEL = 0;
@@ -56,10 +56,14 @@ public final class Node {
 
   private static final int MOST_SPARE_CORES = 4;
 
+  /** More would write faster than the one loop can give them anything to write. */
+  private static final int MOST_SOCKET_THREADS = 4;
+
   private final NodeConfig config;
   private final NodeKeys keys;
   private final NettyLoop loop;
   private final NettyLoop relayLoop;
+  private final List<NettyLoop> socketLoops;
   private final DataFolder data;
   private final TcpSiblings siblings;
   private final RelayClient relay;
@@ -89,6 +93,11 @@ public final class Node {
     loop = new NettyLoop("loop", NettyLoop::halt);
     boolean helped = hardware.cores() >= CORES_FOR_HELPERS;
     relayLoop = helped ? new NettyLoop("relay", NettyLoop::halt) : loop;
+    int socketThreads = socketThreads(hardware.cores());
+    socketLoops =
+        socketThreads > 0
+            ? NettyLoop.several("sockets", socketThreads, NettyLoop::halt)
+            : List.of(loop);
     data = NodeData.open(config, loop::execute);
     var addresses = config.nodes().stream().map(NodeConfig.Member::address).toList();
     siblings =
@@ -110,6 +119,7 @@ public final class Node {
     domain =
         new Domain(
             Settings.of(config.domain(), config.index(), urls)
+                .withSocketThreads(socketThreads)
                 .withBudget(new Budget(Runtime.getRuntime().maxMemory())),
             new Domain.Parts(
                 loop,
@@ -132,9 +142,14 @@ public final class Node {
         .toList();
   }
 
+  /** See journal/sockets-on-other-threads.md. */
+  private static int socketThreads(int cores) {
+    return cores < 2 ? 0 : Math.clamp(cores / 3, 1, MOST_SOCKET_THREADS);
+  }
+
   public void start() throws IOException {
     Router router = new Router(config.listening().proxies());
-    HttpServer server = new HttpServer(loop, router, domain.settings().budget());
+    HttpServer server = new HttpServer(loop, socketLoops, router, domain.settings().budget());
     PasswordHasher passwords = new PasswordHasher(loop);
     router
         .add("GET", "/health", _ -> Response.json(new Health(log.status().state())).now())
@@ -188,6 +203,7 @@ public final class Node {
       }
     }
     loop.close();
+    socketLoops.forEach(NettyLoop::close);
     relayLoop.close();
     data.close();
     LOG.info("Stopped");

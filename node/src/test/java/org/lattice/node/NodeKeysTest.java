@@ -57,7 +57,7 @@ class NodeKeysTest {
     try (var loop = new NettyLoop("thief", Throwable::printStackTrace)) {
       Router router = new Router().add("GET", "/health", _ -> Response.empty(204).now());
       int port =
-          new HttpServer(loop, router, Budget.USUAL)
+          new HttpServer(loop, List.of(loop), router, Budget.USUAL)
               .listen(new InetSocketAddress("localhost", 0), stolen.clients());
       Files.writeString(file, Files.readString(file).replace("localhost:1", "localhost:" + port));
       assertThat(AdminClient.of(NodeConfig.read(file), 0).answers()).isTrue();

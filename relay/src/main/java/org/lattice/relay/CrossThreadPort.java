@@ -1,6 +1,7 @@
 package org.lattice.relay;
 
 import org.jspecify.annotations.Nullable;
+import org.lattice.network.Handover;
 import org.lattice.network.NettyLoop;
 import org.lattice.platform.RelayPort;
 
@@ -9,6 +10,8 @@ import org.lattice.platform.RelayPort;
  * socket and TLS to that core.
  */
 public final class CrossThreadPort implements RelayPort {
+  static final long MOST_WAITING_BYTES = 16 << 20;
+
   private final RelayPort port;
   private final Handover outward;
   private final Handover inward;
@@ -22,7 +25,7 @@ public final class CrossThreadPort implements RelayPort {
 
   @Override
   public void send(String domain, byte[] frame) {
-    outward.passFrame(frame, () -> port.send(domain, frame));
+    passFrame(outward, frame, () -> port.send(domain, frame));
   }
 
   @Override
@@ -38,6 +41,13 @@ public final class CrossThreadPort implements RelayPort {
     outward.pass(port::release);
   }
 
+  /** While the other loop is far behind the frame is dropped, as a full socket would drop it. */
+  private static void passFrame(Handover handover, byte[] frame, Runnable task) {
+    if (handover.waitingBytes() < MOST_WAITING_BYTES) {
+      handover.pass(task, frame.length);
+    }
+  }
+
   /** Called on the port's loop. What is still on its way when the claim ends is dropped. */
   private final class Claim implements Receiver {
     private final Receiver receiver;
@@ -48,7 +58,8 @@ public final class CrossThreadPort implements RelayPort {
 
     @Override
     public void receive(String domain, byte[] frame) {
-      inward.passFrame(
+      passFrame(
+          inward,
           frame,
           () -> {
             if (equals(current)) {

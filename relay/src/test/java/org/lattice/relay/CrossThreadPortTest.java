@@ -60,7 +60,7 @@ class CrossThreadPortTest {
   @Test
   void aStalledUserLosesFramesButNotTheNewsOfAReconnection() throws InterruptedException {
     RelayPort.Receiver receiver = claim("user");
-    byte[] quarter = new byte[(int) Handover.MOST_BYTES / 4];
+    byte[] quarter = new byte[(int) CrossThreadPort.MOST_WAITING_BYTES / 4];
     Semaphore stall = new Semaphore(0);
     userLoop.execute(stall::acquireUninterruptibly);
 

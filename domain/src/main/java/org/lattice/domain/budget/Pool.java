@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lattice.platform.Loop;
 
 /**
  * One part of the {@link Budget}, and who holds it.
@@ -27,7 +27,7 @@ public final class Pool {
   /** A claim that has the pool to itself may be this many times its size. */
   private static final int LONE_CLAIM_TOTALS = 2;
 
-  private final Loop loop;
+  private final Executor later;
   private final Budget.Part part;
   private final String overShare;
   private final String overTotal;
@@ -41,8 +41,8 @@ public final class Pool {
   }
 
   /** {@code use} completes "memory for", in the reasons that clients are given. */
-  public Pool(Loop loop, Budget.Part part, String use) {
-    this.loop = loop;
+  public Pool(Executor later, Budget.Part part, String use) {
+    this.later = later;
     this.part = part;
     this.overShare = "you are over your share of this node's memory for " + use;
     this.overTotal = "this node's memory for " + use + " is full";
@@ -160,7 +160,7 @@ public final class Pool {
           && !shedDue
           && (holder.bytes > part.shareBytes() || bytes > part.totalBytes())) {
         shedDue = true;
-        loop.execute(Pool.this::shed);
+        later.execute(Pool.this::shed);
       }
     }
 

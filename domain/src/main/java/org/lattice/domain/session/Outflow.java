@@ -14,6 +14,7 @@ import org.lattice.platform.meter.Stage;
  * Decides when clients' sockets are written. A write costs the same whatever it carries, so this is
  * the one queue in which waiting saves work. Sessions therefore stand in line, and only a few are
  * written in each turn of the loop: on a full node the log keeps its pace, and the line grows.
+ * Where other threads do the writing, a full loop is no reason to wait.
  *
  * <p>The viewers of a crowded conversation have a line of their own, so that they delay nobody
  * else.
@@ -41,15 +42,19 @@ final class Outflow {
   private final Loop loop;
   private final Heartbeats heartbeats;
   private final Load load;
+  private final boolean writesOnLoop;
+  private final int threads;
   private final Line ordinary;
   private final Line crowd;
 
-  Outflow(Loop loop, Heartbeats heartbeats) {
+  Outflow(Loop loop, Heartbeats heartbeats, int socketThreads) {
+    this.writesOnLoop = socketThreads == 0;
+    this.threads = Math.max(1, socketThreads);
     this.loop = loop;
     this.heartbeats = heartbeats;
     this.load = new Load(loop);
     this.ordinary = new Line("client_write", 0);
-    this.crowd = new Line("crowd_write", PACED_WRITE_NANOS);
+    this.crowd = new Line("crowd_write", PACED_WRITE_NANOS / threads);
   }
 
   void writeSoon(Session session) {
@@ -75,8 +80,10 @@ final class Outflow {
     /** How many are left of those that were waiting when this pass began. */
     private int leftInPass;
 
+    private int passSize;
     private long restUntilNanos = loop.nanos();
     private boolean running;
+    private long movedNanos;
 
     // Places in the line, counted from its start.
     private long joined;
@@ -94,6 +101,7 @@ final class Outflow {
       waits.begin(joined++);
       if (!running) {
         running = true;
+        movedNanos = Math.max(loop.nanos(), restUntilNanos);
         long rest = restUntilNanos - loop.nanos();
         if (rest > MILLI / 2) {
           turn.after(rest);
@@ -106,11 +114,15 @@ final class Outflow {
     private void write() {
       long now = loop.nanos();
       if (leftInPass == 0) {
-        leftInPass = sessions.size();
-        restUntilNanos = now + Math.min(LONGEST_REST_NANOS, leftInPass * REST_PER_WRITE_NANOS);
+        passSize = sessions.size();
+        leftInPass = passSize;
+        restUntilNanos =
+            now + Math.min(LONGEST_REST_NANOS, leftInPass * REST_PER_WRITE_NANOS / threads);
       }
-      int writes = Math.min(leftInPass, WRITES_PER_TURN);
-      long pause = writes * nanosPerWrite();
+      long pace = nanosPerWrite();
+      int writes = (int) Math.min(leftInPass, mostWrites(pace, now));
+      long pause = Math.min(writes, WRITES_PER_TURN) * pace;
+      movedNanos = now;
       leftInPass -= writes;
       for (int i = 0; i < writes; i++) {
         Session session = sessions.remove();
@@ -132,10 +144,17 @@ final class Outflow {
       }
     }
 
+    /** The pace is kept by the clock, since a full loop's turns are long and few. */
+    private long mostWrites(long pace, long now) {
+      long each = writesOnLoop ? Math.max(pace, PACED_WRITE_NANOS) : pace;
+      return each == 0 ? Long.MAX_VALUE : Math.max(WRITES_PER_TURN, (now - movedNanos) / each);
+    }
+
     private long nanosPerWrite() {
-      double share = load.share();
+      double share = writesOnLoop ? load.share() : 0;
       long slowed = (long) (PACED_WRITE_NANOS * Math.max(0, share - FULL_SHARE) / (1.01 - share));
-      return Math.max(leastNanosPerWrite, Math.min(slowed, LONGEST_WAIT_NANOS / sessions.size()));
+      long slowest = LONGEST_WAIT_NANOS / Math.max(passSize, sessions.size());
+      return Math.max(leastNanosPerWrite, Math.min(slowed, slowest));
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import org.lattice.domain.ClientLink;
 import org.lattice.domain.Connection;
@@ -51,7 +52,7 @@ public final class Sessions implements Ledger.Listener {
     this.views = views;
     this.inboxes = inboxes;
     this.heartbeats = new Heartbeats(loop);
-    this.outflow = new Outflow(loop, heartbeats);
+    this.outflow = new Outflow(loop, heartbeats, settings.socketThreads());
   }
 
   public Connection connect(ClientLink link) {
@@ -142,14 +143,19 @@ public final class Sessions implements Ledger.Listener {
     return heartbeats;
   }
 
-  /** The token may have been issued or ended a moment ago, through another node. */
+  /**
+   * The token may have been issued or ended a moment ago, through another node. A whole crowd can
+   * pass one barrier, so each welcome, with the opens that waited for it, is a step of its own.
+   */
   void signIn(Session session, String token) {
-    views.barrier(
+    BooleanSupplier step =
         () -> {
           if (!session.isClosed() && !welcome(session, token)) {
             session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token is not valid");
           }
-        });
+          return false;
+        };
+    views.barrier(() -> views.chores().add(step));
   }
 
   Outflow outflow() {

@@ -64,7 +64,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     this.log = log;
     this.chores = new Chores(loop, CHORE_SHARE);
     this.quotas = new Quotas(loop, budget.deltas());
-    this.openDocuments = new Pool(loop, budget.openDocuments(), "open conversations");
+    this.openDocuments = new Pool(loop::execute, budget.openDocuments(), "open conversations");
     this.loads = new Loads(loop);
     this.snapshots = new Loads(loop);
     this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);

@@ -14,7 +14,7 @@ import org.lattice.platform.simulated.Scheduler;
 class PoolTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final Pool pool =
-      new Pool(scheduler.newProcess("node"), new Budget.Part(1000, 400), "tests");
+      new Pool(scheduler.newProcess("node")::execute, new Budget.Part(1000, 400), "tests");
   private final Map<String, Pool.Claim> claims = new HashMap<>();
   private final List<String> shed = new ArrayList<>();
 

@@ -48,8 +48,8 @@ final class CallQueue {
 
   CallQueue(Loop loop, Budget budget) {
     this.loop = loop;
-    this.running = new Pool(loop, budget.calls(), "calls");
-    this.waiting = new Pool(loop, budget.waitingCalls(), "waiting calls");
+    this.running = new Pool(loop::execute, budget.calls(), "calls");
+    this.waiting = new Pool(loop::execute, budget.waitingCalls(), "waiting calls");
     this.loads = new Loads(loop);
     this.retry = new Alarm(loop, () -> List.copyOf(queues.keySet()).forEach(this::advance));
   }

@@ -1,76 +1,110 @@
 package org.lattice.node.http;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.budget.Pool;
+import org.lattice.platform.Loop;
 
 /**
  * What one connection holds of the node's memory, whatever it speaks. It counts against the account
- * that is using the connection, or until that is known, against the address that it came from.
+ * that is using the connection, or until that is known, against the address that it came from. Any
+ * thread may use it: all of it is guarded by the pool's lock.
  */
 final class ConnectionMemory {
   /** The most that is handed to a socket at once, and so the most that waits outside the heap. */
   static final int PIECE_BYTES = 64 << 10;
 
+  private record Shedder(Loop loop, Consumer<String> action) {}
+
   private final Traffic traffic;
+  private final Pool pool;
   private final String source;
   private final Pool.Claim claim;
-  private Consumer<String> shed = _ -> {};
+  private @Nullable Shedder shedder;
   private long inputBytes;
   private long outputBytes;
+  private boolean shedding;
   private boolean closed;
 
   ConnectionMemory(Traffic traffic, String source) {
     this.traffic = traffic;
+    this.pool = traffic.memory;
     this.source = source;
-    this.claim = traffic.memory.claim(source, this::shed);
+    this.claim = pool.claim(source, this::shed);
   }
 
-  /** What to do, given the reason, when the connection must give its memory up. */
-  void onShed(Consumer<String> action) {
-    shed = action;
+  /** What to do on which loop, given the reason, when the connection must give its memory up. */
+  void onShed(Loop loop, Consumer<String> action) {
+    synchronized (pool) {
+      shedder = new Shedder(loop, action);
+    }
   }
 
   void chargeTo(String account) {
-    claim.moveTo(account);
+    synchronized (pool) {
+      claim.moveTo(account);
+    }
   }
 
   /** A proxy may send the next request over this connection for someone else. */
   void chargeToSource() {
-    claim.moveTo(source);
+    chargeTo(source);
   }
 
   void setInput(long bytes) {
-    inputBytes = bytes;
-    count();
+    synchronized (pool) {
+      inputBytes = bytes;
+      count();
+    }
   }
 
   void setOutput(long bytes) {
-    if (!closed) {
-      traffic.queuedOutputBytes += bytes - outputBytes;
-      outputBytes = bytes;
-      count();
+    synchronized (pool) {
+      if (!closed) {
+        traffic.queuedOutputBytes += bytes - outputBytes;
+        outputBytes = bytes;
+        count();
+      }
     }
   }
 
   /** Takes room for output, until that is next set. */
   boolean reserve(long bytes) {
-    return closed || claim.tryAdd(bytes);
+    synchronized (pool) {
+      return closed || claim.tryAdd(bytes);
+    }
   }
 
   void close() {
-    setOutput(0);
-    closed = true;
-    claim.set(0);
+    synchronized (pool) {
+      setOutput(0);
+      closed = true;
+      claim.set(0);
+    }
   }
 
   private void count() {
-    if (!closed) {
+    if (!closed && !shedding) {
       claim.set(inputBytes + outputBytes);
     }
   }
 
+  /** The bytes count as gone until the connection has acted, so nobody else is shed for them. */
   private void shed(String reason) {
-    traffic.connectionsShed++;
-    shed.accept(reason);
+    Shedder current = shedder;
+    claim.set(0);
+    if (current != null && !shedding) {
+      traffic.connectionsShed.increment();
+      shedding = true;
+      current.loop().execute(() -> act(current.action(), reason));
+    }
+  }
+
+  private void act(Consumer<String> action, String reason) {
+    action.accept(reason);
+    synchronized (pool) {
+      shedding = false;
+      count();
+    }
   }
 }

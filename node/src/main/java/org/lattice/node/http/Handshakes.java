@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Does the key exchange and signature of each TLS handshake away from the loop, in order of
  * arrival, so that those who are typing never wait behind a crowd. While many handshakes wait, no
- * connection is accepted. Netty skips the work for a client that has given up. Used on the loop.
+ * connection is accepted. Netty skips the work for a client that has given up.
  */
 final class Handshakes implements Executor {
   static final int MOST_WAITING = 64;
@@ -34,22 +34,25 @@ final class Handshakes implements Executor {
     this.worker = worker;
   }
 
-  /** One thread, which ends when it is idle and so needs no closing. It pauses while slow. */
+  /** Threads that end when they are idle, and so need no closing. They pause while slow. */
   @SuppressWarnings("ThreadPriorityCheck") // It only divides a full core.
-  static Executor newWorker(BooleanSupplier slow) {
+  static Executor newWorker(int count, BooleanSupplier slow) {
     var threads = Thread.ofPlatform().name("handshakes").daemon().priority(PRIORITY).factory();
-    return new ThreadPoolExecutor(0, 1, 60, SECONDS, new LinkedBlockingQueue<>(), threads) {
-      @Override
-      protected void afterExecute(Runnable handshake, @Nullable Throwable failure) {
-        if (slow.getAsBoolean()) {
-          LockSupport.parkNanos(SLOW_GAP_NANOS);
-        }
-      }
-    };
+    var pool =
+        new ThreadPoolExecutor(count, count, 60, SECONDS, new LinkedBlockingQueue<>(), threads) {
+          @Override
+          protected void afterExecute(Runnable handshake, @Nullable Throwable failure) {
+            if (slow.getAsBoolean()) {
+              LockSupport.parkNanos(count * SLOW_GAP_NANOS);
+            }
+          }
+        };
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   @Override
-  public void execute(Runnable handshake) {
+  public synchronized void execute(Runnable handshake) {
     if (++waiting == MOST_WAITING) {
       listener.config().setAutoRead(false);
     }
@@ -64,7 +67,7 @@ final class Handshakes implements Executor {
         });
   }
 
-  private void done() {
+  private synchronized void done() {
     if (--waiting == MOST_WAITING / 2) {
       listener.config().setAutoRead(true);
     }

@@ -38,7 +38,10 @@ import org.lattice.platform.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's HTTP/1.1 requests, answered one at a time, until it becomes a WebSocket. */
+/**
+ * One client's HTTP/1.1 requests, answered one at a time, until it becomes a WebSocket. It runs on
+ * the socket's loop, and routes run on the node's.
+ */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long NEXT_REQUEST_NANOS = SECONDS.toNanos(75);
@@ -56,6 +59,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
           .withUTF8Validator(false)
           .build();
 
+  private final SocketThread thread;
   private final NettyLoop loop;
   private final Router router;
   private final Channel channel;
@@ -69,14 +73,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean lastRequest;
 
   HttpConnection(
-      NettyLoop loop,
+      SocketThread thread,
       Router router,
       Channel channel,
       Traffic traffic,
       InputMeter meter,
       ConnectionMemory memory) {
     super(FullHttpRequest.class);
-    this.loop = loop;
+    this.thread = thread;
+    this.loop = thread.loop;
     this.router = router;
     this.channel = channel;
     this.traffic = traffic;
@@ -86,7 +91,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    memory.onShed(this::shed);
     awaitRequest();
   }
 
@@ -129,44 +133,61 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     answering = true;
     lastRequest = !HttpUtil.isKeepAlive(message) || message.decoderResult().isFailure();
-    traffic.requests++;
+    traffic.requests.increment();
     clearDeadline();
     // The message is released on return, and the answer may come later.
     FullHttpRequest head =
         new DefaultFullHttpRequest(
             message.protocolVersion(), message.method(), message.uri(), Unpooled.EMPTY_BUFFER);
     head.headers().set(message.headers());
-    loop.guard(
+    try {
+      route(head, message);
+    } catch (HttpException | IllegalArgumentException e) {
+      respond(head, explain(e));
+    }
+  }
+
+  private void route(FullHttpRequest head, FullHttpRequest message) {
+    if (message.decoderResult().isFailure()) {
+      throw HttpException.badRequest("The request is malformed, or its headers are too long.");
+    }
+    if (message.method().equals(HttpMethod.OPTIONS)) {
+      respond(
+          head,
+          Response.empty(204)
+              .header("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
+              .header("Access-Control-Allow-Headers", "Authorization, *")
+              .header("Access-Control-Max-Age", "7200"));
+      return;
+    }
+    byte[] body = ByteBufUtil.getBytes(message.content());
+    var source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    Request request = new Request(head, body, source);
+    meter.toNode(
+        body.length,
         () -> {
           var _ =
-              route(message)
-                  .exceptionally(this::explain)
-                  .thenAccept(response -> loop.guard(() -> respond(head, response)));
+              answer(request)
+                  .exceptionally(this::explainOnNode)
+                  .thenAccept(response -> thread.fromNode(() -> respond(head, response)));
         });
   }
 
-  private CompletableFuture<Response> route(FullHttpRequest message) {
+  /** On the node's loop. */
+  private CompletableFuture<Response> answer(Request request) {
     try {
-      if (message.decoderResult().isFailure()) {
-        throw HttpException.badRequest("The request is malformed, or its headers are too long.");
-      }
-      if (message.method().equals(HttpMethod.OPTIONS)) {
-        return Response.empty(204)
-            .header("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
-            .header("Access-Control-Allow-Headers", "Authorization, *")
-            .header("Access-Control-Max-Age", "7200")
-            .now();
-      }
-      byte[] body = ByteBufUtil.getBytes(message.content());
-      var source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-      return router.route(new Request(message, body, source));
+      return router.route(request);
     } catch (HttpException | IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private Response explain(Throwable failure) {
-    loop.failIfOutOfMemory(failure);
+  private Response explainOnNode(Throwable failure) {
+    thread.node.failIfOutOfMemory(failure);
+    return explain(failure);
+  }
+
+  private static Response explain(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     HttpException answer =
         switch (cause) {
@@ -183,9 +204,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private void shed(String reason) {
-    if (stream != null) {
-      stream.shed(reason);
-    } else if (meter.isMidMessage()) {
+    if (meter.isMidMessage()) {
       channel.pipeline().remove(RequestAggregator.class); // Frees what it had gathered.
       var unknown = new DefaultFullHttpRequest(HTTP_1_1, HttpMethod.POST, "/v1/");
       refuseInput(unknown, HttpException.unavailable(reason));
@@ -226,7 +245,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
           channel.writeAndFlush(whole(request, response, whole.bytes())).addListener(this::sent);
       case Response.Whole whole -> {
         response.headers.setInt(HttpHeaderNames.CONTENT_LENGTH, whole.bytes().length);
-        ResponseStream body = startBody(request, response);
+        ResponseStream body = startBody(request, response, loop);
         body.write(whole.bytes());
         body.end();
       }
@@ -235,7 +254,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         if (!request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
           response.headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        streamed.writer().accept(startBody(request, response));
+        ResponseStream body = startBody(request, response, thread.node);
+        thread.toNode(() -> streamed.writer().accept(body));
       }
       case Response.Upgrade upgrade -> upgrade(request, upgrade);
     }
@@ -249,11 +269,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return message;
   }
 
-  private ResponseStream startBody(HttpRequest request, Response response) {
+  private ResponseStream startBody(HttpRequest request, Response response, NettyLoop writer) {
     var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(response.status));
     setHeaders(request, response, message);
     var _ = channel.writeAndFlush(message, channel.voidPromise());
-    stream = new ResponseStream(loop, channel, memory, this::awaitRequest);
+    stream = new ResponseStream(writer, channel, memory, this::awaitRequest);
+    memory.onShed(writer, stream::shed);
     return stream;
   }
 
@@ -291,11 +312,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     ChannelPipeline pipeline = channel.pipeline();
     pipeline.replace(this, null, new WebSocketFrameAggregator(WebSocket.MAX_MESSAGE_BYTES));
-    new WebSocket(loop, channel, traffic, meter, memory).start(upgrade.accept());
+    new WebSocketConnection(thread, channel, traffic, meter, memory).start(upgrade.accept());
   }
 
   private void awaitRequest() {
     stream = null;
+    memory.onShed(loop, this::shed);
     memory.setOutput(0);
     memory.chargeToSource();
     if (lastRequest) {

@@ -1,10 +1,15 @@
 package org.lattice.node.http;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -12,15 +17,16 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.budget.Budget;
-import org.lattice.domain.budget.Pool;
 import org.lattice.network.Addresses;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.Transport;
 
-/** Accepts clients' connections on the loop, until it closes. */
+/** Accepts clients' connections on the sockets' loops, until they close. */
 public final class HttpServer {
   public static final int MAX_BODY_BYTES = 4 << 20;
   private static final int MAX_CONNECTIONS = 20_000;
@@ -33,15 +39,22 @@ public final class HttpServer {
 
   private static final int DEFER_ACCEPT_SECONDS = 3;
 
-  private final NettyLoop loop;
+  private final Map<EventLoop, SocketThread> threads;
+  private final EventLoopGroup group;
   private final Router router;
   private final Traffic traffic;
   private volatile boolean starting;
 
-  public HttpServer(NettyLoop loop, Router router, Budget budget) {
-    this.loop = loop;
+  /**
+   * @param node where routes and WebSockets' listeners run
+   * @param sockets the loops of one group, or the node's alone
+   */
+  public HttpServer(NettyLoop node, List<NettyLoop> sockets, Router router, Budget budget) {
+    this.threads =
+        sockets.stream().collect(toMap(NettyLoop::eventLoop, loop -> new SocketThread(loop, node)));
+    this.group = sockets.getFirst().eventLoop().parent();
     this.router = router;
-    this.traffic = new Traffic(new Pool(loop, budget.connections(), "connections"));
+    this.traffic = new Traffic(sockets.getFirst(), budget);
   }
 
   public Traffic traffic() {
@@ -70,8 +83,8 @@ public final class HttpServer {
           Addresses.format(address) + " is not on loopback, so it needs a TLS certificate");
     }
     ChannelFuture bound =
-        Transport.server(loop.eventLoop())
-            .handler(new AcceptPace(loop::nanos))
+        Transport.server(group)
+            .handler(new AcceptPace(System::nanoTime))
             // The crowd then waits in the kernel, and not here for its first bytes.
             .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
@@ -88,11 +101,15 @@ public final class HttpServer {
 
                   @Override
                   protected void initChannel(Channel channel) {
+                    accept(channel, tls, handshakes(channel.parent()));
+                  }
+
+                  private synchronized Handshakes handshakes(Channel listener) {
                     if (handshakes == null) {
-                      handshakes =
-                          new Handshakes(channel.parent(), Handshakes.newWorker(() -> starting));
+                      var worker = Handshakes.newWorker(threads.size(), () -> starting);
+                      handshakes = new Handshakes(listener, worker);
                     }
-                    accept(channel, tls, handshakes);
+                    return handshakes;
                   }
                 })
             .bind(local)
@@ -106,26 +123,26 @@ public final class HttpServer {
   }
 
   private void accept(Channel channel, @Nullable Supplier<SslContext> tls, Handshakes handshakes) {
-    if (traffic.connections >= MAX_CONNECTIONS) {
-      traffic.connectionsShed++;
+    channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
+    if (traffic.connections.incrementAndGet() > MAX_CONNECTIONS) {
+      traffic.connectionsShed.increment();
       var _ = channel.close();
       return;
     }
-    traffic.connections++;
-    channel.closeFuture().addListener(_ -> traffic.connections--);
     if (tls != null) {
       channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), handshakes));
     }
     var memory = new ConnectionMemory(traffic, sourceOf(channel));
     channel.closeFuture().addListener(_ -> memory.close());
-    InputMeter meter = new InputMeter(loop, memory);
+    SocketThread thread = requireNonNull(threads.get(channel.eventLoop()));
+    InputMeter meter = new InputMeter(thread, channel, memory);
     channel
         .pipeline()
         .addLast(
             meter,
             new HttpServerCodec(),
             new RequestAggregator(),
-            new HttpConnection(loop, router, channel, traffic, meter, memory));
+            new HttpConnection(thread, router, channel, traffic, meter, memory));
   }
 
   private static String sourceOf(Channel channel) {

@@ -16,7 +16,7 @@ import org.lattice.platform.Loop;
 
 /**
  * A response's body. It waits on the heap, counted against its reader's share, and goes to the
- * socket a piece at a time. Used on the loop.
+ * socket a piece at a time. Used on its writer's loop, which need not be the socket's.
  */
 public final class ResponseStream {
   /** For a reader that was shed, to read why. */
@@ -39,7 +39,7 @@ public final class ResponseStream {
   private boolean ending;
   private boolean ended;
 
-  /** {@code sent} runs once the whole body has left. */
+  /** {@code sent} runs once the whole body has left, on the socket's loop. */
   ResponseStream(NettyLoop loop, Channel channel, ConnectionMemory memory, Runnable sent) {
     this.loop = loop;
     this.channel = channel;
@@ -49,7 +49,7 @@ public final class ResponseStream {
 
   /** A writer that does not wait for {@link #whenWritable} is shed once it is over its share. */
   public void write(byte[] bytes) {
-    if (channel.isActive()) {
+    if (channel.isActive() && !ended) {
       queue.add(bytes);
       queuedBytes += bytes.length;
       sendUnlessDue();
@@ -91,11 +91,16 @@ public final class ResponseStream {
   /** Breaks off with a reset, which not even an HTTP/1.0 reader can take for the end. */
   public void abort() {
     queue.clear();
+    ended = true;
+    memory.close();
+    channel.eventLoop().execute(this::reset);
+  }
+
+  private void reset() {
     if (channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       var _ = channel.close();
     }
-    memory.close();
   }
 
   void shed(String reason) {
@@ -110,9 +115,10 @@ public final class ResponseStream {
     }
   }
 
+  /** On the socket's loop. */
   void writabilityChanged() {
     if (channel.isWritable()) {
-      sendLater();
+      loop.execute(this::sendLater);
     }
   }
 
@@ -145,7 +151,9 @@ public final class ResponseStream {
     }
     count();
     if (!queue.isEmpty()) {
-      writabilityChanged();
+      if (channel.isWritable()) {
+        sendLater();
+      }
     } else if (ending) {
       ended = true;
       channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(_ -> sent.run());

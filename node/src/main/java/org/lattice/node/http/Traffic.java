@@ -1,48 +1,59 @@
 package org.lattice.node.http;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Pool;
+import org.lattice.platform.Loop;
 
-/** What all of a server's connections together hold now, and have done so far. */
+/** What all of a server's connections together hold now, and have done so far. Thread safe. */
 public final class Traffic {
+  /** Its lock guards it, its claims and {@link #queuedOutputBytes}. */
   final Pool memory;
-  int connections;
-  int webSockets;
-  long queuedOutputBytes;
-  long requests;
-  long framesReceived;
-  long framesSent;
-  long connectionsShed;
 
-  Traffic(Pool memory) {
-    this.memory = memory;
+  final AtomicInteger connections = new AtomicInteger();
+  final LongAdder requests = new LongAdder();
+  final LongAdder framesReceived = new LongAdder();
+  final LongAdder framesSent = new LongAdder();
+  final LongAdder connectionsShed = new LongAdder();
+  long queuedOutputBytes;
+
+  /** The loop decides whom to shed. It is one of the sockets', so a busy node delays nothing. */
+  Traffic(Loop loop, Budget budget) {
+    memory =
+        new Pool(task -> loop.execute(() -> locked(task)), budget.connections(), "connections");
   }
 
   public int connections() {
-    return connections;
-  }
-
-  public int webSockets() {
-    return webSockets;
+    return connections.get();
   }
 
   public long queuedOutputBytes() {
-    return queuedOutputBytes;
+    synchronized (memory) {
+      return queuedOutputBytes;
+    }
   }
 
   public long requests() {
-    return requests;
+    return requests.sum();
   }
 
   public long framesReceived() {
-    return framesReceived;
+    return framesReceived.sum();
   }
 
   public long framesSent() {
-    return framesSent;
+    return framesSent.sum();
   }
 
   /** Connections closed to stay within a limit on connections or memory. */
   public long connectionsShed() {
-    return connectionsShed;
+    return connectionsShed.sum();
+  }
+
+  private void locked(Runnable task) {
+    synchronized (memory) {
+      task.run();
+    }
   }
 }

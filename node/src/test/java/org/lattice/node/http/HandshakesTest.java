@@ -45,7 +45,7 @@ class HandshakesTest {
   @Test
   void itsThreadAsksAfterEachHandshakeWhetherToSlowDown() throws InterruptedException {
     BlockingQueue<String> events = new LinkedBlockingQueue<>();
-    Executor thread = Handshakes.newWorker(() -> events.add("asked"));
+    Executor thread = Handshakes.newWorker(1, () -> events.add("asked"));
     thread.execute(() -> events.add("first"));
     thread.execute(() -> events.add("second"));
     assertThat(List.of(events.take(), events.take(), events.take(), events.take()))

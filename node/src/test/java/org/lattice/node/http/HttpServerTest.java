@@ -25,10 +25,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.budget.Budget;
 import org.lattice.network.NettyLoop;
 
 @Timeout(60)
+@ParameterizedClass
+@ValueSource(ints = {0, 2})
 class HttpServerTest {
   record Note(String text, @Nullable String replyTo) {}
 
@@ -37,15 +41,21 @@ class HttpServerTest {
   private final Router router = new Router();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final HttpServer server = new HttpServer(loop, router, Budget.USUAL);
-  private final int port = server.listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+  private final List<NettyLoop> sockets;
+  private final HttpServer server;
+  private final int port;
 
-  HttpServerTest() throws IOException {}
+  HttpServerTest(int threads) throws IOException {
+    sockets = threads == 0 ? List.of(loop) : NettyLoop.several("sockets", threads, fatal::complete);
+    server = new HttpServer(loop, sockets, router, Budget.USUAL);
+    port = server.listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+  }
 
   @AfterEach
   void stop() {
     http.shutdownNow();
     loop.close();
+    sockets.forEach(NettyLoop::close);
   }
 
   private HttpRequest.Builder to(String path) {
@@ -238,7 +248,7 @@ class HttpServerTest {
   void refusesPlainTextOffLoopback() {
     assertThatThrownBy(
             () ->
-                new HttpServer(loop, router, Budget.USUAL)
+                new HttpServer(loop, sockets, router, Budget.USUAL)
                     .listen(InetSocketAddress.createUnresolved("0.0.0.0", 0), null))
         .hasMessageContaining("needs a TLS certificate");
   }

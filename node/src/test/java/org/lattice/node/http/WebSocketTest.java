@@ -1,7 +1,9 @@
 package org.lattice.node.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -17,16 +19,22 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.budget.Budget;
 import org.lattice.network.NettyLoop;
 
 /** An echoing server against the JDK's client, which shares no code with it. */
 @Timeout(60)
+@ParameterizedClass
+@ValueSource(ints = {0, 2})
 class WebSocketTest {
   private static final String HANDSHAKE =
       """
@@ -44,19 +52,26 @@ class WebSocketTest {
   private final BlockingQueue<WebSocket> closed = new LinkedBlockingQueue<>();
   private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
   private final HttpClient http = HttpClient.newHttpClient();
-  private final HttpServer server =
-      new HttpServer(
-          loop,
-          new Router().add("GET", "/echo", _ -> Response.webSocket(this::echo).now()),
-          Budget.USUAL);
-  private final int port = server.listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+  private final List<NettyLoop> sockets;
+  private final HttpServer server;
+  private final int port;
 
-  WebSocketTest() throws IOException {}
+  WebSocketTest(int threads) throws IOException {
+    sockets = threads == 0 ? List.of(loop) : NettyLoop.several("sockets", threads, fatal::complete);
+    server =
+        new HttpServer(
+            loop,
+            sockets,
+            new Router().add("GET", "/echo", _ -> Response.webSocket(this::echo).now()),
+            Budget.USUAL);
+    port = server.listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+  }
 
   @AfterEach
   void stop() {
     http.shutdownNow();
     loop.close();
+    sockets.forEach(NettyLoop::close);
     assertThat(fatal).isNotDone();
   }
 
@@ -206,6 +221,42 @@ class WebSocketTest {
       assertThat(answers.length).isLessThan(pings / 10);
       assertThat(answers).endsWith(0x8a, 0, 0x88, 2, 1000 >> 8, 1000 & 0xff);
     }
+  }
+
+  @Test
+  void stopsReadingAFloodWhileTheNodeIsBusyAndThenPassesOnAllOfIt() throws Exception {
+    int frameBytes = 1 << 10;
+    ByteBuffer frames = ByteBuffer.allocate(64 << 20);
+    while (frames.hasRemaining()) {
+      frames.put(new byte[] {(byte) 0x82, (byte) 0xfe}).putShort((short) (frameBytes - 8));
+      frames.position(frames.position() + frameBytes - 4);
+    }
+    var resume = new CompletableFuture<Boolean>();
+    try (Socket client = connectWithoutReading()) {
+      accepted.take();
+      loop.execute(resume::join);
+      var writer = Executors.newSingleThreadExecutor();
+      var written = writer.submit(() -> write(client, frames.array()));
+      writer.shutdown();
+      try {
+        assertThatThrownBy(() -> written.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
+        assertThat(server.traffic().framesReceived()).isLessThan(200);
+      } finally {
+        resume.complete(true);
+      }
+      while (client.getInputStream().read() != 0x82) {
+        // The answer to the handshake.
+      }
+      // Each echo is shorter by its mask.
+      int count = frames.capacity() / frameBytes;
+      client.getInputStream().skipNBytes((long) count * (frameBytes - 4) - 1);
+      assertThat(server.traffic().framesReceived()).isEqualTo(count);
+    }
+  }
+
+  private static boolean write(Socket client, byte[] bytes) throws IOException {
+    client.getOutputStream().write(bytes);
+    return true;
   }
 
   @Test

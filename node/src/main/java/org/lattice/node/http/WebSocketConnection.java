@@ -1,0 +1,239 @@
+package org.lattice.node.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lattice.network.NettyLoop;
+import org.lattice.platform.Loop;
+
+/**
+ * The socket's end of a {@link WebSocket}. Whatever is sent in one turn of its loop leaves in one
+ * buffer and one write.
+ */
+final class WebSocketConnection {
+  private static final long FIRST_MESSAGE_NANOS = SECONDS.toNanos(30);
+  private static final long CLOSING_NANOS = SECONDS.toNanos(5);
+
+  private static final long STOP_READING_BYTES = 4 << 20;
+
+  /** Up to this much may be one update that a crowd shares, so it counts only once it is stuck. */
+  private static final long PASSING_BYTES = 2 << 20;
+
+  private final SocketThread thread;
+  private final NettyLoop loop;
+  private final Channel channel;
+  private final Traffic traffic;
+  private final InputMeter meter;
+  private final ConnectionMemory memory;
+  private final FrameQueue queue = new FrameQueue();
+  private final Runnable flush = this::flush;
+
+  private Loop.@Nullable Timer deadline;
+
+  /** Only the latest is answered (RFC 6455, 5.5.3), so that pings cannot fill the queue. */
+  private @Nullable ByteString unansweredPing;
+
+  private boolean flushDue;
+  private boolean closing;
+
+  private long takenBytes;
+  private volatile long goneBytes;
+
+  /** The node's loop's. Set before anything is handed to it. */
+  private WebSocket.@Nullable Listener listener;
+
+  WebSocketConnection(
+      SocketThread thread,
+      Channel channel,
+      Traffic traffic,
+      InputMeter meter,
+      ConnectionMemory memory) {
+    this.thread = thread;
+    this.loop = thread.loop;
+    this.channel = channel;
+    this.traffic = traffic;
+    this.meter = meter;
+    this.memory = memory;
+  }
+
+  void start(Function<WebSocket, WebSocket.Listener> accept) {
+    memory.onShed(loop, this::shed);
+    setDeadline(FIRST_MESSAGE_NANOS);
+    thread.toNode(() -> listener = accept.apply(new WebSocket(thread, this, memory)));
+    channel.pipeline().addLast(new Reader());
+  }
+
+  void send(ByteString message) {
+    traffic.framesSent.increment();
+    takenBytes += message.size();
+    enqueue(FrameQueue.BINARY, message);
+  }
+
+  /** How much of all that it was given to send no longer waits. For any thread. */
+  long goneBytes() {
+    return goneBytes;
+  }
+
+  void close() {
+    close(WebSocketCloseStatus.NORMAL_CLOSURE);
+  }
+
+  /** Says why, if that frees the memory: the decoders keep an unfinished message until the end. */
+  private void shed(String reason) {
+    if (closing) {
+      abort();
+      return;
+    }
+    queue.dropWaiting();
+    close(WebSocketCloseStatus.TRY_AGAIN_LATER, reason);
+    flush();
+    if (meter.isMidMessage()) {
+      abort();
+    }
+  }
+
+  private void close(WebSocketCloseStatus status) {
+    close(status, "");
+  }
+
+  private void close(WebSocketCloseStatus status, String reason) {
+    if (!closing) {
+      byte[] code = {(byte) (status.code() >> 8), (byte) status.code()};
+      enqueue(FrameQueue.CLOSE, ByteString.copyFrom(code).concat(ByteString.copyFromUtf8(reason)));
+      closing = true;
+      setDeadline(CLOSING_NANOS);
+    }
+  }
+
+  private void abort() {
+    closing = true;
+    memory.close();
+    queue.clear();
+    var _ = channel.close();
+  }
+
+  private void setDeadline(long delayNanos) {
+    clearDeadline();
+    deadline = loop.schedule(delayNanos, this::abort);
+  }
+
+  private void clearDeadline() {
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+  }
+
+  private void enqueue(int opcode, ByteString payload) {
+    if (!closing) {
+      queue.add(opcode, payload);
+      scheduleFlush();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushDue) {
+      flushDue = true;
+      loop.atEndOfTurn(flush);
+    }
+  }
+
+  /** Writes one piece. The rest waits for later turns, so that one download stalls nobody. */
+  private void flush() {
+    if (unansweredPing != null && channel.isWritable()) {
+      enqueue(FrameQueue.PONG, unansweredPing);
+      unansweredPing = null;
+    }
+    flushDue = false;
+    if (queue.bytes() > 0 && channel.isWritable()) {
+      ByteBuf piece = queue.take(channel.alloc());
+      var _ = channel.writeAndFlush(piece, channel.voidPromise());
+      if (queue.bytes() > 0) {
+        loop.execute(this::scheduleFlush);
+      } else if (closing) {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      }
+    }
+    long held = queue.heldBytes();
+    if (channel.isWritable()) {
+      memory.setOutput(held > PASSING_BYTES ? held : 0);
+    } else {
+      memory.setOutput(held + ConnectionMemory.PIECE_BYTES);
+    }
+    goneBytes = takenBytes - queue.bytes();
+    meter.setOutputBehind(queue.bytes() >= STOP_READING_BYTES);
+  }
+
+  private final class Reader extends SimpleChannelInboundHandler<WebSocketFrame> {
+    Reader() {
+      super(WebSocketFrame.class);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+      if (closing) {
+        return;
+      }
+      ByteString payload = UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame.content()));
+      switch (frame) {
+        case BinaryWebSocketFrame _ -> {
+          clearDeadline();
+          traffic.framesReceived.increment();
+          meter.toNode(payload.size(), () -> requireNonNull(listener).receive(payload));
+        }
+        case PingWebSocketFrame _ -> {
+          meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
+          unansweredPing = payload;
+          scheduleFlush();
+        }
+        case PongWebSocketFrame _ ->
+            meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
+        case CloseWebSocketFrame _ -> close();
+        default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (channel.isWritable()) {
+        loop.execute(WebSocketConnection.this::scheduleFlush);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      abort();
+      clearDeadline();
+      thread.toNode(() -> requireNonNull(listener).closed());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      loop.failIfOutOfMemory(cause);
+      switch (cause) {
+        case CorruptedWebSocketFrameException corrupt -> close(corrupt.closeStatus());
+        case TooLongFrameException _ -> close(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+        default -> abort();
+      }
+    }
+  }
+}
