@@ -73,6 +73,12 @@ public final class Names {
     return address.substring(address.indexOf('@') + 1);
   }
 
+  /** Whether a valid address is of this domain. */
+  public static boolean isAt(String address, String domain) {
+    int at = address.length() - domain.length() - 1;
+    return at >= 0 && address.charAt(at) == '@' && address.endsWith(domain);
+  }
+
   /** The domain that hosts a valid conversation id. */
   public static String hostOf(String conversation) {
     return conversation.substring(0, conversation.indexOf('/'));

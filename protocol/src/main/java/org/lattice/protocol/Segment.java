@@ -3,12 +3,14 @@ package org.lattice.protocol;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Entry;
 import org.lattice.protocol.SegmentParts.Signed;
 import org.lattice.trust.proto.TrustProto.Proof;
 
@@ -82,6 +84,17 @@ public final class Segment {
         SegmentCodec.encode(first.conversation, outline, entries, SegmentCodec.bytes(head)));
   }
 
+  /** These consecutive segments, joined as far as they may be. */
+  public static List<Segment> blocks(List<Segment> segments) {
+    List<Segment> blocks = new ArrayList<>(1);
+    for (int next = 0; next < segments.size(); ) {
+      List<Segment> parts = firstBlock(segments.subList(next, segments.size()));
+      next += parts.size();
+      blocks.add(join(parts));
+    }
+    return blocks;
+  }
+
   /** The first of these consecutive segments that may be joined into one. */
   public static List<Segment> firstBlock(List<Segment> segments) {
     List<Segment> parts = new ArrayList<>(segments.size());
@@ -141,6 +154,11 @@ public final class Segment {
     return version == end() ? endHash() : versions().get(offset(version) - 1).hash();
   }
 
+  /** Whether {@link #versions} are at hand. */
+  public boolean isDecoded() {
+    return versions != null;
+  }
+
   public List<Version> versions() {
     if (versions == null) {
       Segment decoded = SegmentCodec.decodeAgain(requireNonNull(encoded));
@@ -148,6 +166,13 @@ public final class Segment {
       versions = decoded.versions();
     }
     return versions;
+  }
+
+  /** Cheaper than {@link #versions}: it computes no hash and reads no signature. */
+  public List<Entry> entries() {
+    return versions != null
+        ? Lists.transform(versions, Version::entry)
+        : SegmentCodec.parsedEntries(bytes());
   }
 
   public List<Version> versionsAfter(long version) {

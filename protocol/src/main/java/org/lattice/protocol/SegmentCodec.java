@@ -34,8 +34,11 @@ final class SegmentCodec {
   /** Below this, a run is mostly hashes and signatures, which do not compress. */
   private static final int COMPRESS_FROM_BYTES = 1536;
 
+  /** Entries this small have little text, which is all that entropy coding would shrink. */
+  private static final int KEYSTROKE_BYTES = 192;
+
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+      ThreadLocal.withInitial(ZstdCompressCtx::new);
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
@@ -48,7 +51,9 @@ final class SegmentCodec {
       dropCoveredProofs(entries);
     }
     byte[] run = SegmentParts.writeRun(entries);
-    byte[] packed = run.length >= COMPRESS_FROM_BYTES ? COMPRESSOR.get().compress(run) : run;
+    int level = outline.entryBytes() < (long) KEYSTROKE_BYTES * entries.size() ? -1 : 1;
+    byte[] packed =
+        run.length >= COMPRESS_FROM_BYTES ? COMPRESSOR.get().setLevel(level).compress(run) : run;
     boolean compressed =
         packed.length < run.length && run.length <= (long) MAX_EXPANSION * packed.length;
     ByteString body = UnsafeByteOperations.unsafeWrap(compressed ? packed : run);
@@ -78,6 +83,18 @@ final class SegmentCodec {
   /** Of bytes that were decoded before. */
   static List<Signed> entries(ByteString bytes) {
     return again(() -> run(SegmentParts.read(bytes)));
+  }
+
+  /** Of bytes that were decoded before. */
+  static List<Entry> parsedEntries(ByteString bytes) {
+    return again(
+        () -> {
+          List<Entry> entries = new ArrayList<>(1);
+          for (Signed signed : run(SegmentParts.read(bytes))) {
+            entries.add(Entry.parse(signed.entry()));
+          }
+          return entries;
+        });
   }
 
   /** Of bytes that were decoded before. */
@@ -128,13 +145,13 @@ final class SegmentCodec {
   }
 
   private interface Reading<T> {
-    T read() throws BadHistoryException, IOException;
+    T read() throws BadHistoryException, IOException, MalformedException;
   }
 
   private static <T> T again(Reading<T> reading) {
     try {
       return reading.read();
-    } catch (BadHistoryException | IOException e) {
+    } catch (BadHistoryException | IOException | MalformedException e) {
       throw new IllegalStateException("a segment that was read before cannot be read again", e);
     }
   }

@@ -112,10 +112,14 @@ public final class MerkleTree {
     }
     MessageDigest digest = Hashes.sha256();
     byte[] hash = hashLeaf(digest, leaf);
+    byte[] path = siblings.toByteArray();
+    byte[] node = new byte[1 + 2 * Hashes.BYTES];
+    node[0] = NODE;
     for (int i = 0; i < depth; i++) {
-      byte[] sibling = siblings.substring(i * Hashes.BYTES, (i + 1) * Hashes.BYTES).toByteArray();
       boolean onLeft = (proof.getTurns() >>> i & 1) != 0;
-      hash = onLeft ? hashNode(digest, sibling, hash) : hashNode(digest, hash, sibling);
+      System.arraycopy(path, i * Hashes.BYTES, node, onLeft ? 1 : 1 + Hashes.BYTES, Hashes.BYTES);
+      System.arraycopy(hash, 0, node, onLeft ? 1 + Hashes.BYTES : 1, Hashes.BYTES);
+      hash = digest.digest(node);
     }
     return hash;
   }

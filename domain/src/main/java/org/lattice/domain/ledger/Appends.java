@@ -4,6 +4,7 @@ import org.lattice.domain.proto.LedgerProto.Append;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.Outline;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
 
 /** A segment's way through the log. Only the leader must decode it, to compute its hashes. */
 public final class Appends {
@@ -31,8 +32,18 @@ public final class Appends {
             .setRecency(recency)
             .setEntryBytes(outline.entryBytes())
             .setMessagesOnly(outline.messagesOnly())
+            .setOthersOnly(!hasLocalAuthor(book, segment))
             .build();
     return Command.newBuilder().setConversation(segment.conversation()).setAppend(append).build();
+  }
+
+  private static boolean hasLocalAuthor(Book book, Segment segment) {
+    for (Version version : segment.versions()) {
+      if (book.isLocal(version.writer().author())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static Segment segment(Book book, Append append) {

@@ -1,6 +1,7 @@
 package org.lattice.domain.ledger;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -45,7 +46,7 @@ final class Application {
   private final long startVersion;
 
   /** Newly ordered versions that are not yet a segment of the book. */
-  private List<Version> ordered = new ArrayList<>(2);
+  private List<Version> ordered = new ArrayList<>(0);
 
   private long orderedBytes;
   private @Nullable Cut cut;
@@ -59,10 +60,6 @@ final class Application {
 
   long startVersion() {
     return startVersion;
-  }
-
-  Book book() {
-    return book;
   }
 
   void apply(Command command) {
@@ -129,6 +126,7 @@ final class Application {
         new Version(
             document.version(), entry, document.hash(), order.hasProof() ? order.getProof() : null);
     ordered.add(version);
+    book.lastHashes.add(version.number(), version.hash());
     noteRecency(order.getRecency());
     orderedBytes += entry.bytes().size();
     if (!document.domains().equals(domainsBefore)) {
@@ -248,15 +246,32 @@ final class Application {
     }
     noteRecency(append.getRecency());
     extend(segment);
-    if (!book.outbox.isEmpty()) {
-      for (Version version : segment.versions()) {
-        for (Delta displaced : book.outbox.saved(version.entry().delta())) {
-          ledger.refusals().keepText(book, displaced, DISPLACED, book.timeMillis);
-        }
-      }
+    if (!append.getOthersOnly()) {
+      answerHeld(segment);
     }
     if (book.stop != null) {
       setStop(null);
+    }
+  }
+
+  /** Takes out of the outbox what the segment brings. */
+  private void answerHeld(Segment segment) {
+    if (book.outbox.isEmpty()) {
+      book.lastOwnDeltas.startAfter(segment.end());
+      return;
+    }
+    long version = segment.after();
+    // A reader needs it all decoded, and keeps that.
+    for (Entry entry :
+        book.pinned() ? Lists.transform(segment.versions(), Version::entry) : segment.entries()) {
+      version++;
+      Delta delta = entry.delta();
+      if (isLocal(delta.writer().author())) {
+        book.lastOwnDeltas.add(version, delta);
+        for (Delta displaced : book.outbox.saved(delta)) {
+          ledger.refusals().keepText(book, displaced, DISPLACED, book.timeMillis);
+        }
+      }
     }
   }
 
@@ -275,6 +290,7 @@ final class Application {
       return true;
     } catch (BadHistoryException e) {
       book.members = members;
+      book.lastHashes.clear();
       book.document = null;
       return false;
     }
@@ -402,7 +418,7 @@ final class Application {
   }
 
   private boolean isLocal(String address) {
-    return Names.domainOf(address).equals(ledger.domain());
+    return book.isLocal(address);
   }
 
   private void touch() {

@@ -25,6 +25,7 @@ public final class Book {
   private static final int EMPTY_WEIGHT = 700;
 
   private final String id;
+  private final String ownDomain;
   private final String host;
   private final boolean hosted;
 
@@ -51,9 +52,6 @@ public final class Book {
   long storedDocumentWeight;
   long documentDueNanos;
 
-  /** The hashes of the last few versions before the stored one, newest first. Often none. */
-  ByteString earlierHashes = ByteString.EMPTY;
-
   /** Its document is being encoded for the store. */
   boolean saving;
 
@@ -67,6 +65,9 @@ public final class Book {
 
   // This node's own.
   @Nullable Conversation document;
+
+  final LastHashes lastHashes = new LastHashes();
+  final LastOwnDeltas lastOwnDeltas = new LastOwnDeltas();
 
   /** What the document weighed when it was last in memory. */
   long lastDocumentWeight;
@@ -85,6 +86,10 @@ public final class Book {
   /** Spares a keystroke the store: see {@link Access#isBarred}. Nobody is barred later. */
   final Set<String> unbarred = HashSet.newHashSet(1);
 
+  /** While a log entry with commands for it is being applied. */
+  @Nullable Application application;
+
+  long countedOutboxBytes;
   int pins;
   long countedWeight;
   long consideredNanos;
@@ -92,6 +97,7 @@ public final class Book {
 
   Book(String id, String ownDomain, OutboxShares outboxShares) {
     this.id = id;
+    this.ownDomain = ownDomain;
     this.host = Names.hostOf(id).intern();
     this.hosted = host.equals(ownDomain);
     this.hash = ByteString.EMPTY;
@@ -192,6 +198,11 @@ public final class Book {
     pins--;
   }
 
+  /** Whether the address is of this node's domain. */
+  boolean isLocal(String address) {
+    return Names.isAt(address, ownDomain);
+  }
+
   boolean dirty() {
     return firstDirtyIndex != 0;
   }
@@ -201,7 +212,11 @@ public final class Book {
   }
 
   long weight() {
-    return EMPTY_WEIGHT + 80L * locals.size() + (document == null ? 0 : document.weight());
+    return EMPTY_WEIGHT
+        + 80L * locals.size()
+        + lastHashes.weight()
+        + lastOwnDeltas.weight()
+        + (document == null ? 0 : document.weight());
   }
 
   void restore(BookRow row, Members parsedMembers) {
@@ -222,6 +237,7 @@ public final class Book {
     lastDocumentWeight = row.getDocumentWeight();
     reorderedFrom = row.getReorderedFrom();
     verifiedAfter = version;
+    lastOwnDeltas.startAfter(version);
   }
 
   BookRow row() {

@@ -70,12 +70,19 @@ final class DocumentSaver {
     }
   }
 
+  /** On the loop, which it stops for as long as that takes. */
+  void keepNow(Book book) {
+    Conversation document = book.document;
+    if (document != null && document.version() > book.storedDocumentVersion) {
+      new Job(book, document, true).runHere();
+    }
+  }
+
   private void save(Book book, Conversation document, boolean busy) {
     Job job = new Job(book, document, !busy);
     // A book cannot leave memory until it is saved, so the loop must not outrun the worker.
     if (waitingWeight > mostWaitingWeight) {
-      job.encode();
-      job.store();
+      job.runHere();
       return;
     }
     long weight = document.weight();
@@ -121,6 +128,11 @@ final class DocumentSaver {
               ? Checkpoints.key(document)
               : null;
       this.save = document.startSave(forReaders);
+    }
+
+    void runHere() {
+      encode();
+      store();
     }
 
     void encode() {

@@ -9,6 +9,7 @@ import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Replay;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
+import org.lattice.protocol.Version;
 
 /**
  * Turns histories into documents. This is the only way to a document, and for a followed history it
@@ -102,7 +103,11 @@ public final class Documents {
   }
 
   void replay(Book book, Conversation document, Segment segment) throws BadHistoryException {
+    long start = document.version();
     Replay.onto(document, segment, version -> histories.hashAt(book, version));
+    for (Version version : segment.versionsAfter(start)) {
+      book.lastHashes.add(version.number(), version.hash());
+    }
   }
 
   private Conversation load(Book book) {

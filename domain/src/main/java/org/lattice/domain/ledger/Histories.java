@@ -4,15 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
-import org.lattice.trust.crypto.Hashes;
 
 /**
  * Each conversation's entries: blocks in the store, then a tail in memory. A block is a signed
@@ -21,9 +18,6 @@ import org.lattice.trust.crypto.Hashes;
 public final class Histories {
   private static final int RECENT_BLOCKS = 16;
   private static final int RECENT_BYTES = 4 << 20;
-
-  /** A typist's base is a keystroke or two behind the head, whenever its book was written. */
-  private static final int EARLIER_HASHES = 4;
 
   private final Store store;
   private final Signers signers;
@@ -46,7 +40,7 @@ public final class Histories {
   public Segment after(Book book, long version) {
     checkArgument(version >= 0 && version < book.version, "no entry after %s", version);
     if (version >= book.storedVersion()) {
-      return book.tail.get(tailIndex(book, version));
+      return book.tail.holding(version);
     }
     for (Segment block : recent) {
       if (block.after() <= version
@@ -67,7 +61,10 @@ public final class Histories {
     if (version == 0) {
       return Conversation.firstHash(book.id());
     }
-    ByteString known = version < book.storedVersion() ? storedHash(book, version) : null;
+    ByteString known = book.lastHashes.find(version);
+    if (known == null && version < book.storedVersion()) {
+      known = hashes.find(book.id(), version);
+    }
     return known != null ? known : after(book, version).hashAt(version);
   }
 
@@ -76,7 +73,7 @@ public final class Histories {
     if (version < book.storedVersion()) {
       return served.after(book, version, () -> storedBlock(book, version));
     }
-    Segment block = sealed(book, group(book.tail, tailIndex(book, version)));
+    Segment block = sealed(book, Segment.join(Segment.firstBlock(book.tail.after(version))));
     return new Block(block.end(), block.bytes());
   }
 
@@ -91,15 +88,12 @@ public final class Histories {
 
   /** Moves the tail into blocks. */
   void flush(Book book, Store.Batch batch) {
-    if (!book.tail.isEmpty()) {
-      book.earlierHashes = book.document == null ? ByteString.EMPTY : earlierHashes(book);
-    }
-    for (int next = 0; next < book.tail.size(); ) {
-      List<Segment> parts = group(book.tail, next);
-      next += parts.size();
-      Segment block = sealed(book, parts);
+    for (Segment joined : book.tail.blocks()) {
+      Segment block = sealed(book, joined);
       put(block, batch);
-      if (book.document != null && Segment.isFull(book.tailEntries, book.tailBytes)) {
+      if (block.isDecoded()
+          && book.document != null
+          && Segment.isFull(book.tailEntries, book.tailBytes)) {
         remember(block);
       }
     }
@@ -109,7 +103,7 @@ public final class Histories {
   /** Drops the entries after a version. What is left of its segment keeps no signed head. */
   void cut(Book book, long version, Store.Batch batch) {
     Segment straddling = after(book, version);
-    List<Segment> kept = new ArrayList<>(book.tail);
+    List<Segment> kept = new ArrayList<>(book.tail.after(0));
     kept.removeIf(segment -> segment.end() > version);
     if (straddling.after() < version) {
       kept.add(straddling.prefix(version));
@@ -126,29 +120,11 @@ public final class Histories {
     kept.forEach(segment -> put(segment, batch));
     book.version = version;
     book.hash = straddling.hashAt(version);
-    book.earlierHashes = ByteString.EMPTY;
+    book.lastHashes.clear();
+    book.lastOwnDeltas.startAfter(version);
     recent.clear();
     hashes.clear();
     served.clear();
-  }
-
-  private @Nullable ByteString storedHash(Book book, long version) {
-    long offset = (book.storedVersion() - 1 - version) * Hashes.BYTES;
-    return offset < book.earlierHashes.size()
-        ? book.earlierHashes.substring((int) offset, (int) offset + Hashes.BYTES)
-        : hashes.find(book.id(), version);
-  }
-
-  /** Those that take no decoding: they stand before lone entries. */
-  private static ByteString earlierHashes(Book book) {
-    ByteBuffer found = ByteBuffer.allocate(EARLIER_HASHES * Hashes.BYTES);
-    for (Segment segment : book.tail.reversed()) {
-      if (segment.size() > 1 || !found.hasRemaining()) {
-        break;
-      }
-      segment.outline().afterHash().copyTo(found);
-    }
-    return ByteString.copyFrom(found.flip());
   }
 
   private static void put(Segment block, Store.Batch batch) {
@@ -161,23 +137,8 @@ public final class Histories {
     book.tailBytes = 0;
   }
 
-  private Segment sealed(Book book, List<Segment> parts) {
-    Segment block = Segment.join(parts);
+  private Segment sealed(Book book, Segment block) {
     return book.hosted() && block.head() == null ? signers.signHead(block) : block;
-  }
-
-  /** The segments from an index on that make one block. */
-  private static List<Segment> group(List<Segment> tail, int from) {
-    return Segment.firstBlock(tail.subList(from, tail.size()));
-  }
-
-  /** Searches backwards, since nearly every caller wants the newest entries. */
-  private static int tailIndex(Book book, long version) {
-    int index = book.tail.size() - 1;
-    while (book.tail.get(index).after() > version) {
-      index--;
-    }
-    return index;
   }
 
   private Block storedBlock(Book book, long version) {

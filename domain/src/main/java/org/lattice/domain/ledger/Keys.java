@@ -25,6 +25,8 @@ public enum Keys {
   SWEEP('T'),
   /** No parts: nothing. The invitations from release 0.1.0 have been given their sweep. */
   SWEPT('U'),
+  /** No parts: nothing. This store has no long hosted document in an outdated format. */
+  REBUILT('D'),
   /** Name: AccountRow. */
   ACCOUNT('a'),
   /** Conversation, last version: a Segment. */

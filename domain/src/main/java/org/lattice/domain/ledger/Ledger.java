@@ -1,10 +1,11 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
+import org.lattice.platform.meter.Counter;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.Keyring;
@@ -41,16 +43,18 @@ public final class Ledger {
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Consumer<Listener>> events = new ArrayList<>();
   private final Trust trust;
+  private final Counter signatureChecks;
 
   /** Those of the peers in the store that have been needed. Users may invite any name at all. */
   private final Set<String> peers = new HashSet<>();
 
-  /** The size of each outbox that is not empty. Its book stays in memory. */
-  private final Map<Book, Long> outboxes = new LinkedHashMap<>();
+  /** The books whose outbox is not empty. They stay in memory. */
+  private final Set<Book> outboxes = new LinkedHashSet<>();
 
   private long outboxBytes;
   private long appliedIndex;
   private long entries;
+  private long countedChecks;
 
   /** Hears of a log entry's effects once all of them have happened. */
   public interface Listener {
@@ -86,6 +90,8 @@ public final class Ledger {
     this.domain = settings.domain();
     this.store = store;
     this.trust = keyring;
+    this.signatureChecks =
+        loop.meters().counter("signature_checks", "Ed25519 checks of batch signatures.");
     this.keyClock = new KeyClock(loop, store, keyring);
     this.signers = new Signers(store, keyring, keyClock::steadyMillis);
     this.vouchings = new Vouchings(store, keyring);
@@ -102,7 +108,7 @@ public final class Ledger {
     appliedIndex = index;
     library.restores().open();
     library.applied(index, List.of());
-
+    OutdatedDocuments.rebuild(this);
     for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {
       countOutbox(library.get(id));
     }
@@ -112,36 +118,41 @@ public final class Ledger {
     Round round = Stored.parse(Round.parser(), entry);
     Stored.checkFormat(round.getFormat());
     listeners.forEach(listener -> listener.applying(round));
-    Map<String, Application> applications = new LinkedHashMap<>();
-    for (Command command : round.getCommandsList()) {
+    List<Command> commands = round.getCommandsList();
+    Book[] named = books(commands);
+    List<Book> books = new ArrayList<>(named.length);
+    for (int i = 0; i < named.length; i++) {
+      Command command = commands.get(i);
+      Book book = named[i];
       if (command.hasRows()) {
         write(command.getRows().getRowsList(), index);
-      } else {
-        Application application =
-            applications.computeIfAbsent(
-                command.getConversation(), id -> new Application(this, library.get(id), index));
-        if (index > application.book().storedIndex) {
-          application.apply(command);
+      } else if (index > book.storedIndex) {
+        if (book.application == null) {
+          book.application = new Application(this, book, index);
+          books.add(book);
         }
+        book.application.apply(command);
       }
       if (command.hasRows() || command.getTicket() != 0) {
         announce(listener -> listener.applied(command));
       }
     }
-    List<Book> books = new ArrayList<>(applications.size());
-    for (Application application : applications.values()) {
-      entries -= application.startVersion();
+    for (Book book : books) {
+      Application application = requireNonNull(book.application);
+      book.application = null;
       application.finish();
-      entries += application.book().version;
-      countOutbox(application.book());
-      books.add(application.book());
+      entries += book.version - application.startVersion();
+      countOutbox(book);
     }
     appliedIndex = index;
     for (Consumer<Listener> event : events) {
-      listeners.forEach(event);
+      for (int i = 0; i < listeners.size(); i++) {
+        event.accept(listeners.get(i));
+      }
     }
     events.clear();
     library.applied(index, books);
+    countSignatureChecks();
   }
 
   public void listen(Listener listener) {
@@ -209,7 +220,7 @@ public final class Ledger {
   }
 
   public Set<Book> booksWithOutbox() {
-    return outboxes.keySet();
+    return outboxes;
   }
 
   public long outboxBytes() {
@@ -266,6 +277,17 @@ public final class Ledger {
     }
   }
 
+  /** Each command's book. Looked up together, so that their waits for memory overlap. */
+  private Book[] books(List<Command> commands) {
+    Book[] books = new Book[commands.size()];
+    for (int i = 0; i < books.length; i++) {
+      if (!commands.get(i).hasRows()) {
+        books[i] = library.get(commands.get(i).getConversation());
+      }
+    }
+    return books;
+  }
+
   private void write(List<Row> rows, long index) {
     Store.Batch batch = new Store.Batch();
     for (Row row : rows) {
@@ -282,9 +304,20 @@ public final class Ledger {
     store.write(batch);
   }
 
+  private void countSignatureChecks() {
+    long checks = signers.verifier.signatureChecks();
+    signatureChecks.add(checks - countedChecks);
+    countedChecks = checks;
+  }
+
   private void countOutbox(Book book) {
-    Long before =
-        book.outbox.isEmpty() ? outboxes.remove(book) : outboxes.put(book, book.outbox.bytes());
-    outboxBytes += book.outbox.bytes() - (before == null ? 0 : before);
+    long bytes = book.outbox.bytes();
+    if (bytes > 0 && book.countedOutboxBytes == 0) {
+      outboxes.add(book);
+    } else if (bytes == 0 && book.countedOutboxBytes > 0) {
+      outboxes.remove(book);
+    }
+    outboxBytes += bytes - book.countedOutboxBytes;
+    book.countedOutboxBytes = bytes;
   }
 }

@@ -35,6 +35,7 @@ import org.lattice.protocol.Segment;
 public final class Library {
   private static final long TIDY_NANOS = 50 * MILLI;
   private static final int BOOKS_PER_TIDY = 8;
+  private static final int BOOKS_PER_BUILD = 32;
   private static final int MOST_DIRTY_BOOKS = 8192;
   private static final long MOST_DIRTY_BYTES = 8 << 20;
   private static final int SHARED_MEMBER_LISTS = 256;
@@ -65,6 +66,7 @@ public final class Library {
   private final Loads loads;
   private final Alarm tidy;
   private final DocumentSaver saver;
+  private final BlockBuilder builder;
 
   /** Of the books that nobody has open. The others count against those who have them open. */
   private long weight;
@@ -88,6 +90,7 @@ public final class Library {
     this.loads = new Loads(loop);
     this.restores = new Restores(store);
     this.tidy = new Alarm(loop, this::tidy);
+    this.builder = new BlockBuilder(loop, aside);
     this.saver = new DocumentSaver(loop, aside, settings.cacheBytes() / 8, this::write);
   }
 
@@ -183,6 +186,12 @@ public final class Library {
     saver.keep(book, false);
   }
 
+  /** Stores the book's document at once, unless the store has it, and lets go of it. */
+  void putAway(Book book) {
+    saver.keepNow(book);
+    unload(book);
+  }
+
   /** Counts a book again after its document changed. */
   void weigh(Book book) {
     long now = book.pinned() ? 0 : book.weight();
@@ -231,8 +240,11 @@ public final class Library {
       }
     }
     unloadLarge();
-    // Keeps step with the log when it brings more than the timer clears.
-    for (int i = 2 * changed.size(); i > 0 && tooDirty(); i--) {
+    if (isDirtierThan(0.75)) {
+      buildOldest();
+    }
+    // Keeps step with the log when it brings more than the builder clears.
+    for (int i = 2 * changed.size(); i > 0 && isDirtierThan(1); i--) {
       flushOldest();
     }
     tidy.within(dirty.isEmpty() ? settings.flushNanos() : untilDue(dirty.getFirst()));
@@ -293,8 +305,32 @@ public final class Library {
     store.write(batch.put(Keys.BOOK.of(book.id()), book.row().toByteArray()));
   }
 
-  private boolean tooDirty() {
-    return dirty.size() > MOST_DIRTY_BOOKS || dirtyBytes > MOST_DIRTY_BYTES;
+  private boolean isDirtierThan(double share) {
+    return dirty.size() > share * MOST_DIRTY_BOOKS || dirtyBytes > share * MOST_DIRTY_BYTES;
+  }
+
+  /** Has blocks made for the books that should be written next, and then writes them. */
+  private void buildOldest() {
+    if (builder.isBusy()) {
+      return;
+    }
+    long dueNanos = loop.nanos() - (isDirtierThan(0.75) ? 0 : settings.flushNanos());
+    List<Book> due =
+        dirty.stream()
+            .limit(BOOKS_PER_BUILD)
+            .takeWhile(book -> book.dirtyNanos - dueNanos <= 0)
+            .toList();
+    if (!due.isEmpty()) {
+      builder.build(due, this::built);
+    }
+  }
+
+  private void built(List<Book> due) {
+    due.stream().filter(Book::dirty).forEach(this::flush);
+    settled.accept(settledIndex());
+    if (due.size() == BOOKS_PER_BUILD) {
+      buildOldest();
+    }
   }
 
   private long untilDue(Book book) {
@@ -302,10 +338,12 @@ public final class Library {
   }
 
   private void tidy() {
+    buildOldest();
+    // On a full core the builder may get no turn.
     int budget = BOOKS_PER_TIDY;
     while (budget > 0
         && !dirty.isEmpty()
-        && loop.nanos() - dirty.getFirst().dirtyNanos >= settings.flushNanos()) {
+        && loop.nanos() - dirty.getFirst().dirtyNanos >= 2 * settings.flushNanos()) {
       flushOldest();
       budget--;
     }
@@ -335,11 +373,15 @@ public final class Library {
       }
       saver.keepBeforeUnloading(book);
       if (!book.saving) {
-        book.lastDocumentWeight = book.documentWeight();
-        book.document = null;
-        weigh(book);
+        unload(book);
       }
     }
+  }
+
+  private void unload(Book book) {
+    book.lastDocumentWeight = book.documentWeight();
+    book.document = null;
+    weigh(book);
   }
 
   /** Drops books that have not been used since their last turn. Returns whether more could go. */

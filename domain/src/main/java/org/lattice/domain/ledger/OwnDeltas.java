@@ -1,12 +1,12 @@
 package org.lattice.domain.ledger;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.lattice.document.Delta;
-import org.lattice.document.Names;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.protocol.Segment;
@@ -24,20 +24,32 @@ final class OwnDeltas {
   static boolean continues(Ledger ledger, Book book, Hold hold, Delta delta) {
     long number = hold.getSeenNumber();
     Delta last = null;
-    for (long seen = hold.getSeenVersion(); seen < book.version; ) {
-      Segment segment = ledger.histories().after(book, seen);
-      for (Version version : segment.versionsAfter(seen)) {
-        if (version.writer().equals(delta.writer())) {
-          Delta next = version.entry().delta();
-          if (next.number() != ++number || (last != null && !follows(next, last))) {
-            return false;
-          }
-          last = next;
-        }
+    for (Delta next : enteredAfter(ledger, book, hold.getSeenVersion(), delta.writer())) {
+      if (next.number() != ++number || (last != null && !follows(next, last))) {
+        return false;
       }
-      seen = segment.end();
+      last = next;
     }
     return last == null ? delta.number() == number + 1 : follows(delta, last);
+  }
+
+  private static List<Delta> enteredAfter(Ledger ledger, Book book, long seen, WriterId writer) {
+    boolean remembered = !book.hosted() && book.isLocal(writer.author());
+    List<Delta> entered = remembered ? book.lastOwnDeltas.after(seen, writer) : null;
+    if (entered != null) {
+      return entered;
+    }
+    entered = new ArrayList<>();
+    for (long at = seen; at < book.version; ) {
+      Segment segment = ledger.histories().after(book, at);
+      for (Version version : segment.versionsAfter(at)) {
+        if (version.writer().equals(writer)) {
+          entered.add(version.entry().delta());
+        }
+      }
+      at = segment.end();
+    }
+    return entered;
   }
 
   /** The deltas that a cut after this version would lose: each writer's, newest first. */
@@ -47,7 +59,7 @@ final class OwnDeltas {
     for (long end = book.version; end > oldestBase; ) {
       Segment segment = ledger.histories().after(book, end - 1);
       for (Version version : segment.versions().reversed()) {
-        if (!Names.domainOf(version.writer().author()).equals(ledger.domain())) {
+        if (!book.isLocal(version.writer().author())) {
           continue;
         }
         Delta delta = version.entry().delta();

@@ -53,7 +53,7 @@ final class Submissions {
     Lane lane = new Lane(views, view, session, delta.writer());
     lanes.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(lane);
     session.lanes.add(lane);
-    retry.within(RETRY_NANOS);
+    retry.roughlyWithin(RETRY_NANOS);
     String refusal =
         own < MOST_LANES_PER_WRITER
             ? view.holders().refusal(session.address())
@@ -118,6 +118,9 @@ final class Submissions {
     if (ofWriter != null && ofWriter.remove(lane) && ofWriter.isEmpty()) {
       lanes.remove(lane.writer);
     }
+    if (lanes.isEmpty()) {
+      retry.clear();
+    }
     due.remove(lane);
     view.holders().remove(lane.session.address());
   }
@@ -125,11 +128,13 @@ final class Submissions {
   private void retry() {
     all().forEach(Lane::retry);
     if (!lanes.isEmpty()) {
-      retry.after(RETRY_NANOS);
+      retry.roughlyWithin(RETRY_NANOS);
     }
   }
 
   private List<Lane> all() {
-    return lanes.values().stream().flatMap(List::stream).toList();
+    List<Lane> all = new ArrayList<>(lanes.size());
+    lanes.values().forEach(all::addAll);
+    return all;
   }
 }

@@ -77,7 +77,9 @@ class DocumentSaverTest {
     scheduler.runFor(Duration.ofMinutes(5));
     assertThat(ledger.library().cached(ID)).isNotNull();
 
-    aside.remove().run();
+    while (!aside.isEmpty()) {
+      aside.remove().run();
+    }
     scheduler.runFor(Duration.ofMinutes(5));
     assertThat(ledger.library().cached(ID)).isNull();
     assertThat(ledger.documents().of(book()).version()).isEqualTo(101);

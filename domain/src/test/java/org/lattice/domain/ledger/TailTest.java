@@ -17,7 +17,9 @@ final class TailTest {
           .create(ANN, ">", List.of())
           .type(ANN, "a")
           .type(ANN, "b")
-          .type(ANN, "c");
+          .type(ANN, "c")
+          .type(ANN, "d")
+          .type(ANN, "e");
   private final Tail tail = new Tail(PAD);
 
   @Test
@@ -26,7 +28,7 @@ final class TailTest {
     lone.forEach(tail::add);
     tail.compact();
 
-    assertThat(tail)
+    assertThat(tail.after(0))
         .zipSatisfy(
             lone,
             (unpacked, original) -> {
@@ -35,17 +37,51 @@ final class TailTest {
               assertThat(unpacked.bytes()).isEqualTo(original.bytes());
               assertThat(unpacked.head()).isEqualTo(original.head());
             });
-    assertThat(Segment.join(tail).bytes()).isEqualTo(Segment.join(lone).bytes());
+    assertThat(Segment.join(tail.after(0)).bytes()).isEqualTo(Segment.join(lone).bytes());
+  }
+
+  @Test
+  void whatArrivesDuringAJoiningFollowsItsBlock() {
+    addAndCompact(0, 3);
+    Tail.Joining joining = tail.startJoining();
+    addAndCompact(3, 5);
+    joining.join();
+    joining.finish();
+
+    assertThat(tail.blocks())
+        .map(block -> Stored.segment(block.bytes()).outline())
+        .containsExactly(history.segment(0, 3).outline(), history.segment(3, 5).outline());
+  }
+
+  @Test
+  void aJoiningOfWhatWasWrittenMeanwhileIsDropped() {
+    addAndCompact(0, 3);
+    Tail.Joining joining = tail.startJoining();
+    tail.clear();
+    addAndCompact(3, 5);
+    joining.join();
+    joining.finish();
+
+    assertThat(tail.blocks())
+        .map(Segment::outline)
+        .containsExactly(history.segment(3, 5).outline());
+  }
+
+  private void addAndCompact(int after, int end) {
+    for (int version = after; version < end; version++) {
+      tail.add(history.segment(version, version + 1));
+      tail.compact();
+    }
   }
 
   @Test
   void aLongerSegmentStaysDecoded() {
-    Segment longer = history.segment(0, 3);
+    Segment longer = history.segment(0, 5);
     tail.add(longer);
-    tail.add(history.segment(3, 4));
+    tail.add(history.segment(5, 6));
     tail.compact();
 
-    assertThat(tail.getFirst()).isSameAs(longer);
-    assertThat(tail.getLast().endHash()).isEqualTo(history.hashAt(4));
+    assertThat(tail.holding(4)).isSameAs(longer);
+    assertThat(tail.holding(5).outline()).isEqualTo(history.segment(5, 6).outline());
   }
 }

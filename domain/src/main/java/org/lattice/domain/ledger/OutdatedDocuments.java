@@ -1,0 +1,60 @@
+package org.lattice.domain.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.domain.proto.LedgerProto.BookRow;
+import org.lattice.platform.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds the documents that an earlier release stored for long hosted conversations, before the
+ * node serves. Applying an edit cannot wait for its document, so later it would stop the loop of
+ * every node at once. Short histories are rebuilt when first used, and followed ones in steps.
+ */
+final class OutdatedDocuments {
+  private static final Logger LOG = LoggerFactory.getLogger(OutdatedDocuments.class);
+
+  /** Replaying fewer takes some milliseconds. */
+  static final int LONG_VERSIONS = 4096;
+
+  private OutdatedDocuments() {}
+
+  static void rebuild(Ledger ledger) {
+    Store store = ledger.store();
+    if (store.get(Keys.REBUILT.of()) != null) {
+      return;
+    }
+    List<String> ids = longHosted(ledger);
+    if (!ids.isEmpty()) {
+      LOG.info("Bringing {} long conversations' documents up to date before serving", ids.size());
+    }
+    for (String id : ids) {
+      Book book = ledger.library().get(id);
+      ledger.documents().of(book);
+      ledger.library().putAway(book);
+    }
+    store.write(new Store.Batch().put(Keys.REBUILT.of(), Keys.NOTHING));
+  }
+
+  private static List<String> longHosted(Ledger ledger) {
+    List<String> ids = new ArrayList<>();
+    String prefix = ledger.domain() + "/";
+    ledger
+        .store()
+        .scan(
+            Keys.BOOK.of(prefix),
+            Keys.end(Keys.BOOK.of()),
+            (key, row) -> {
+              String id = Keys.name(key, 1);
+              if (!id.startsWith(prefix)) {
+                return false;
+              }
+              if (Stored.parse(BookRow.parser(), row).getVersion() >= LONG_VERSIONS) {
+                ids.add(id);
+              }
+              return true;
+            });
+    return ids;
+  }
+}
