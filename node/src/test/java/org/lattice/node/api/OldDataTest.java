@@ -1,16 +1,9 @@
 package org.lattice.node.api;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,8 +14,6 @@ import org.lattice.node.api.Program.Answer;
 import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
 import org.lattice.protocol.export.ExportAudit;
-import org.lattice.trust.RootTrust;
-import org.lattice.trust.folder.KeysFolder;
 
 /**
  * Runs today's node on a data folder that 0.1.0 left when it was killed. If this fails, an upgrade
@@ -40,7 +31,7 @@ class OldDataTest {
   /** The other domain stays away, so nothing can be fetched again. */
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    unpack("/old-data/0.1.0.zip", dir);
+    OldData.unpack("0.1.0.zip", dir);
     federation =
         LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test")).withNodes(1));
     node = federation.nodes().getFirst();
@@ -54,7 +45,7 @@ class OldDataTest {
 
   @Test
   void theHostedHistoryVerifiesAndGrows() throws Exception {
-    ExportAudit audit = audit(HOSTED);
+    ExportAudit audit = OldData.audit(node, HOSTED);
     assertThat(audit.domains()).containsExactly("a.test", "b.test");
     assertThat(audit.document().version()).isEqualTo(77);
     assertThat(Bodies.hex(audit.document().hash()))
@@ -76,12 +67,12 @@ class OldDataTest {
     alice.call("PATCH " + first, "{'version':1,'edits':[{'position':2,'insert':'the '}]}").ok();
     assertThat(alice.call("GET " + first).at("/message/text"))
         .isEqualTo("Now: 🔥 the db is back up");
-    assertThat(audit(HOSTED).passesThrough(audit.document().hash())).isTrue();
+    assertThat(OldData.audit(node, HOSTED).passesThrough(audit.document().hash())).isTrue();
   }
 
   @Test
   void theFollowedHistoryVerifies() throws Exception {
-    ExportAudit audit = audit(FOLLOWED);
+    ExportAudit audit = OldData.audit(node, FOLLOWED);
     assertThat(audit.domains()).containsExactly("a.test", "b.test");
     assertThat(audit.document().version()).isEqualTo(4);
     assertThat(Bodies.hex(audit.document().hash()))
@@ -114,26 +105,5 @@ class OldDataTest {
 
     Program carol = new Program(node.url(), "carol@a.test", "carol.a-secret-for-the-tests");
     assertThat(carol.call("GET conversations/" + HOSTED).status()).isEqualTo(404);
-  }
-
-  /** Checks the hash chain, every signature and every rebase. */
-  private static ExportAudit audit(String conversation) throws Exception {
-    var export = new ByteArrayOutputStream();
-    node.admin().export(conversation, export);
-    return ExportAudit.of(
-        new ByteArrayInputStream(export.toByteArray()),
-        new RootTrust(new KeysFolder(node.config().paths().keys()).roots()),
-        System.currentTimeMillis());
-  }
-
-  private static void unpack(String resource, Path dir) throws IOException {
-    try (var zip =
-        new ZipInputStream(requireNonNull(OldDataTest.class.getResourceAsStream(resource)))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Path file = dir.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(zip, file);
-      }
-    }
   }
 }
