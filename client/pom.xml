@@ -4,21 +4,50 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>lattice-client</artifactId>
   <description>The Java client library.</description>
 
+  <!-- The exclusions keep what only a server needs out of programs that use this library. -->
   <dependencies>
     <dependency>
       <groupId>org.lattice</groupId>
       <artifactId>lattice-protocol</artifactId>
       <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.lattice</groupId>
+          <artifactId>lattice-trust</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>com.github.luben</groupId>
+          <artifactId>zstd-jni</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.lattice</groupId>
       <artifactId>lattice-network</artifactId>
       <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.lattice</groupId>
+          <artifactId>lattice-trust</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.rocksdb</groupId>
+          <artifactId>rocksdbjni</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.tomlj</groupId>
+          <artifactId>tomlj</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>netty-tcnative-boringssl-static</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

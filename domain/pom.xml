@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>lattice-domain</artifactId>
   <description>What a server does, free of sockets, clocks and threads.</description>
@@ -19,6 +19,10 @@
       <groupId>org.lattice</groupId>
       <artifactId>lattice-replication</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
       <groupId>com.ibm.icu</groupId>

@@ -4,12 +4,23 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>lattice-load</artifactId>
   <description>The load tool and the replay of outside data.</description>
 
   <dependencies>
+    <!-- Through lattice-client, these two would come without the libraries that it excludes. -->
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-network</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.lattice</groupId>
       <artifactId>lattice-client</artifactId>
@@ -32,7 +43,6 @@
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
-      <version>8.5.18</version>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

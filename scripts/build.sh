@@ -7,14 +7,18 @@ fingerprint() {
     sort -z | xargs -0 sha256sum | sha256sum | cut -c1-16
 }
 
-# locked FUNCTION: two commands started together must not build over each other.
+version() {
+  sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml"
+}
+
+# locked COMMAND...: two commands started together must not build over each other.
 locked() {
   mkdir -p "$built"
   (
     flock 9
     cd "$root" || exit
-    "$1" 9>&-
-  ) 9>"$built/$1.lock"
+    "$@" 9>&-
+  ) 9>"$built/build.lock"
 }
 
 # Two modules may download one file at once, and Maven 3.8 then trips over the partial file that
@@ -22,7 +26,7 @@ locked() {
 maven() {
   need mvn maven
   MAVEN_OPTS="-Djansi.noreset=true --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
-    mvn -B -ntp -Daether.connector.resumeDownloads=false -f "$root/pom.xml" "$@"
+    mvn -B -ntp -Daether.connector.resumeDownloads=false "$@"
 }
 
 # unpack_libraries LIB TARGET: the jars' native libraries for Linux on x86-64. Each jar would
@@ -47,7 +51,7 @@ build_java() {
     maven -q -T1C package -Dmaven.test.skip -pl cli -am >&2
     mkdir -p "$install"/{bin,lib}
     IFS=: read -ra jars <<<"$(<cli/target/classpath)"
-    cp -f --remove-destination cli/target/lattice-cli-*.jar \
+    cp -f --remove-destination "cli/target/lattice-cli-$(version).jar" \
       node/src/main/resources/org/lattice/node/launch/*.options "$install/lib"
     for jar in "${jars[@]}"; do
       case ${jar##*/} in
@@ -91,8 +95,7 @@ build_web() {
 # make_package FOLDER: an archive of the current build, with its links followed.
 make_package() {
   local name stage jar
-  name=$(basename "$built"/current/lib/lattice-cli-*.jar .jar)
-  name=${name/-cli/}
+  name=lattice-$(version)
   stage=$built/package/$name
   rm -rf "$stage"
   mkdir -p "$stage/licenses" "$1"
@@ -109,4 +112,19 @@ make_package() {
   tar --create --use-compress-program='gzip --fast' --owner=0 --group=0 --sort=name --file "$1/$name.tar.gz" -C "$stage/.." "$name"
   rm -r "$stage"
   echo "$1/$name.tar.gz"
+}
+
+# make_clients FOLDER: a Maven repository with the Java client, and the TypeScript client's npm package.
+make_clients() {
+  local folder=$1
+  mkdir -p "$folder"
+  need_node
+  say 'building the clients'
+  # Naming the goals leaves out `install`, which would write to the user's own repository.
+  maven -q -T1C -pl client -am -Dmaven.test.skip -DaltDeploymentRepository="lattice::file:$folder/maven" \
+    package source:jar-no-fork javadoc:jar deploy:deploy >&2
+  echo "$folder/maven"
+  npm --prefix "$root/web" run --silent build:client >&2
+  cp "$root/LICENSE" "$root/web/client-package/dist"
+  echo "$folder/$(npm pack --silent --pack-destination "$folder" "$root/web/client-package")"
 }

@@ -1,6 +1,12 @@
 # shellcheck shell=bash
 # Finds the programs that building and testing need, and installs the missing ones where it may.
 
+say() { printf 'lattice: %s\n' "$*" >&2; }
+die() {
+  say "$*"
+  exit 1
+}
+
 # install_package PACKAGE: succeeds only if apt may be used without asking for a password.
 install_package() {
   local as_root=()

@@ -4,12 +4,23 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>lattice-simulation</artifactId>
   <description>A whole federation on one thread, from a seed.</description>
 
   <dependencies>
+    <!-- Through lattice-client, these two would come without the libraries that it excludes. -->
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-network</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.lattice</groupId>
       <artifactId>lattice-domain</artifactId>

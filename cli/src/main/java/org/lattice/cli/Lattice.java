@@ -32,7 +32,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lattice",
     description = "Federated, live conversations.",
-    version = "Lattice 0.1.0",
+    version = "Lattice 0.2.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
@@ -72,7 +72,8 @@ public final class Lattice {
         .footer(
             "In a source checkout, also:",
             "  test      Run every test and check.",
-            "  package   Build an archive to install on servers.");
+            "  package   Build an archive to install on servers.",
+            "  clients   Build the client libraries, for Maven and npm.");
     return line.setExecutionExceptionHandler(Lattice::explain);
   }
 

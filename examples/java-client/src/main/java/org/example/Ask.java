@@ -1,0 +1,67 @@
+package org.example;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.client.Client;
+import org.lattice.client.ClientListener;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.Credentials;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.net.SignIn;
+import org.lattice.client.net.WebSocketTransport;
+import org.lattice.document.Document;
+import org.lattice.document.Role;
+import org.lattice.network.NettyLoop;
+
+/**
+ * Asks someone a question in a new conversation, and prints their answer.
+ *
+ * <p>{@code LATTICE_PASSWORD=... mvn -q compile exec:java -Dexec.args='URL NAME ADDRESS QUESTION'}
+ */
+public final class Ask {
+  private Ask() {}
+
+  public static void main(String[] args) throws Exception {
+    URI node = URI.create(args[0]);
+    Credentials me;
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      me = SignIn.withPassword(http, node, args[1], System.getenv("LATTICE_PASSWORD"));
+    }
+
+    var answer = new CompletableFuture<String>();
+    var listener =
+        new ConversationListener() {
+          @Override
+          public void updated(OpenConversation conversation) {
+            Document document = conversation.document();
+            if (document.messageCount() > 1) {
+              answer.complete(document.text(document.messageId(1)));
+            }
+          }
+        };
+
+    try (NettyLoop loop = new NettyLoop("lattice", answer::completeExceptionally)) {
+      var settings = new Client.Settings(me, List.of(node));
+      Client client = new Client(loop, new WebSocketTransport(loop), settings, ClientListener.NONE);
+      loop.execute(() -> ask(client, args[2], args[3], listener));
+      System.out.println(answer.get());
+    }
+  }
+
+  private static void ask(
+      Client client, String address, String question, ConversationListener listener) {
+    client.connect();
+    String domain = client.address().split("@")[1];
+    long message = client.newId();
+    client.create(
+        domain + "/question-" + message,
+        listener,
+        editor ->
+            editor
+                .setParticipant(address, Role.EDITOR)
+                .addMessage(message, 0)
+                .insert(message, 0, question));
+  }
+}
