@@ -73,3 +73,4 @@ Two of our tests had assumed that the leader applies first, and now wait for it 
 
 Of a three-node domain's samples at 1,450 keystrokes/s, the log writer has 16%, socket writes 8%, sleeping and waking the loop 6%, reads 2%, MicroRaft 1.4% and Netty's buffers 1%.
 Copying and encoding entries is under 2%, so we left it. The way to a cheaper log is fewer rounds.
+Merging timers was not built: a follower's 690 wake-ups are three a round and one for each client's keystroke, which leaves almost none to timers.

@@ -17,7 +17,7 @@ public final class Connection {
   private static final int FIRST_BUFFER_BYTES = 4 << 10;
   private static final int BUFFER_BYTES = 128 << 10;
 
-  /** The gap between heartbeats. See journal/heartbeats-and-crowds.md before shortening it. */
+  /** The gap between heartbeats. See journal/heartbeats-and-crowds.md. */
   private static final long MOST_WORK_NANOS_UNREAD = MILLISECONDS.toNanos(50);
 
   /** What happens on a connection. Anything thrown but a ProtocolException is fatal. */

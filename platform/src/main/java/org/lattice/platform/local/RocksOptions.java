@@ -4,12 +4,10 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
@@ -21,7 +19,7 @@ import org.rocksdb.WriteOptions;
 final class RocksOptions implements AutoCloseable {
   static {
     RocksDB.loadLibrary();
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+    CompactionThread.start();
   }
 
   private final LRUCache cache = new LRUCache(72 << 20, 2, false, 0.5);
@@ -35,6 +33,9 @@ final class RocksOptions implements AutoCloseable {
           // level.
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
           .setLevel0FileNumCompactionTrigger(8)
+          // A write that waits for a compaction stops the loop, heartbeats included, for seconds.
+          .setLevel0SlowdownWritesTrigger(1000)
+          .setLevel0StopWritesTrigger(1000)
           .setWriteBufferSize(24 << 20)
           .setMaxWriteBufferNumber(3)
           .setMemtablePrefixBloomSizeRatio(0.02)

@@ -1,0 +1,21 @@
+package org.lattice.platform.local;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
+
+/**
+ * Gives RocksDB's compactions the collector's priority, and so a tenth of a core that is full.
+ * RocksDB's own low priority gets a seventieth, which is less than they need.
+ */
+final class CompactionThread {
+  private CompactionThread() {}
+
+  @SuppressWarnings("ThreadPriorityCheck") // A native thread inherits its maker's priority.
+  static void start() {
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform()
+            .priority(Thread.MIN_PRIORITY)
+            .start(() -> Env.getDefault().setBackgroundThreads(1, Priority.LOW)));
+  }
+}
