@@ -1,4 +1,4 @@
-// The client library. It needs no DOM; docs/web-app.md shows its use from Node.
+// The client library. It needs no DOM; docs/clients.md shows its use from Node.
 export {
   type Attributes,
   attributesOf,
