@@ -27,6 +27,7 @@ final class Crowd {
     INVITE(5),
     REMOVE(3),
     CREATE(2),
+    ANNOUNCE(4),
     OPEN(10),
     REOPEN(3),
     CLOSE(2),
@@ -146,6 +147,7 @@ final class Crowd {
     User user = device.user();
     switch (action) {
       case CREATE -> create(device);
+      case ANNOUNCE -> device.announce(trust, Edits::type);
       case OPEN -> device.open(dice.pick(conversations));
       case REMEMBER -> device.remember();
       case RELOAD -> device.reload(true);

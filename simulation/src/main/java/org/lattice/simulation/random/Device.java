@@ -1,15 +1,18 @@
 package org.lattice.simulation.random;
 
+import static java.util.Objects.requireNonNull;
 import static org.lattice.simulation.check.BrokenPromise.require;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.Unsaved;
+import org.lattice.document.Names;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.proto.ClientProto;
@@ -69,6 +72,26 @@ final class Device implements ConversationListener {
                       .forEach(other -> edit.setParticipant(other, Role.EDITOR));
                   edit.addMessage(message, 0).insert(message, 0, "Hello");
                 }));
+  }
+
+  /**
+   * Starts a conversation that nobody else is told to open, and leaves it after one more edit.
+   * Later typing would make up for a version that a follower has overlooked.
+   */
+  void announce(Strangers trust, Consumer<Edits> lastEdit) {
+    String id = Names.domainOf(address) + "/note" + user.client().newId();
+    List<String> others = world.domains().stream().map(domain -> "ann@" + domain.name()).toList();
+    create(id, trust.invitable(id, others));
+    OpenConversation open = requireNonNull(tabs.remove(id));
+    Edits edits = new Edits(world.dice(), user.client(), open);
+    user.process()
+        .schedule(
+            world.dice().millis(1, 3000).toNanos(),
+            () -> {
+              if (open.isEditable()) {
+                lastEdit.accept(edits);
+              }
+            });
   }
 
   void open(String id) {

@@ -30,6 +30,7 @@ final class Nemesis {
   private static final int LARGE_FRAME_BYTES = 64 << 10;
 
   private final World world;
+  private final Strangers trust;
   private final Dice dice;
   private final SimulatedRelay relay;
   private final List<String> names;
@@ -47,7 +48,8 @@ final class Nemesis {
 
   private record Direction(String from, String to) {}
 
-  Nemesis(World world) {
+  Nemesis(World world, Strangers trust) {
+    this.trust = trust;
     this.world = world;
     this.dice = world.dice();
     this.relay = world.federation().relay();
@@ -157,7 +159,7 @@ final class Nemesis {
         return !direction.from().equals(direction.to());
       }
       case BAD_RELAY -> until(fault, () -> impair(0.5), () -> impair(0.01));
-      case DELAYED_PASTE -> delayPaste(domain, dice.millis(500, LONGEST_FAULT_MILLIS));
+      case DELAYED_PASTE -> delayPaste(domain, dice.millis(2000, LONGEST_FAULT_MILLIS));
     }
     return true;
   }
@@ -206,15 +208,28 @@ final class Nemesis {
         });
   }
 
-  /** Followers hear of a large paste, but the frames that hold it are lost. */
+  /**
+   * Followers hear of a large paste, but the frames that hold it are lost. Meanwhile one domain's
+   * leaders may come and go, each starting from what the last has stored.
+   */
   private void delayPaste(SimulatedDomain domain, Duration length) {
+    SimulatedDomain restless = dice.pick(world.domains());
+    for (int i = dice.between(0, 3); i > 0; i--) {
+      world.after(
+          Duration.ofMillis(dice.between(0, (int) length.toMillis())),
+          () -> {
+            if (losingLargeFrames.contains(domain.name())) {
+              restless.currentLeader().ifPresent(node -> inject(Fault.STEP_DOWN, restless, node));
+            }
+          });
+    }
     Visitor visitor = new Visitor(world, domain);
     until(
         Fault.DELAYED_PASTE,
         length,
         () -> {
           losingLargeFrames.add(domain.name());
-          visitor.paste(domain.name() + "/all");
+          visitor.paste(trust);
         },
         () -> {
           losingLargeFrames.remove(domain.name());

@@ -98,7 +98,7 @@ public final class RandomRun {
     WrongClocks clocks = new WrongClocks(world, setting);
     Crowd crowd = new Crowd(world, strangers);
     crowd.gather();
-    Nemesis nemesis = new Nemesis(world);
+    Nemesis nemesis = new Nemesis(world, strangers);
     int stepsPerFault = dice.scaled(3, 15);
     int longestGapMillis = dice.scaled(500, 10_000);
     int outageStep = dice.oneIn(SEEDS_PER_LONG_OUTAGE) ? dice.between(0, STEPS - 1) : -1;

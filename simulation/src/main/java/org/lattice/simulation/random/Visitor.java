@@ -12,7 +12,6 @@ final class Visitor {
   private final World world;
   private final Dice dice;
   private final Device device;
-  private boolean pasted;
 
   Visitor(World world, SimulatedDomain domain) {
     this.world = world;
@@ -48,18 +47,9 @@ final class Visitor {
         });
   }
 
-  /** Pastes more than a host sends unannounced, as soon as the conversation is open. */
-  void paste(String conversation) {
-    device.open(conversation);
-    repeat(
-        100,
-        () -> {
-          if (!pasted && !device.editable().isEmpty()) {
-            pasted = true;
-            new Edits(dice, device.user().client(), device.editable().getFirst())
-                .paste(dice.between(140_000, 250_000));
-          }
-        });
+  /** Pastes more than a host sends unannounced, into a conversation that then stays quiet. */
+  void paste(Strangers trust) {
+    device.announce(trust, edits -> edits.paste(dice.between(140_000, 250_000)));
   }
 
   void leave() {
