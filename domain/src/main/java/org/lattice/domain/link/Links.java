@@ -116,6 +116,7 @@ public final class Links implements RelayPort.Receiver {
     if (link == null) {
       link = new Link(peer, this, loop);
       links.put(peer, link);
+      rejected.remove(peer);
     }
     return link;
   }
@@ -237,7 +238,6 @@ public final class Links implements RelayPort.Receiver {
         }
       }
       case Opened.Met met -> {
-        rejected.remove(from);
         handler.met(met.signer());
         if (met.wantsReply()) {
           sendTwice(from, seals.hello(false));

@@ -23,6 +23,26 @@ class DishonestRelayTest extends HostileStory {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
+  void aBadFrameFromADomainWithoutALinkIsNotHeldAgainstItForEver() {
+    federation.relay().intercept(parcel -> !parcel.from().equals(EVIL));
+    pause(130);
+    assertThat(status(A).peers()).extracting(PeerStatus::domain).doesNotContain(EVIL);
+    federation.relay().inject(new Parcel(EVIL, A, new byte[] {-1}));
+    pause(1);
+    assertThat(peer(A, EVIL).lastError()).contains("unknown type");
+
+    // Its key is still known, so it connects without a hello.
+    federation.relay().intercept(parcel -> !Seals.isHello(parcel.frame()));
+    evil.meetAgain(A);
+    pause(1);
+
+    assertThat(status(A).peers())
+        .filteredOn(peer -> peer.domain().equals(EVIL))
+        .extracting(PeerStatus::reachable)
+        .containsExactly(true);
+  }
+
+  @Test
   void itSeesNoTextAndNoNames() {
     List<Parcel> seen = recordTyping("a secret");
 
