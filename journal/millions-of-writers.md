@@ -25,6 +25,14 @@ for new writers to remove.
 
 Every new rule is looser than the old one below 1,000,000 writers, where all stored history lies, so it needs no version.
 
+## Saving
+
+A save encoded every writer on the loop. Now it freezes them and encodes aside: chunks of 1,024 rows are shared until one is written,
+and the loop copies only the recent writers and the list of authors. At 3,900,000 writers that held the loop
+for a median of 324 ms, and now for 51 ms (4 to 62), in five saves each on a shared machine.
+
 ## What is left
 
-Saving a document encodes every writer on the loop.
+The limit stays, and docs/http-api.md gives the ways round it. Lifting it means forgetting a writer or moving it to the store, as above.
+A node could keep one writer for an account's writes that have no `Idempotency-Key`. But a careful program sends keys, so that
+would lift the limit only for those who risk double posts. Not built.

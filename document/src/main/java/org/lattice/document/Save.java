@@ -17,6 +17,7 @@ public final class Save {
 
   private final Conversation original;
   private final ByteString header;
+  private final Writers.Frozen writers;
   private final FrozenConversation frozen;
   private final boolean large;
   private final boolean allRuns;
@@ -25,6 +26,7 @@ public final class Save {
   Save(Conversation original, boolean allRuns) {
     this.original = original;
     this.header = SavedForm.header(original);
+    this.writers = original.writers.freeze();
     this.frozen = original.freeze();
     this.large = original.totals.items() >= LARGE_ITEMS;
     this.allRuns = allRuns;
@@ -33,7 +35,7 @@ public final class Save {
   /** What {@link Conversation#load} reads. */
   public ByteString encode() {
     encoded = frozen.messages.stream().map(Message.Frozen::thaw).toList();
-    return SavedForm.write(header, encoded, this::pack);
+    return SavedForm.write(header, writers, encoded, this::pack);
   }
 
   /**

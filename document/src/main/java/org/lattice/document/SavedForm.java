@@ -29,7 +29,7 @@ final class SavedForm {
     PackedItems pack(ItemTree items) throws IOException;
   }
 
-  /** All that comes before the messages. */
+  /** All that comes before the writers. */
   static ByteString header(Conversation conversation) {
     return bytesOf(
         out -> {
@@ -41,15 +41,16 @@ final class SavedForm {
           new AttributeTable().write(out, conversation.attributes);
           writeParticipants(out, conversation.participants());
           writeAbsent(out, conversation.absent());
-          writeWriters(out, conversation.writers);
         });
   }
 
-  static ByteString write(ByteString header, List<Message> messages, Packing packing) {
+  static ByteString write(
+      ByteString header, Writers.Frozen writers, List<Message> messages, Packing packing) {
     ByteString body =
         bytesOf(
             out -> {
               out.writeRawBytes(header);
+              writeWriters(out, writers);
               out.writeUInt32NoTag(messages.size());
               for (Message message : messages) {
                 writeMessage(out, message, packing.pack(message.items));
@@ -143,7 +144,8 @@ final class SavedForm {
     }
   }
 
-  private static void writeWriters(CodedOutputStream out, Writers writers) throws IOException {
+  private static void writeWriters(CodedOutputStream out, Writers.Frozen writers)
+      throws IOException {
     out.writeUInt32NoTag(writers.count());
     writers.forEach(
         (id, writer) -> {

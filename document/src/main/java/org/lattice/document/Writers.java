@@ -42,6 +42,15 @@ final class Writers {
       this.index = index;
     }
 
+    private Writer copy() {
+      Writer copy = new Writer(index);
+      copy.number = number;
+      copy.base = base;
+      copy.version = version;
+      System.arraycopy(link, 0, copy.link, 0, link.length);
+      return copy;
+    }
+
     @Nullable Role role(String author, Participants participants) {
       if (revision != participants.revision()) {
         revision = participants.revision();
@@ -54,6 +63,27 @@ final class Writers {
   /** Takes each writer in turn. */
   interface Visitor {
     void visit(WriterId id, Writer writer) throws IOException;
+  }
+
+  /** The writers at one version, for any thread. */
+  record Frozen(List<String> authors, WriterRows packed, Map<Integer, Recent> recent) {
+    record Recent(WriterId id, Writer writer) {}
+
+    int count() {
+      return authors.size();
+    }
+
+    /** In index order. */
+    void forEach(Visitor visitor) throws IOException {
+      for (int index = 0; index < count(); index++) {
+        Recent newer = recent.get(index);
+        if (newer != null) {
+          visitor.visit(newer.id(), newer.writer());
+        } else {
+          visitor.visit(new WriterId(authors.get(index), packed.id(index)), packed.get(index));
+        }
+      }
+    }
   }
 
   private static final class Author {
@@ -125,19 +155,12 @@ final class Writers {
     return known == null ? 0 : known.writers;
   }
 
-  /** In index order. */
-  void forEach(Visitor visitor) throws IOException {
-    int index = 0;
-    for (; packed != null && index < packed.count(); index++) {
-      WriterId id = new WriterId(authors.get(index), packed.id(index));
-      Writer newer = recent.get(id);
-      visitor.visit(id, newer != null ? newer : packed.get(index));
-    }
-    for (Map.Entry<WriterId, Writer> entry : recent.entrySet()) {
-      if (entry.getValue().index >= index) {
-        visitor.visit(entry.getKey(), entry.getValue());
-      }
-    }
+  /** Copies only those that have written since the last packing. */
+  Frozen freeze() {
+    Map<Integer, Frozen.Recent> copies = HashMap.newHashMap(recent.size());
+    recent.forEach((id, writer) -> copies.put(writer.index, new Frozen.Recent(id, writer.copy())));
+    return new Frozen(
+        new ArrayList<>(authors), packed == null ? new WriterRows() : packed.freeze(), copies);
   }
 
   private void pack() {

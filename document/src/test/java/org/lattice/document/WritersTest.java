@@ -6,6 +6,8 @@ import static org.lattice.document.Host.ALICE;
 import static org.lattice.document.Host.BOB;
 import static org.lattice.document.Host.ROOT;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Conversations with very many writers. */
@@ -36,6 +38,31 @@ final class WritersTest {
     assertThat(host.conversation.content()).isEqualTo(host.follower.content());
     assertThat(host.conversation.lastVersion(once.writer())).isEqualTo(3);
     assertRefused(Refusal.BAD_SEQUENCE, once);
+  }
+
+  @Test
+  void aSaveHasTheWritersAsTheyWereWhenItBegan() throws Exception {
+    Editor packed = host.open(BOB);
+    packed.type(0, "a");
+    packed.sync();
+    for (int i = 0; i < 5000; i++) {
+      host.submit(ALICE, RETITLE);
+    }
+    Editor recent = host.open(BOB);
+    recent.type(0, "b");
+    recent.sync();
+    ByteString atOnce = host.conversation.startSave(false).encode();
+    Save slow = host.conversation.startSave(false);
+
+    for (Editor editor : List.of(packed, recent)) {
+      editor.type(0, "c");
+      editor.sync();
+    }
+    for (int i = 0; i < 5000; i++) {
+      host.submit(ALICE, RETITLE);
+    }
+
+    assertThat(slow.encode()).isEqualTo(atOnce);
   }
 
   @Test
