@@ -25,6 +25,15 @@ A node at first believed its own store when that knew a token, and asked for the
 The independent checker paused a node, changed a password through a sibling, and then got a welcome and a saved edit
 out of the paused node with the old token, in 3 of 9 trials. Every hello now waits for the latest commit.
 
+## A list that holds an ended token
+
+Revoking deleted the token's row, so posting the same list of accounts again wrote it anew. A late repeat of a request for a token with a
+chosen secret did the same. Marking only listed tokens would miss one that was issued first and listed later, and a mark in the token's own
+row would be scanned at every sign-in for ever. So each deleted row leaves its key, about 40 bytes, in a table that is only looked up.
+A token that is valid when its list comes again stays valid, even if the list also sets the password.
+
+A restore leaves no such key for tokens that were valid in the backup, since posting the list again is how an operator gets programs going.
+
 ## Connections that are already open
 
 Such a connection could still submit until its node had caught up. There were two ways in, and `EndedTokenTest` plays both.

@@ -3,6 +3,7 @@ package org.lattice.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -175,6 +176,38 @@ class EndedTokenTest extends Story {
     Optional<Accounts.Account> now = await(accounts.find("amy"));
     assertThat(now.map(Accounts.Account::disabled)).contains(true);
     assertThat(now.map(Accounts.Account::passwordHash)).isEmpty();
+    assertThat(await(accounts.authenticate(token))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aListThatCrossesARevocationDoesNotUndoIt(int through) {
+    String token = federation.account(AMY).token();
+    SimulatedNode leader = federation.domain(A).leader();
+    Accounts accounts = leader.domain().accounts();
+
+    var revoked = accounts.revokeToken("amy", Accounts.tokenId(token));
+    var posted =
+        sibling(A, leader, through)
+            .domain()
+            .accounts()
+            .put(List.of(new Accounts.NewAccount("amy", null, token)));
+    await(CompletableFuture.allOf(revoked, posted));
+
+    assertThat(await(accounts.authenticate(token))).isEmpty();
+  }
+
+  @Test
+  void aLateRepeatOfItsIssueDoesNotBringItBack() {
+    Accounts accounts = federation.domain(A).leader().domain().accounts();
+    Accounts.Account account = await(accounts.find("alice")).orElseThrow();
+    String secret = "s".repeat(32);
+    String token = await(accounts.issueToken(account, "bot", secret));
+    assertThat(await(accounts.issueToken(account, "bot", secret))).isEqualTo(token);
+    await(accounts.revokeToken("alice", Accounts.tokenId(token)));
+
+    assertThatThrownBy(() -> await(accounts.issueToken(account, "bot", secret)))
+        .hasMessageContaining("has ended");
     assertThat(await(accounts.authenticate(token))).isEmpty();
   }
 

@@ -12,6 +12,7 @@ import org.lattice.domain.Live;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -31,6 +32,10 @@ final class AccountChange {
     byte[] value = live.ledger().store().get(key);
     command.addExpected(value == null ? Stored.delete(key) : Stored.put(key, Stored.wrap(value)));
     return value;
+  }
+
+  boolean hasEnded(Live live, String token) {
+    return Tokens.hasEnded(key -> read(live, key), Tokens.key(token).toByteArray());
   }
 
   /** An account that does not exist has an empty row. */

@@ -55,23 +55,31 @@ public final class Accounts {
   /** What can be told about a token without giving it away. */
   public record Token(String id, String label, long createdMillis) {}
 
+  /**
+   * The accounts of a list that did not get all that it names.
+   *
+   * @param disabled those that got nothing
+   * @param endedTokens those that did not get their token, because it has ended before
+   */
+  public record LeftAlone(List<String> disabled, List<String> endedTokens) {}
+
   public Accounts(Domain domain) {
     this.domain = domain;
   }
 
   /**
    * Creates accounts, or gives them the passwords and tokens that are named. A new password ends
-   * the account's tokens. Returns the names that were left alone because they are disabled.
+   * the account's earlier tokens. A token that has ended stays ended.
    */
-  public CompletableFuture<List<String>> put(List<NewAccount> accounts) {
+  public CompletableFuture<LeftAlone> put(List<NewAccount> accounts) {
     return put(accounts, false);
   }
 
-  public CompletableFuture<List<String>> put(List<NewAccount> accounts, boolean keepTokens) {
+  public CompletableFuture<LeftAlone> put(List<NewAccount> accounts, boolean keepTokens) {
     check(accounts);
     Iterator<NewAccount> left = accounts.iterator();
     AccountChange change = new AccountChange();
-    List<String> disabled = new ArrayList<>();
+    LeftAlone leftAlone = new LeftAlone(new ArrayList<>(), new ArrayList<>());
     return domain
         .call(
             live ->
@@ -79,17 +87,13 @@ public final class Accounts {
                         result -> {
                           Iterators.limit(left, ACCOUNTS_PER_STEP)
                               .forEachRemaining(
-                                  account -> {
-                                    if (!put(live, account, keepTokens, change)) {
-                                      disabled.add(account.name());
-                                    }
-                                  });
+                                  account -> put(live, account, keepTokens, change, leftAlone));
                           if (!left.hasNext()) {
                             result.complete(change);
                           }
                         })
                     .thenCompose(_ -> change.commit(live)))
-        .thenCompose(done -> done ? completedFuture(disabled) : put(accounts, keepTokens));
+        .thenCompose(done -> done ? completedFuture(leftAlone) : put(accounts, keepTokens));
   }
 
   /** Throws as {@link #put} would, so that a caller need not hash passwords in vain. */
@@ -185,13 +189,26 @@ public final class Accounts {
         live -> {
           byte[] secret = new byte[SECRET_BYTES];
           live.loop().random().nextBytes(secret);
-          String name = account.name();
           String token =
-              name + "." + (chosen == null ? BaseEncoding.base64Url().encode(secret) : chosen);
-          List<Row> rows = sweep(live, name);
-          rows.add(tokenRow(live, token, label, account.generation()));
-          return live.leadership().request(Stored.write(rows)).thenApply(_ -> token);
+              account.name()
+                  + "."
+                  + (chosen == null ? BaseEncoding.base64Url().encode(secret) : chosen);
+          return grant(live, account, token, label);
         });
+  }
+
+  private static CompletableFuture<String> grant(
+      Live live, Account account, String token, String label) {
+    return live.read(AccountChange::new)
+        .thenCompose(
+            change -> {
+              checkArgument(
+                  !change.hasEnded(live, token), "that secret's token has ended: choose another");
+              sweep(live, account.name()).forEach(change::write);
+              change.write(tokenRow(live, token, label, account.generation()));
+              return change.commit(live);
+            })
+        .thenCompose(done -> done ? completedFuture(token) : grant(live, account, token, label));
   }
 
   public CompletableFuture<List<Token>> tokens(String name) {
@@ -293,12 +310,16 @@ public final class Accounts {
         LEAST_SECRET_LENGTH);
   }
 
-  /** Returns false, and writes nothing, for a disabled account. */
-  private static boolean put(
-      Live live, NewAccount account, boolean keepTokens, AccountChange change) {
+  private static void put(
+      Live live,
+      NewAccount account,
+      boolean keepTokens,
+      AccountChange change,
+      LeftAlone leftAlone) {
     AccountRow old = change.readAccount(live, account.name());
     if (old.getDisabled()) {
-      return false;
+      leftAlone.disabled().add(account.name());
+      return;
     }
     AccountRow.Builder row = old.toBuilder();
     if (account.passwordHash() != null) {
@@ -308,10 +329,12 @@ public final class Accounts {
       }
     }
     change.write(account.name(), old, row.build());
-    if (account.token() != null) {
-      change.write(tokenRow(live, account.token(), "", row.getGeneration()));
+    String token = account.token();
+    if (token != null && change.hasEnded(live, token)) {
+      leftAlone.endedTokens().add(account.name());
+    } else if (token != null) {
+      change.write(tokenRow(live, token, "", row.getGeneration()));
     }
-    return true;
   }
 
   /** Rows that delete the tokens of earlier generations, which are invalid already. */
@@ -328,6 +351,7 @@ public final class Accounts {
         (key, token) -> {
           if (which.test(key, token)) {
             rows.add(Stored.delete(key));
+            rows.add(Stored.put(Tokens.endedKey(key), ByteString.EMPTY));
           }
         });
     return rows;

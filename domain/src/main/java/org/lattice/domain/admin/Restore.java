@@ -3,6 +3,7 @@ package org.lattice.domain.admin;
 import java.util.ArrayList;
 import java.util.List;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Tokens;
 import org.lattice.platform.Store;
 
 /** Turns a store restored from a backup into the start of a new epoch. */
@@ -28,7 +29,10 @@ public final class Restore {
     store.write(batch.put(Keys.RECOVERY.of(), Keys.NOTHING).put(Keys.RESTORED.of(), Keys.NOTHING));
   }
 
-  /** A backup cannot know which of its tokens have been revoked since. */
+  /**
+   * A backup cannot know which of its tokens have been revoked since. The operator can post the
+   * others again.
+   */
   public static void endTokens(Store store) {
     List<byte[]> keys = new ArrayList<>();
     do {
@@ -39,7 +43,12 @@ public final class Restore {
           Keys.end(Keys.TOKEN.of()),
           (key, _) -> keys.add(key) && keys.size() < ROWS_PER_BATCH);
       Store.Batch batch = new Store.Batch();
-      keys.forEach(batch::delete);
+      for (byte[] key : keys) {
+        batch.delete(key);
+        if (Tokens.hasEnded(store::get, key)) {
+          batch.put(Tokens.endedKey(key), Keys.NOTHING);
+        }
+      }
       store.write(batch);
     } while (keys.size() == ROWS_PER_BATCH);
   }

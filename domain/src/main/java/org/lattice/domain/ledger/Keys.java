@@ -65,6 +65,8 @@ public enum Keys {
   SIGNER('s'),
   /** Name, SHA-256 of the token: TokenRow. */
   TOKEN('t'),
+  /** As {@link #TOKEN}, for one whose row has been deleted: nothing. */
+  ENDED_TOKEN('E'),
   /** Host, signer id: the host's Vouching for that key's root. */
   VOUCHING('v'),
   /** Conversation, domain, id of a signer of that domain whose Vouching it relies on: nothing. */

@@ -15,6 +15,7 @@ import org.lattice.platform.Store;
  */
 public final class Tokens {
   private static final byte TOKENS = Keys.TOKEN.of()[0];
+  private static final byte ENDED = Keys.ENDED_TOKEN.of()[0];
   private static final byte ACCOUNTS = Keys.ACCOUNT.of()[0];
 
   private Tokens() {}
@@ -26,6 +27,20 @@ public final class Tokens {
         Keys.TOKEN.of(name, Stored.wrap(Hashing.sha256().hashString(token, UTF_8).asBytes())));
   }
 
+  /** The row that keeps the token with this key from being granted again. */
+  public static byte[] endedKey(byte[] key) {
+    byte[] ended = key.clone();
+    ended[0] = ENDED;
+    return ended;
+  }
+
+  /** Whether the token with this key was once valid, and is no longer. */
+  public static boolean hasEnded(Rows rows, byte[] key) {
+    return rows.get(key) == null
+        ? rows.get(endedKey(key)) != null
+        : owner(rows, Stored.wrap(key)) == null;
+  }
+
   /** Reads one row. */
   public interface Rows {
     byte @Nullable [] get(byte[] key);
@@ -34,7 +49,7 @@ public final class Tokens {
   /** Whether the row is an account or a token. */
   public static boolean dependOn(Row row) {
     byte table = row.getKey().byteAt(0);
-    return table == ACCOUNTS || table == TOKENS;
+    return table == ACCOUNTS || table == TOKENS || table == ENDED;
   }
 
   /** The account whose tokens may be invalid once this row is written, if there is one. */

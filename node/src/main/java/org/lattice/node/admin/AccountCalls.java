@@ -39,15 +39,18 @@ final class AccountCalls {
             given ->
                 put(given, keepTokens)
                     .thenApply(
-                        disabled -> {
-                          log(request, given, Set.copyOf(disabled));
-                          return disabled.isEmpty()
+                        left -> {
+                          log(request, given, left);
+                          return left.disabled().isEmpty() && left.endedTokens().isEmpty()
                               ? Response.empty(204)
-                              : Response.json(new Admin.LeftAlone(disabled));
+                              : Response.json(
+                                  new Admin.LeftAlone(left.disabled(), left.endedTokens()));
                         }));
   }
 
-  private static void log(Request request, List<Admin.NewAccount> given, Set<String> disabled) {
+  private static void log(Request request, List<Admin.NewAccount> given, Accounts.LeftAlone left) {
+    Set<String> disabled = Set.copyOf(left.disabled());
+    Set<String> ended = Set.copyOf(left.endedTokens());
     List<String> names =
         given.stream()
             .filter(account -> !disabled.contains(account.name()))
@@ -55,14 +58,17 @@ final class AccountCalls {
                 account ->
                     account.name()
                         + (account.password() == null ? "" : " (password)")
-                        + (account.token() == null ? "" : " (token)"))
+                        + (account.token() == null || ended.contains(account.name())
+                            ? ""
+                            : " (token)"))
             .toList();
     for (List<String> line : Lists.partition(names, NAMES_A_LINE)) {
       AccessLog.record(request, "admin added or changed " + String.join(", ", line));
     }
   }
 
-  private CompletableFuture<List<String>> put(List<Admin.NewAccount> given, boolean keepTokens) {
+  private CompletableFuture<Accounts.LeftAlone> put(
+      List<Admin.NewAccount> given, boolean keepTokens) {
     List<Accounts.NewAccount> hashed = new ArrayList<>();
     for (Admin.NewAccount account : given) {
       if (account.password() != null) {

@@ -14,8 +14,10 @@ public final class Admin {
   /** An account to create or change. A token has the form {@code name.secret}. */
   public record NewAccount(String name, @Nullable String password, @Nullable String token) {}
 
-  /** The accounts of a posted list that got nothing from it. */
-  public record LeftAlone(List<String> stillDisabled) {}
+  /**
+   * The accounts of a posted list that got nothing from it, and those that did not get their token.
+   */
+  public record LeftAlone(List<String> stillDisabled, List<String> tokensStillEnded) {}
 
   /** An account without its secrets. */
   public record Account(String name, boolean hasPassword, boolean disabled) {}

@@ -96,7 +96,10 @@ public final class AdminClient {
     }
   }
 
-  /** A new password ends an account's sign-ins and tokens. Disabled accounts are left alone. */
+  /**
+   * A new password ends an account's sign-ins and tokens. Disabled accounts and ended tokens stay
+   * so.
+   */
   public void putAccounts(List<NewAccount> accounts) throws IOException {
     putAccounts(accounts, false);
   }
