@@ -213,6 +213,57 @@ class ClientLimitsTest extends Story {
   }
 
   @Test
+  void oneAccountsPastesHoldUpNeitherKeystrokesNorAnothersPaste() {
+    federation.account("amy@a.test");
+    SimulatedNode leader = federation.domain(A).leader();
+    RawClient greedy = new RawClient(federation, ALICE, leader);
+    RawClient amy = new RawClient(federation, "amy@a.test", leader);
+    federation.runFor(ofSeconds(1));
+    Stream.generate(() -> deltas(ALICE, 1).getFirst())
+        .limit(40)
+        .forEach(paste -> greedy.submit(PAD, paste));
+    federation.await("they begin", () -> !greedy.received(ServerMessage::hasSaved).isEmpty());
+    long before = checker.history(PAD).head();
+
+    amy.submit(PAD, deltas("amy@a.test", 1).getFirst());
+    List<Op> key = List.of(new Op.SetAttribute("title", "a"));
+    amy.submit(
+        PAD,
+        Delta.of(
+            new WriterId("amy@a.test", 1),
+            1,
+            alice.version(),
+            alice.hash(),
+            ByteString.EMPTY,
+            key));
+
+    federation.await("all are saved", () -> greedy.received(ServerMessage::hasSaved).size() == 40);
+    assertThat(amy.received(ServerMessage::hasSaved))
+        .hasSize(2)
+        .allMatch(answer -> answer.getSaved().getVersion() <= before + 6);
+  }
+
+  @Test
+  void anAccountThatPastesTooFastStillTypes() {
+    SimulatedNode leader = federation.domain(A).leader();
+    Wire wire = new Wire(ALICE);
+    OpenConversation typing = onLeader(ALICE, wire).create("own", ">", List.of());
+    RawClient pasting = new RawClient(federation, ALICE, leader);
+    int pastes = 0;
+    while (pasting.received(ServerMessage::hasDeferred).isEmpty()) {
+      assertThat(++pastes).as("pastes at 25 MiB a second").isLessThan(400);
+      pasting.submit(typing.id(), deltas(typing, ALICE, 1).getFirst());
+      federation.runFor(ofMillis(10));
+    }
+
+    assertThat(pasting.received(ServerMessage::hasDeferred).getFirst().getDeferred().getReason())
+        .contains("too fast");
+    type(typing, "fine");
+    awaitSaved(typing);
+    assertThat(wire.deferrals).isEmpty();
+  }
+
+  @Test
   void anAccountCannotSubmitWithoutEnd() {
     Delta orphan = deltas(ALICE, 2).getLast();
     List<RawClient> clients =

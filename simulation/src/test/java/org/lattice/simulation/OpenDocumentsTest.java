@@ -1,9 +1,11 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.type;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +14,8 @@ import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.inbox.Inbox;
+import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Library;
@@ -108,6 +112,23 @@ class OpenDocumentsTest {
     federation.await("all are saved", () -> ledgerOf("b.test").outboxBytes() == 0);
 
     assertThat(most[0]).isBetween(1L, BUDGET.heapBytes());
+  }
+
+  @Test
+  void anInboxOfLargeDocumentsLoadsThemAtTheAccountsPace() {
+    List<String> ids = createLarge(60);
+    federation.runFor(ofSeconds(90));
+    assertThat(weightInMemory(ids)).isZero();
+    long start = federation.scheduler().nanos();
+
+    Inbox.Page page =
+        federation
+            .domain("a.test")
+            .call(domain -> new Inbox(domain, GREEDY).list(new Inbox.Query("", null, "", 100)));
+
+    assertThat(page.conversations()).extracting(Summary::id).isEqualTo(ids.reversed());
+    assertThat(Duration.ofNanos(federation.scheduler().nanos() - start))
+        .isBetween(ofMillis(400), ofSeconds(1));
   }
 
   private Ledger ledgerOf(String domain) {

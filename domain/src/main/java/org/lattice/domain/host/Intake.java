@@ -4,6 +4,8 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,11 +24,12 @@ import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.LruMap;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Lines up authenticated deltas for the log: each writer's in number order, without repeats, and a
- * backlog in slices, so that it delays nobody who is typing.
+ * backlog or a run of pastes in slices, so that it delays nobody who is typing.
  *
  * <p>Whatever it drops is "not now": senders try again until the history or a refusal answers them.
  */
@@ -38,7 +41,10 @@ final class Intake implements Rounds.Source {
   private static final int SLICE_DELTAS = 32;
 
   private static final int KEYSTROKE_BYTES = 256;
+  private static final int PASTE_BYTES = 4 << 10;
   private static final int ROUND_BYTES = 512 << 10;
+  private static final int ROUND_PASTE_BYTES = 128 << 10;
+  private static final int MOST_PASTERS = 4096;
   private static final int MOST_AHEAD = 4096;
   private static final long DOMAIN_BYTES = 16 << 20;
   private static final long TOTAL_BYTES = 96 << 20;
@@ -56,10 +62,18 @@ final class Intake implements Rounds.Source {
   private final Alarm sweep;
   private final Rests rests;
 
+  /** When each account last had a paste logged, as a count of pastes. */
+  private final Map<String, Long> pasteTurns = new LruMap<>(MOST_PASTERS);
+
+  private final Comparator<Lane> pasteOrder =
+      Comparator.<Lane>comparingLong(lane -> pasteTurns.getOrDefault(lane.writer.author(), 0L))
+          .thenComparingLong(lane -> lane.progressNanos);
+
   /** The conversations with deltas in the round that is being made. */
   private final Set<String> inRound = new LinkedHashSet<>();
 
   private long bytes;
+  private long lastPasteTurn;
 
   private record Key(String conversation, WriterId writer) {}
 
@@ -94,6 +108,14 @@ final class Intake implements Rounds.Source {
     /** The number up to which no delta is missing. */
     long received() {
       return received;
+    }
+
+    private boolean isAtKeystroke() {
+      return proposed < received && !isAtPaste();
+    }
+
+    private boolean isAtPaste() {
+      return proposed < received && waiting.firstEntry().getValue().getDelta().size() > PASTE_BYTES;
     }
 
     /** Short backlogs go first, so that most writers are soon live again. None waits for ever. */
@@ -189,11 +211,13 @@ final class Intake implements Rounds.Source {
   public boolean addSlice() {
     long budget = office.rounds().overloaded() ? 0 : ROUND_BYTES;
     List<Lane> backlogs = new ArrayList<>(0);
+    List<Lane> pastes = new ArrayList<>(0);
     for (int turns = ready.size(); turns > 0 && budget > 0; turns--) {
       Sender sender = ready.removeFirst();
-      budget -= addLive(sender, budget, backlogs);
+      budget -= addLive(sender, budget, backlogs, pastes);
       ready.add(sender);
     }
+    budget -= addPastes(pastes);
     addBacklogs(backlogs, budget);
     ready.removeIf(sender -> sender.ready.isEmpty());
     inRound.forEach(id -> rests.start(office.book(id), office.rounds().gapNanos()));
@@ -209,8 +233,8 @@ final class Intake implements Rounds.Source {
     }
   }
 
-  /** Gives each of a domain's writers a turn, but sets backlogs aside. Returns the bytes added. */
-  private long addLive(Sender sender, long budget, List<Lane> backlogs) {
+  /** Gives each of a domain's writers a turn, or sets it aside. Returns the bytes added. */
+  private long addLive(Sender sender, long budget, List<Lane> backlogs, List<Lane> pastes) {
     long added = 0;
     long left = DOMAIN_ROUND_DELTAS;
     for (int turns = sender.ready.size(); turns > 0 && added < budget && left > 0; turns--) {
@@ -222,10 +246,28 @@ final class Intake implements Rounds.Source {
       long waiting = lane.received - lane.proposed;
       int most = waiting > LIVE_DELTAS ? lane.earned : LIVE_DELTAS;
       lane.earned = 0;
-      added += propose(lane, most, budget - added);
-      left -= Math.min(waiting, LIVE_DELTAS);
+      for (int i = 0; i < most && added < budget && lane.isAtKeystroke(); i++) {
+        added += propose(lane, 1, budget - added);
+      }
+      left -= lane.isAtPaste() ? 0 : Math.min(waiting, LIVE_DELTAS);
       if (waiting > LIVE_DELTAS) {
         backlogs.add(lane);
+      } else if (lane.isAtPaste()) {
+        pastes.add(lane);
+      }
+    }
+    return added;
+  }
+
+  /** Accounts take turns, however many writers each has. Returns the bytes added. */
+  private long addPastes(List<Lane> pastes) {
+    long added = 0;
+    while (added < ROUND_PASTE_BYTES && !pastes.isEmpty()) {
+      Lane lane = Collections.min(pastes, pasteOrder);
+      pasteTurns.put(lane.writer.author(), ++lastPasteTurn);
+      added += propose(lane, 1, ROUND_PASTE_BYTES);
+      if (!lane.isAtPaste()) {
+        pastes.remove(lane);
       }
     }
     return added;

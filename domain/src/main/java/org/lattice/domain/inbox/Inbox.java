@@ -57,7 +57,7 @@ public final class Inbox {
 
   /** The most recently changed first. */
   public CompletableFuture<Page> list(Query query) {
-    return domain.call(live -> live.readInSteps(new Listing(live, address, query)::step));
+    return domain.call(live -> new Listing(live, address, query).start());
   }
 
   public CompletableFuture<Unread> unread() {

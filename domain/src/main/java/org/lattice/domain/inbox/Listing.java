@@ -23,6 +23,8 @@ final class Listing {
   /** and any page after this long. */
   private static final long DEADLINE_NANOS = 10 * SECOND;
 
+  private static final long LOAD_PAUSE_NANOS = 50 * MILLI;
+
   /** A conversation that is further behind is shown as far as checked, and holds up no page. */
   static final int MOST_UNCHECKED = 8192;
 
@@ -38,6 +40,10 @@ final class Listing {
 
   private @Nullable Order order;
   private boolean ordered;
+
+  /** The last step needed a large document, and the account must wait to load another. */
+  private boolean paused;
+
   private Place done;
   private @Nullable Place current;
   private @Nullable Search search;
@@ -55,7 +61,33 @@ final class Listing {
     this.startNanos = live.loop().nanos();
   }
 
-  void step(CompletableFuture<Inbox.Page> result) {
+  CompletableFuture<Inbox.Page> start() {
+    return live.read(() -> true)
+        .thenCompose(
+            _ -> {
+              CompletableFuture<Inbox.Page> result = live.call();
+              work(result);
+              return result;
+            });
+  }
+
+  private void work(CompletableFuture<Inbox.Page> result) {
+    live.views()
+        .chores()
+        .add(
+            () -> {
+              paused = false;
+              step(result);
+              if (paused && live.loop().nanos() - startNanos > DEADLINE_NANOS) {
+                result.complete(new Inbox.Page(found, done.cursor()));
+              } else if (paused) {
+                live.loop().schedule(LOAD_PAUSE_NANOS, () -> work(result));
+              }
+              return !paused && !result.isDone();
+            });
+  }
+
+  private void step(CompletableFuture<Inbox.Page> result) {
     if (order == null) {
       order =
           parent == null
@@ -134,8 +166,12 @@ final class Listing {
     return false;
   }
 
-  /** Returns whether more history must be checked first. */
+  /** Returns whether it must be loaded, or more history checked, first. */
   private boolean check(Book book) {
+    paused = !ledger.library().mayLoad(book, address);
+    if (paused) {
+      return true;
+    }
     Documents documents = ledger.documents();
     try {
       return documents.advance(book)

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
@@ -65,7 +66,8 @@ final class Primer {
   /** Returns whether the conversation needs another step. */
   private boolean visit(Book book) {
     try {
-      if (book.unchecked() > Listing.MOST_UNCHECKED) {
+      // Loading a large one holds the loop, so it is left for a search that needs it.
+      if (book.unchecked() > Listing.MOST_UNCHECKED || book.unloadedWeight() >= Loads.LARGE_BYTES) {
         return false;
       }
       if (ledger.documents().advance(book)) {

@@ -15,13 +15,34 @@ import org.lattice.platform.LruMap;
 final class Quotas {
   private static final long CONNECTION_BYTES = 16 << 20;
   private static final int USER_BYTES_PER_SECOND = 32 << 20;
+
+  /** Every node stores each byte several times over, on the disks that keystrokes wait for. */
+  private static final int PASTED_BYTES_PER_SECOND = 4 << 20;
+
+  private static final int PASTED_BURST_BYTES = 64 << 20;
+  private static final int TYPED_DELTA_BYTES = 512;
   private static final int SMALL_BYTES = 16 << 10;
   private static final int MOST_USERS = 65_536;
 
   private final Loop loop;
   private final Budget.Part part;
-  private final Map<String, Allowance> users = new LruMap<>(MOST_USERS);
+  private final Map<String, Pace> users = new LruMap<>(MOST_USERS);
   private long bytes;
+
+  /** How fast one account submits: everything, and deltas too large to have been typed. */
+  private record Pace(Allowance all, Allowance pasted) {
+    Pace(long nowNanos) {
+      this(
+          new Allowance(USER_BYTES_PER_SECOND, 2.0 * USER_BYTES_PER_SECOND, nowNanos),
+          new Allowance(PASTED_BYTES_PER_SECOND, PASTED_BURST_BYTES, nowNanos));
+    }
+
+    boolean take(Delta delta, long nowNanos) {
+      int size = delta.bytes().size();
+      return (size <= TYPED_DELTA_BYTES || pasted.take(size, nowNanos))
+          && all.take((double) OutboxShares.weight(delta), nowNanos);
+    }
+  }
 
   Quotas(Loop loop, Budget.Part part) {
     this.loop = loop;
@@ -37,11 +58,7 @@ final class Quotas {
       return "too many deltas are waiting for an answer";
     }
     long now = loop.nanos();
-    Allowance allowance =
-        users.computeIfAbsent(
-            session.address(),
-            _ -> new Allowance(USER_BYTES_PER_SECOND, 2.0 * USER_BYTES_PER_SECOND, now));
-    if (!allowance.take((double) weight, now)) {
+    if (!users.computeIfAbsent(session.address(), _ -> new Pace(now)).take(delta, now)) {
       return "this account is submitting too fast";
     }
     if (session.account().laneBytes > part.shareBytes() && !typing) {

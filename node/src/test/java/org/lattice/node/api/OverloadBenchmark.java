@@ -91,6 +91,19 @@ public final class OverloadBenchmark {
               i -> note(unread.get(on(i), "conversations/" + streamed + "/events")));
           each(MEDIUM_POSTS, 1, _ -> post(greedy, streamed, MEDIUM_POST));
         });
+    List<String> several = new ArrayList<>();
+    for (int i = 0; i < scale; i++) {
+      several.add(create(greedy, "streamed" + i));
+    }
+    phase(
+        "Unread streams of several",
+        unread -> {
+          each(
+              300 * scale,
+              8,
+              i -> note(unread.get(on(i), "conversations/" + several.get(i / 300) + "/events")));
+          each(MEDIUM_POSTS * scale, 1, i -> post(greedy, several.get(i % scale), MEDIUM_POST));
+        });
     String opened = create(greedy, "opened");
     phase(
         "Unread WebSockets",
@@ -173,6 +186,7 @@ public final class OverloadBenchmark {
     phase(
         "Playback",
         unread -> ask(unread, count, i -> "conversations/" + ids.get(i) + "?version=40"));
+    phase("Listings", unread -> ask(unread, count, _ -> "conversations?limit=200"));
     phase("Searches", unread -> ask(unread, count, i -> "conversations?q=nowhere" + i));
     phase(
         "A word to each",
