@@ -23,11 +23,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.ClientTransport;
+import org.lattice.network.AddressTurns;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.Transport;
 
@@ -46,6 +48,7 @@ public final class WebSocketTransport implements ClientTransport {
 
   private final NettyLoop loop;
   private final Supplier<SslContext> tls;
+  private final AddressTurns addresses = new AddressTurns();
 
   /** Trusts the JDK's root certificates. */
   public WebSocketTransport(NettyLoop loop) {
@@ -62,6 +65,8 @@ public final class WebSocketTransport implements ClientTransport {
   public Socket connect(URI node, Receiver receiver) {
     boolean secure = node.getScheme().equals("https");
     int port = node.getPort() >= 0 ? node.getPort() : secure ? 443 : 80;
+    InetSocketAddress name = InetSocketAddress.createUnresolved(node.getHost(), port);
+    InetSocketAddress address = addresses.choose(name);
     Frames frames = new Frames(receiver);
     ChannelFuture connecting =
         Transport.client(loop.eventLoop())
@@ -90,11 +95,12 @@ public final class WebSocketTransport implements ClientTransport {
                             frames);
                   }
                 })
-            .connect(node.getHost(), port);
+            .connect(address);
     var _ =
         connecting.addListener(
             done -> {
               if (!done.isSuccess()) {
+                addresses.failed(name, address);
                 frames.turns.ended(describe(done.cause()));
               }
             });

@@ -64,6 +64,15 @@ class SocketsTest {
     }
   }
 
+  /** The tests' hosts file gives the name 127.0.0.2 first, where nothing listens. */
+  @Test
+  void reachesANodeAtItsNamesSecondAddress() throws Exception {
+    X509Bundle certificate = certificate().addSanDnsName("two-addresses.test").buildSelfSigned();
+    URI node = URI.create("https://two-addresses.test:" + serve(certificate).getPort());
+    pasteAndReload(trusting(certificate), List.of(node), ClientListener.NONE);
+    assertThat(outcome.get(60, SECONDS)).isEqualTo(PASTE);
+  }
+
   @Test
   void speaksTls() throws Exception {
     X509Bundle certificate = certificate().addSanIpAddress(LOOPBACK).buildSelfSigned();
