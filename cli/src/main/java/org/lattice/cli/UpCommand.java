@@ -64,7 +64,7 @@ final class UpCommand implements Callable<Integer> {
 
   private record User(String name, String password) {}
 
-  private record Description(List<Described> domains, List<Long> relayPids) {}
+  private record Description(List<Described> domains, List<Long> relayPids, URI relayMonitor) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -81,8 +81,10 @@ final class UpCommand implements Callable<Integer> {
       }
       Files.deleteIfExists(dir.resolve("federation.json"));
       out().printf("Starting a relay and %d nodes in %s%n", domains * NODES, dir.toAbsolutePath());
-      try (LocalFederation federation = LocalFederation.start(layout(), dir)) {
-        serve(federation);
+      Layout layout = layout().withMonitors();
+      Layout.Shard relay = layout.relay().getFirst();
+      try (LocalFederation federation = LocalFederation.start(layout, dir)) {
+        serve(federation, URI.create("http://" + relay.host() + ":" + relay.monitorPort()));
       }
     }
     return 0;
@@ -100,7 +102,8 @@ final class UpCommand implements Callable<Integer> {
     }
   }
 
-  private void serve(LocalFederation federation) throws IOException, InterruptedException {
+  private void serve(LocalFederation federation, URI monitor)
+      throws IOException, InterruptedException {
     String password = Secrets.readOrCreate(dir.resolve("demo.password"), 12);
     boolean resumed = false;
     List<User> users = USERS.stream().map(name -> new User(name, password)).toList();
@@ -113,7 +116,7 @@ final class UpCommand implements Callable<Integer> {
         }
       }
     }
-    describe(federation, users);
+    describe(federation, users, monitor);
 
     CountDownLatch stopping = new CountDownLatch(1);
     Runtime.getRuntime()
@@ -134,6 +137,7 @@ final class UpCommand implements Callable<Integer> {
           });
     }
 
+    out().printf("The relay's health and metrics are at %s/health and /metrics%n", monitor);
     for (LocalDomain domain : federation.domains()) {
       out().printf("%n%s  %s%n", domain.name(), domain.urls().getFirst());
       for (User user : users) {
@@ -147,7 +151,8 @@ final class UpCommand implements Callable<Integer> {
     stopping.await();
   }
 
-  private void describe(LocalFederation federation, List<User> users) throws IOException {
+  private void describe(LocalFederation federation, List<User> users, URI monitor)
+      throws IOException {
     List<Described> described =
         federation.domains().stream()
             .map(
@@ -164,7 +169,7 @@ final class UpCommand implements Callable<Integer> {
         dir.resolve("federation.json"),
         Json.MAPPER
             .writerWithDefaultPrettyPrinter()
-            .writeValueAsString(new Description(described, relayPids)));
+            .writeValueAsString(new Description(described, relayPids, monitor)));
   }
 
   private PrintWriter out() {

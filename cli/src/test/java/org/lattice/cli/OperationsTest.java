@@ -14,15 +14,20 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.Credentials;
+import org.lattice.domain.admin.Accounts;
 import org.lattice.node.ClientTls;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.http.Json;
@@ -160,7 +165,8 @@ class OperationsTest {
     String token = tokenFrom(signIn("stays", "kept password"));
     on(0, "accounts", "disable", "gone").succeeds();
 
-    assertThat(postAccounts(roster).body()).isEqualTo("{\"still_disabled\":[\"gone\"]}");
+    assertThat(postAccounts(roster).body())
+        .isEqualTo("{\"still_disabled\":[\"gone\"],\"tokens_still_ended\":[]}");
     assertThat(on(0, "accounts", "password", "gone").fails()).contains("is disabled");
     assertThat(on(0, "accounts", "list").succeeds()).contains("gone@alpha.test\tdisabled\n");
     assertThat(http("GET", "/v1/tokens", token, "").statusCode()).isEqualTo(200);
@@ -173,6 +179,77 @@ class OperationsTest {
     http("DELETE", "/admin/accounts/stays/password", adminSecret(), "");
     assertThat(signIn("stays", "kept password").statusCode()).isEqualTo(401);
     assertThat(signOut(token)).isEqualTo(401);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"revoked", "signed-out", "new-password", "disabled"})
+  void postingAListAgainRevivesNoToken(String name) throws Exception {
+    String token = name + SECRET;
+    String roster =
+        "[{'name':'%s','password':'the listed one','token':'%s'}]".formatted(name, token);
+    postAccounts(roster);
+    assertThat(postAccounts(roster).statusCode()).isEqualTo(204);
+    assertThat(http("GET", "/v1/tokens", token, "").statusCode()).isEqualTo(200);
+    switch (name) {
+      case "revoked" -> alpha.admin().revokeToken(name, Accounts.tokenId(token));
+      case "signed-out" -> signOut(token);
+      case "new-password" -> on(0, "accounts", "password", name).succeeds();
+      default -> {
+        on(0, "accounts", "disable", name).succeeds();
+        on(0, "accounts", "enable", name).succeeds();
+      }
+    }
+
+    // A sign-in clears out the rows of tokens that a password has ended.
+    for (int signIns = 0; signIns < 2; signIns++) {
+      assertThat(postAccounts(roster).body()).contains("\"tokens_still_ended\":[\"" + name + "\"]");
+      assertThat(http("GET", "/v1/tokens", token, "").statusCode()).isEqualTo(401);
+      tokenFrom(signIn(name, "the listed one"));
+    }
+    assertThat(postAccounts(roster.replace(token, token + "2")).statusCode()).isEqualTo(204);
+    assertThat(http("GET", "/v1/tokens", token + "2", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void addressesAndConversationsMayBeSpelledInAnyWay() throws Exception {
+    on(0, "accounts", "add", "Spelled@Alpha.TEST.", "--no-password").succeeds();
+    assertThat(alpha.admin().account("spelled")).isPresent();
+    on(0, "accounts", "add", "spelled@beta.test", "--no-password").fails();
+
+    alice.create("alpha.test/Spelled", "bob@beta.test").awaitSaved();
+    assertThat(on(0, "export", "ALPHA.test/Spelled", dir.resolve("spelled")).succeeds())
+        .contains("alpha.test/Spelled");
+  }
+
+  @Test
+  void aBackupBreaksOffWhenItsSecretIsReplaced() throws Exception {
+    // More than the sockets between the node and this test can hold.
+    Random random = new Random(1);
+    for (int i = 0; i < 100; i++) {
+      byte[] noise = new byte[150_000];
+      random.nextBytes(noise);
+      String post = "{\"text\":\"" + Base64.getEncoder().encodeToString(noise) + "\"}";
+      assertThat(http("POST", "/v1/conversations", "alice" + SECRET, post).statusCode())
+          .isEqualTo(201);
+    }
+    LocalNode node = alpha.nodes().getFirst();
+    Path file = node.config().paths().adminSecret();
+    String old = adminSecret();
+    HttpRequest request =
+        HttpRequest.newBuilder(node.url().resolve("/admin/backup"))
+            .header("Authorization", "Bearer " + old)
+            .build();
+    try (InputStream backup = HTTP.send(request, BodyHandlers.ofInputStream()).body()) {
+      assertThat(backup.readNBytes(1000)).hasSize(1000);
+      Files.writeString(file, "another" + SECRET);
+
+      assertThatThrownBy(backup::readAllBytes).isInstanceOf(IOException.class);
+    } finally {
+      Files.writeString(file, old);
+    }
+    assertThat(Files.readString(node.process().log()))
+        .contains("A backup broke off: the admin secret has been replaced");
+    on(0, "backup", dir.resolve("after-the-break")).succeeds();
   }
 
   @Test

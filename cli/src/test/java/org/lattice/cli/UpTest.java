@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,6 +79,20 @@ class UpTest {
         assertThatThrownBy(() -> SignIn.withPassword(http, url, name, first))
             .isInstanceOf(IOException.class);
       }
+    }
+  }
+
+  @Test
+  void itsRelayServesHealthAndMetrics() throws Exception {
+    up();
+    URI monitor =
+        URI.create(
+            Json.MAPPER.readTree(dir.resolve("federation.json")).get("relay_monitor").asString());
+
+    assertThat(Files.readString(dir.resolve("output"))).contains(monitor + "/health");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var metrics = HttpRequest.newBuilder(monitor.resolve("/metrics")).build();
+      assertThat(http.send(metrics, BodyHandlers.ofString()).body()).contains("lattice_relay_");
     }
   }
 

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.Secrets;
 import org.lattice.node.admin.Admin;
@@ -43,7 +44,8 @@ public final class AccountsCommand {
     @Override
     final int run(NodeConfig config) throws IOException {
       String suffix = "@" + config.domain();
-      String address = typed.endsWith(suffix) ? typed : typed + suffix;
+      String spelled = Spellings.address(typed.contains("@") ? typed : typed + suffix);
+      String address = spelled.endsWith(suffix) ? spelled : spelled + suffix;
       run(servingNode(config), address.substring(0, address.length() - suffix.length()), address);
       return 0;
     }

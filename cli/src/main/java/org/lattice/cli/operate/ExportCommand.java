@@ -2,6 +2,7 @@ package org.lattice.cli.operate;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.AdminClient;
 import picocli.CommandLine.Command;
@@ -18,8 +19,9 @@ public final class ExportCommand extends DomainCommand {
   @Override
   int run(NodeConfig config) throws IOException {
     AdminClient node = servingNode(config);
-    long bytes = Download.save(file, out -> node.export(conversation, out), new Progress(err()));
-    out().printf("Saved %s to %s (%s).%n", conversation, file, Progress.megabytes(bytes));
+    String id = Spellings.conversation(conversation);
+    long bytes = Download.save(file, out -> node.export(id, out), new Progress(err()));
+    out().printf("Saved %s to %s (%s).%n", id, file, Progress.megabytes(bytes));
     return 0;
   }
 }

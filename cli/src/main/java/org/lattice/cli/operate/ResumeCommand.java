@@ -1,6 +1,7 @@
 package org.lattice.cli.operate;
 
 import java.io.IOException;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.NodeConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -12,7 +13,7 @@ public final class ResumeCommand extends DomainCommand {
 
   @Override
   int run(NodeConfig config) throws IOException {
-    servingNode(config).resume(conversation);
+    servingNode(config).resume(Spellings.conversation(conversation));
     out().println("Resumed. It stops again if its host's history still conflicts with ours.");
     return 0;
   }

@@ -37,7 +37,10 @@ public final class KeysCommand {
 
   @Command(name = "init", description = "Create a keys folder with a root and a signing key.")
   static final class Init extends FolderCommand {
-    @Parameters(paramLabel = "DOMAIN", description = "Your domain, or the relay's name.")
+    @Parameters(
+        paramLabel = "DOMAIN",
+        converter = DomainName.class,
+        description = "Your domain, or the relay's name.")
     private String domain = "";
 
     @Option(names = "--relay", description = "For a relay, which needs no signing key.")

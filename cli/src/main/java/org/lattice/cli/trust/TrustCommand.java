@@ -41,7 +41,11 @@ public final class TrustCommand {
 
   @Command(name = "add", description = "Trust a root to certify one domain, or a relay.")
   static final class Add extends FolderCommand {
-    @Parameters(index = "0", paramLabel = "DOMAIN", description = "The one name it may certify.")
+    @Parameters(
+        index = "0",
+        paramLabel = "DOMAIN",
+        converter = DomainName.class,
+        description = "The one name it may certify.")
     private String domain = "";
 
     @Parameters(index = "1", paramLabel = "FILE", description = "Their root.pem.")
@@ -80,7 +84,10 @@ public final class TrustCommand {
         "What they signed no longer verifies. To stop only the traffic, use block."
       })
   static final class Remove extends FolderCommand {
-    @Parameters(paramLabel = "DOMAIN", description = "The domain, or the relay's name.")
+    @Parameters(
+        paramLabel = "DOMAIN",
+        converter = DomainName.class,
+        description = "The domain, or the relay's name.")
     private String domain = "";
 
     @Option(names = "--fingerprint", paramLabel = "SHA256", description = "Only this root.")
@@ -133,7 +140,10 @@ public final class TrustCommand {
 
   @Command(name = "block", description = "Stop direct traffic with a domain. History is kept.")
   static final class Block extends FolderCommand {
-    @Parameters(paramLabel = "DOMAIN", description = "The domain to block.")
+    @Parameters(
+        paramLabel = "DOMAIN",
+        converter = DomainName.class,
+        description = "The domain to block.")
     private String domain = "";
 
     @Override
@@ -148,7 +158,10 @@ public final class TrustCommand {
 
   @Command(name = "unblock", description = "Resume traffic with a blocked domain.")
   static final class Unblock extends FolderCommand {
-    @Parameters(paramLabel = "DOMAIN", description = "The domain to unblock.")
+    @Parameters(
+        paramLabel = "DOMAIN",
+        converter = DomainName.class,
+        description = "The domain to unblock.")
     private String domain = "";
 
     @Override

@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
+import org.lattice.domain.text.Spellings;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.trust.RootTrust;
@@ -84,7 +85,8 @@ public final class VerifyCommand implements Callable<Integer> {
             : new Roots(ImmutableSetMultimap.of(), Map.of());
     byDomain.putAll(folder.byDomain());
     for (var root : rootFiles.entrySet()) {
-      byDomain.put(root.getKey(), TrustEditor.readRoot(root.getValue(), root.getKey()));
+      String domain = Spellings.domain(root.getKey());
+      byDomain.put(domain, TrustEditor.readRoot(root.getValue(), domain));
     }
     return new Roots(byDomain.build(), folder.revokedMillis(), folder.removed(), folder.lists());
   }

@@ -33,6 +33,16 @@ class KeyCommandsTest {
   }
 
   @Test
+  void aDomainsNameMayBeSpelledInAnyWay() throws Exception {
+    ok("c", "keys init Bücher.Example.");
+    ok("a", "trust add BÜCHER.example @c/root.pem");
+    ok("a", "trust block XN--bcher-kva.example");
+    ok("a", "trust unblock bücher.example");
+    assertThat(ok("a", "trust list")).contains("xn--bcher-kva.example").doesNotContain("blocked");
+    ok("a", "trust remove bücher.example.");
+  }
+
+  @Test
   void aRootCertifiesOnlyItsOwnNamesAndThoseGivenAtTheStart() {
     ok("c", "keys init c.example --host chat.example.net --host 192.0.2.1");
     String warning = "outside the names";

@@ -86,6 +86,12 @@ public record Deployment(Path dir) {
             .map(shard -> quote(HostAndPort.fromParts(shard.host(), shard.port())))
             .collect(joining(", "));
     StringBuilder text = new StringBuilder("shards = [" + shards + "]\nrun = [" + index + "]\n");
+    Layout.Shard own = layout.relay().get(index);
+    if (own.monitorPort() != 0) {
+      text.append("monitor = ")
+          .append(quote(HostAndPort.fromParts(own.host(), own.monitorPort())))
+          .append('\n');
+    }
     if (layout.tls()) {
       text.append("keys = \"../keys/relay\"\n");
     }

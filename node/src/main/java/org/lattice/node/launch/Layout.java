@@ -21,8 +21,12 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
   /** A node's machine and ports. */
   public record Node(String host, int clientPort, int siblingPort) {}
 
-  /** A relay shard's machine and port. */
-  public record Shard(String host, int port) {}
+  /** A relay shard's machine and port, and the port of its health and metrics, or 0 for none. */
+  public record Shard(String host, int port, int monitorPort) {
+    public Shard(String host, int port) {
+      this(host, port, 0);
+    }
+  }
 
   /**
    * Everything on this machine, on consecutive ports: clients' first, then siblings', then the
@@ -57,6 +61,28 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
 
   public Layout withFaultInjection() {
     return new Layout(domains, relay, true);
+  }
+
+  /**
+   * For a layout on this machine: each relay shard serves its health and metrics on a free port.
+   */
+  public Layout withMonitors() throws IOException {
+    List<Shard> monitored = new ArrayList<>();
+    for (Shard shard : relay) {
+      int port = Ports.freeRange(1);
+      while (uses(port)) {
+        port = Ports.freeRange(1);
+      }
+      monitored.add(new Shard(shard.host(), shard.port(), port));
+    }
+    return new Layout(domains, List.copyOf(monitored), faultInjection);
+  }
+
+  private boolean uses(int port) {
+    return relay.stream().anyMatch(shard -> shard.port() == port)
+        || domains.stream()
+            .flatMap(domain -> domain.nodes().stream())
+            .anyMatch(node -> node.clientPort() == port || node.siblingPort() == port);
   }
 
   /** Plain text is for a federation that is all on 127.0.0.1. */
