@@ -19,13 +19,13 @@ A write can still wait for a flush, if the disk falls 48 MB behind.
 
 ## Siblings wait in line behind clients
 
-Netty takes 64 ready sockets a turn, in the order in which they became ready. In `TcpSiblingsTest` a heartbeat was read after all of 640 clients' requests.
+Netty takes a limited number of ready sockets a turn, in the order in which they became ready. In `TcpSiblingsTest` a heartbeat was read after all of 640 clients' requests.
 
 | Option | Outcome |
 |---|---|
 | Siblings' sockets on a thread of their own | Not built: another wake-up for every message, on one core too. |
 | Read them after every 2 ms of work | Built first. A full leader then reads its followers' submissions twice a turn, and the relay once. |
-| **Read them when unread for 50 ms of work** | Chosen. It changes nothing until a crowd is that long. |
+| **Read them when unread for 50 ms of work** | Chosen. It changes nothing until a crowd is that long. At first it looked only at the end of a turn, and the test failed when turns grew from 64 sockets to 512; it now looks between any two tasks. The runs below had the first form. |
 
 `surge.json --node-cores 1` on a quiet 32-core machine, p99 of the surge:
 

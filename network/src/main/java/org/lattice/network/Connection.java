@@ -52,6 +52,8 @@ public final class Connection {
   /** How much work the loop had done when it last read the socket. */
   long readBusyNanos;
 
+  boolean reading;
+
   Connection(NettyLoop loop, Channel channel, long maxQueuedBytes) {
     this.loop = loop;
     this.channel = channel;
@@ -102,12 +104,12 @@ public final class Connection {
 
   /** However many other sockets are ready, this one does not go unread for long. */
   void readUrgently() {
-    loop.beforeWrites(channel, this::readIfOverdue);
+    loop.betweenLogic(channel, this::readIfOverdue);
   }
 
   private void readIfOverdue() {
-    if (loop.busyNanos() - readBusyNanos >= MOST_WORK_NANOS_UNREAD) {
-      readBusyNanos = loop.busyNanos();
+    if (!reading && loop.workNanos() - readBusyNanos >= MOST_WORK_NANOS_UNREAD) {
+      readBusyNanos = loop.workNanos();
       Transport.readNow(channel);
     }
   }

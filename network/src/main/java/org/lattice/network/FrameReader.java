@@ -65,8 +65,10 @@ final class FrameReader extends ByteToMessageDecoder {
     if (open) {
       silentBeats = 0;
     }
-    connection.readBusyNanos = endpoint.loop().busyNanos();
+    connection.readBusyNanos = endpoint.loop().workNanos();
+    connection.reading = true;
     endpoint.loop().guard(() -> readFrames(input));
+    connection.reading = false;
     if (connection.closeReason != null) {
       input.skipBytes(input.readableBytes());
     }

@@ -52,12 +52,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean tasksAnnounced = new AtomicBoolean();
   private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
-  private final List<Runnable> beforeWrites = new CopyOnWriteArrayList<>();
+  private final List<Runnable> betweenLogic = new CopyOnWriteArrayList<>();
   private final Runnable endTurn = this::endTurn;
   private final Meters meters = new Meters(System::nanoTime);
   private final Stage turns = meters.stage("loop_turn");
   private volatile boolean stopped;
   private boolean inTurn;
+  private boolean inLogic;
   private long turnStartNanos;
   private long busyNanos;
 
@@ -155,14 +156,23 @@ public final class NettyLoop implements Loop, AutoCloseable {
       return;
     }
     startTurn();
+    boolean nested = inLogic;
+    inLogic = true;
     try {
-      logic.run();
+      if (!nested) {
+        betweenLogic.forEach(Runnable::run);
+      }
+      if (!stopped) {
+        logic.run();
+      }
     } catch (StorageException abandoned) {
       // The replicated log has heard of it from the store, and repairs it.
       log.debug("Abandoned a task", abandoned);
     } catch (Throwable cause) {
       stopped = true;
       fatal.accept(cause);
+    } finally {
+      inLogic = nested;
     }
   }
 
@@ -183,10 +193,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  /** Runs a task before the writes of every turn, until the channel closes. */
-  void beforeWrites(Channel channel, Runnable task) {
-    beforeWrites.add(task);
-    channel.closeFuture().addListener(_ -> beforeWrites.remove(task));
+  /** Runs a task before each piece of logic, never inside one, until the channel closes. */
+  void betweenLogic(Channel channel, Runnable task) {
+    betweenLogic.add(task);
+    channel.closeFuture().addListener(_ -> betweenLogic.remove(task));
+  }
+
+  /** As {@link #busyNanos}, with the present turn. */
+  long workNanos() {
+    return inTurn ? busyNanos + nanos() - turnStartNanos : busyNanos;
   }
 
   /** Runs work on the loop and waits for it. What it throws goes to the caller and is not fatal. */
@@ -236,7 +251,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   private void endTurn() {
-    beforeWrites.forEach(Runnable::run);
     for (Runnable flush = endOfTurn.poll(); flush != null; flush = endOfTurn.poll()) {
       guard(flush);
     }

@@ -58,7 +58,7 @@ public final class Transport {
 
   /**
    * Reads a socket as if the kernel had just reported it ready. Netty has no priorities, and
-   * reports sockets in the order in which they became ready. Not for use during a read.
+   * reports sockets in the order in which they became ready. Not for use during its own read.
    */
   static void readNow(Channel channel) {
     if (channel instanceof EpollSocketChannel && channel.isActive()) {
