@@ -64,6 +64,9 @@ public final class Submitter {
   private final Alarm retry;
   private @Nullable Batch live;
 
+  /** Of the live batches that wait for their signature. */
+  private int unsignedBytes;
+
   private record Key(String conversation, WriterId writer) {}
 
   /** How far one writer's deltas have got. The deltas themselves are in the outbox. */
@@ -115,6 +118,7 @@ public final class Submitter {
       }
       link.out().setSubmission(submission(stem));
       live = null;
+      unsignedBytes = 0;
     }
   }
 
@@ -131,7 +135,7 @@ public final class Submitter {
         writer.sent == 0
             ? book.outbox().lastNumber(delta.writer()) == 0
             : delta.number() == writer.sent + 1;
-    if (next && delta.bytes().size() <= LIVE_RUN_BYTES && link.hasRoom(Traffic.LIVE)) {
+    if (next && delta.bytes().size() <= LIVE_RUN_BYTES && awaitingCredit.isEmpty() && hasCredit()) {
       sendLive(writer, delta);
     }
   }
@@ -209,7 +213,7 @@ public final class Submitter {
   }
 
   public void granted() {
-    while (!awaitingCredit.isEmpty() && link.hasRoom(Traffic.LIVE)) {
+    while (!awaitingCredit.isEmpty() && hasCredit()) {
       send(awaitingCredit.removeFirst());
     }
   }
@@ -218,6 +222,10 @@ public final class Submitter {
     return writers.values().stream()
         .mapToLong(writer -> outbox(writer).count(writer.key.writer()))
         .sum();
+  }
+
+  private boolean hasCredit() {
+    return link.hasRoom(Traffic.LIVE, unsignedBytes);
   }
 
   private Progress progress(String conversation, WriterId writer) {
@@ -245,15 +253,14 @@ public final class Submitter {
     if (backlog.contains(writer)) {
       return;
     }
-    if (!link.hasRoom(Traffic.LIVE)) {
+    if (!hasCredit()) {
       awaitingCredit.add(writer);
       return;
     }
     List<Delta> unsent = unsent(writer, LIVE_RUN + 1);
     int bytes = unsent.stream().mapToInt(delta -> delta.bytes().size()).sum();
-    // After an outage every writer has a few, and together they are a backlog.
-    boolean room = live == null || live.bytes + bytes <= LIVE_PACKET_BYTES;
-    if (unsent.size() <= LIVE_RUN && bytes <= LIVE_RUN_BYTES && room) {
+
+    if (unsent.size() <= LIVE_RUN && bytes <= LIVE_RUN_BYTES) {
       unsent.forEach(delta -> sendLive(writer, delta));
     } else {
       backlog.add(writer);
@@ -282,6 +289,7 @@ public final class Submitter {
       live = new Batch();
       office.signing().soon(live);
     }
+    unsignedBytes += delta.bytes().size();
     live.add(writer, delta);
   }
 

@@ -26,7 +26,6 @@ import org.lattice.protocol.proto.FederationProto.Packet;
  */
 public final class Subscription {
   private static final int LISTED_AHEAD = 8192;
-  private static final int MOST_HASHES_SENT = 65_536;
 
   /** A fetch that takes longer than this is worth a word to its readers. */
   private static final long OVERDUE_NANOS = SECOND;
@@ -67,9 +66,7 @@ public final class Subscription {
     listed = 0;
     listLimit = 0;
     missed = false;
-    link.out()
-        .setSubscribe(position.subscribe())
-        .addAllWatched(Iterables.limit(interest.hashes(), MOST_HASHES_SENT));
+    link.out().setSubscribe(position.subscribe()).addAllWatched(interest.hashes());
     allowListing();
     fetcher.connected();
     survey.resume();

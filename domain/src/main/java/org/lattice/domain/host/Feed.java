@@ -90,6 +90,9 @@ final class Feed {
   private int stopped;
   private long liveSentNanos;
 
+  /** What this round has put straight into the live packet. */
+  private int directBytes;
+
   Feed(
       Loop loop,
       Ledger ledger,
@@ -195,6 +198,13 @@ final class Feed {
       return false; // The listing will start before this change.
     }
     Unsent entry = unsent.get(segment.conversation());
+    if (entry == null && watched && kind != RecentChanges.Kind.HEAVY && mayGoAtOnce()) {
+      boolean first = directBytes == 0;
+      directBytes += segment.bytes().size();
+      link.out().addSegments(segment.bytes());
+      publisher.sent(segment.size(), true);
+      return first;
+    }
     if (entry == null) {
       if (listing != null && unsent.size() >= (watched ? 2 * MOST_UNSENT : MOST_UNSENT)) {
         listing.reopenAt(index - 1);
@@ -244,6 +254,11 @@ final class Feed {
 
   /** Sends the small changes that someone waits for, as far as the peer's credit goes. */
   void sendLive() {
+    if (directBytes > 0) {
+      directBytes = 0;
+      addPosition(link.out());
+      link.flush();
+    }
     SequencedSet<Unsent> live = queue(Urgency.LIVE);
     if (live.isEmpty()) {
       return;
@@ -262,6 +277,13 @@ final class Feed {
       addPosition(packet);
       link.flush();
     }
+  }
+
+  /** With room and no wish for gathering, a change need not stand in any queue. */
+  private boolean mayGoAtOnce() {
+    return directBytes < LIVE_PACKET_BYTES / 2
+        && gatherNanos() == 0
+        && link.hasRoom(Traffic.LIVE, directBytes);
   }
 
   private int addLive(Unsent entry, Packet.Builder packet) {

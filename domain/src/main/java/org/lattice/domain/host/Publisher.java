@@ -176,17 +176,18 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
       Change change = unsigned.get(i);
       Segment segment = change.segment().signed(proofs.get(i));
       RecentChanges.Kind kind = recent.add(segment);
-      for (String member : change.members().domains()) {
-        Feed feed = feeds.get(member);
-        if (change.members().readable(member, segment.end()) < segment.end()) {
-          continue;
-        }
-        if (feed == null) {
-          call(member);
-        } else if (feed.changed(segment, kind, change.index())) {
-          due.add(feed);
-        }
-      }
+      change
+          .members()
+          .forEachReader(
+              segment.end(),
+              member -> {
+                Feed feed = feeds.get(member);
+                if (feed == null) {
+                  call(member);
+                } else if (feed.changed(segment, kind, change.index())) {
+                  due.add(feed);
+                }
+              });
     }
     unsigned.clear();
     due.forEach(Feed::sendLive);

@@ -84,7 +84,9 @@ public final class Leader implements Ledger.Listener {
             nodes);
   }
 
-  public void start(long term) {
+  /** {@code before} is the last that an earlier leader told this node. */
+  public void start(long term, Health before) {
+    peers.links().paced().inherit((double) before.getPace());
     listeners().forEach(ledger::listen);
     peers.start();
     relay.claim(term, peers.links());

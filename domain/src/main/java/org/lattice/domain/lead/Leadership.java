@@ -302,7 +302,7 @@ public final class Leadership implements Ledger.Listener {
 
   private void lead() {
     leader = new Leader(settings, parts, ledger, this::broadcast, pressure::gatherMillis);
-    leader.start(term);
+    leader.start(term, health);
     List<Note> notes = List.copyOf(early);
     early.clear();
     notes.forEach(this::receive);

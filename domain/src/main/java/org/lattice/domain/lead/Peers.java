@@ -245,6 +245,7 @@ final class Peers implements Links.Handler {
       }
       host.subscription().addTargets(targets, MOST_TARGETS);
     }
+    health.setPace(Long.highestOneBit((long) links.paced().bytesPerSecond()));
     return health.addAllTargets(targets).build();
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.lattice.domain.proto.LedgerProto.Member;
 import org.lattice.domain.proto.LedgerProto.MemberList;
 
@@ -46,6 +47,16 @@ public final class Members {
   /** Past members too. */
   public Set<String> domains() {
     return removedAt.keySet();
+  }
+
+  /** Those that may read a version. */
+  public void forEachReader(long version, Consumer<String> reader) {
+    removedAt.forEach(
+        (domain, at) -> {
+          if (at == PRESENT || at >= version) {
+            reader.accept(domain);
+          }
+        });
   }
 
   /** The last version that a domain may read: up to its removal, and 0 if it never took part. */

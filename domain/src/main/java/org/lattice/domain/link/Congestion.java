@@ -14,7 +14,10 @@ final class Congestion {
   // Jitter and stalls delay some frames. A queue delays every one, for at least this long.
   private static final long LASTING_NANOS = SECOND;
 
-  /** A stall begins with a leap, and a queue grows. One that is seen to grow is believed sooner. */
+  /**
+   * A stall begins with a leap, and a queue grows. One that is seen to grow long is believed
+   * sooner.
+   */
   private static final long GROWN_NANOS = 200 * MILLI;
 
   private static final int LASTING_FRAMES = 16;
@@ -57,13 +60,14 @@ final class Congestion {
     boolean leapt = delayNanos - lastDelayNanos > 2 * QUEUE_NANOS;
     lastDelayNanos = delayNanos;
     grew &= !leapt;
+    boolean sure = grew && delayNanos - leastNanos > 3 * QUEUE_NANOS;
     if (delayNanos - leastNanos < QUEUE_NANOS) {
       queuedFrames = 0;
     } else if (queuedFrames++ == 0) {
       queuedSinceNanos = now;
       grew = !leapt;
-    } else if (queuedFrames >= LASTING_FRAMES / (grew ? 2 : 1)
-        && now - queuedSinceNanos >= (grew ? GROWN_NANOS : LASTING_NANOS)) {
+    } else if (queuedFrames >= LASTING_FRAMES / (sure ? 2 : 1)
+        && now - queuedSinceNanos >= (sure ? GROWN_NANOS : LASTING_NANOS)) {
       hold(now);
     }
   }

@@ -25,6 +25,10 @@ final class Connection {
   private static final long LAZY_ACK_NANOS = 400 * MILLI;
   private static final long IDLE_PROBE_NANOS = 10 * SECOND;
   static final long ABSENT_AFTER_NANOS = 3 * SECOND;
+
+  /** On a longer link a repair takes so long that a third, later copy is always worth its bytes. */
+  private static final long SLOW_REPAIR_NANOS = 260 * MILLI;
+
   private static final int RESENT_BYTES = 16 << 10;
   private static final long LONGEST_RESEND_NANOS = 600 * MILLI;
 
@@ -86,8 +90,8 @@ final class Connection {
     overdue.clear();
   }
 
-  boolean hasRoom(Traffic traffic) {
-    return sent.hasRoom(traffic);
+  boolean hasRoom(Traffic traffic, int pendingBytes) {
+    return sent.hasRoom(traffic, pendingBytes);
   }
 
   /** Whether the peer makes this end keep more than any honest one would. */
@@ -97,6 +101,11 @@ final class Connection {
 
   double lossRate() {
     return losses.rate();
+  }
+
+  /** How many paced bytes the peer has acknowledged, with their copies. */
+  long pacedArrived() {
+    return sent.pacedArrived();
   }
 
   long heardNanos() {
@@ -149,6 +158,9 @@ final class Connection {
           header.getLiveFrames(), sequence, header.getCopies(), delays.roundTripNanos() / 2, now);
     }
     copies = Math.clamp(header.getWantedCopies(), 1, Losses.MOST_COPIES);
+    if (copies == 2 && delays.roundTripNanos() > SLOW_REPAIR_NANOS) {
+      copies = 3;
+    }
     if (sent.acknowledge(header)) {
       resends = 0;
       progressNanos = now;
@@ -209,6 +221,7 @@ final class Connection {
   private void transmit(Sent packet, int times, boolean wantsReply) {
     long patience = delays.timeoutNanos() + (wantsReply ? 0 : LAZY_ACK_NANOS + Alarm.ROUGH_NANOS);
     packet.sentNanos = loop.nanos();
+    packet.copies = Math.max(1, times);
     packet.dueNanos = packet.sentNanos + patience;
     if (wantsReply) {
       overdue.within(patience);
@@ -234,7 +247,8 @@ final class Connection {
     long now = loop.nanos();
     if (sent.isEmpty()) {
       // A grant that was lost is made up for by the reply.
-      boolean room = hasRoom(Traffic.LIVE) && hasRoom(Traffic.URGENT) && hasRoom(Traffic.BULK);
+      boolean room =
+          hasRoom(Traffic.LIVE, 0) && hasRoom(Traffic.URGENT, 0) && hasRoom(Traffic.BULK, 0);
       long patience = room ? IDLE_PROBE_NANOS : 0;
       long left = heardNanos + Math.max(patience, delays.timeoutNanos()) - now;
       if (left > 0) {

@@ -14,7 +14,7 @@ final class Delays {
   private static final long UNMEASURED_NANOS = 250 * MILLI;
   private static final long LONGEST_NANOS = 10 * SECOND;
   private static final long SLOWEST_EXTRA_NANOS = 200 * MILLI;
-  private static final int OVERLOADED_READ_MICROS = 50_000;
+
   private static final int NONE = Integer.MAX_VALUE;
 
   private boolean measured;
@@ -86,15 +86,14 @@ final class Delays {
     return (oneWay - origin) * MICRO;
   }
 
-  /** An {@code overloaded} node reads its frames late, which says nothing about the link. */
-  void stamp(Header.Builder header, boolean overloaded, long now) {
+  void stamp(Header.Builder header, long now) {
     header.setSentUs(micros(now));
     if (heard && now - peerSentAtNanos < 60 * SECOND) {
       header.setEchoUs(peerSentMicros + micros(now - peerSentAtNanos));
     }
     if (leastUnreported != NONE) {
-      int excused = overloaded ? OVERLOADED_READ_MICROS : 0;
-      header.setQueueUs(Math.max(0, leastUnreported - Math.min(leastBefore, leastNow) - excused));
+
+      header.setQueueUs(Math.max(0, leastUnreported - Math.min(leastBefore, leastNow)));
       leastUnreported = NONE;
     }
   }

@@ -2,9 +2,9 @@ package org.lattice.domain.link;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.Sets;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Set;
+import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
 
 /**
@@ -18,16 +18,17 @@ public final class Interest {
 
   private static final int MOST_HASHES = 65_536;
 
-  private final Loop loop;
   private final long periodNanos;
-  private Set<Integer> newer = new HashSet<>();
-  private Set<Integer> older = Set.of();
-  private long periodStartNanos;
+  private final Alarm periodEnd;
+
+  /** Each hash, and the period in which it was last repeated. */
+  private final Int2IntOpenHashMap hashes = new Int2IntOpenHashMap(4);
+
+  private int period;
 
   private Interest(Loop loop, long periodNanos) {
-    this.loop = loop;
     this.periodNanos = periodNanos;
-    this.periodStartNanos = loop.nanos();
+    this.periodEnd = new Alarm(loop, this::endPeriod);
   }
 
   public static Interest atFollower(Loop loop) {
@@ -45,29 +46,27 @@ public final class Interest {
   }
 
   public void add(int hash) {
-    age();
-    if (newer.size() < MOST_HASHES) {
-      newer.add(hash);
+    if (hashes.isEmpty()) {
+      periodEnd.roughlyWithin(periodNanos);
+    }
+    if (hashes.size() < MOST_HASHES || hashes.containsKey(hash)) {
+      hashes.put(hash, period);
     }
   }
 
   public boolean contains(String conversation) {
-    age();
-    Integer hash = hash(conversation);
-    return newer.contains(hash) || older.contains(hash);
+    return hashes.containsKey(hash(conversation));
   }
 
   public Set<Integer> hashes() {
-    age();
-    return Sets.union(newer, older);
+    return hashes.keySet();
   }
 
-  private void age() {
-    long periods = (loop.nanos() - periodStartNanos) / periodNanos;
-    if (periods > 0) {
-      older = periods == 1 ? newer : Set.of();
-      newer = new HashSet<>();
-      periodStartNanos += periods * periodNanos;
+  private void endPeriod() {
+    hashes.int2IntEntrySet().removeIf(entry -> entry.getIntValue() != period);
+    period++;
+    if (!hashes.isEmpty()) {
+      periodEnd.roughlyWithin(periodNanos);
     }
   }
 }

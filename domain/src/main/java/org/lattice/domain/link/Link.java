@@ -30,6 +30,7 @@ import org.lattice.protocol.proto.FederationProto.Traffic;
 public final class Link {
   private static final long LONGEST_PROBE_GAP_NANOS = 30 * SECOND;
   private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
+  private static final long OVERLOADED_TURN_NANOS = 75 * MILLI;
   private static final int FAVOURS_PER_SECOND = 200;
   private static final int FAVOURS_AT_ONCE = 512;
   private static final int PROBES_PER_HELLO = 4;
@@ -37,6 +38,9 @@ public final class Link {
 
   /** A pace needs reports of the delay that it causes, but a trickle causes none. */
   private static final int REPORT_EVERY_BYTES = 16 << 10;
+
+  private static final int FIRST_BYTES_PER_SECOND = 1 << 20;
+  private static final int TIMED_BYTES = 2 << 10;
 
   private final String peer;
   private final Links links;
@@ -60,7 +64,7 @@ public final class Link {
   private long handling;
   private int gatherMillis;
   private long unreportedBytes;
-  private boolean reportOwed;
+
   private long connectedNanos;
   private long silentSinceNanos;
   private int probes;
@@ -76,7 +80,7 @@ public final class Link {
     long now = loop.nanos();
     this.handshake = new Handshake(loop.random());
     this.congestion = new Congestion(now);
-    this.pacer = new Pacer(now);
+    this.pacer = new Pacer(FIRST_BYTES_PER_SECOND, now);
     this.inbound = links.inbound().newSender();
     this.urgentSources = new PacedSender.Queue(this, pacer, Traffic.URGENT);
     this.bulkSources = new PacedSender.Queue(this, pacer, Traffic.BULK);
@@ -162,7 +166,12 @@ public final class Link {
 
   /** Whether the peer has granted credit for such a packet. If not, the handler hears when. */
   public boolean hasRoom(Traffic traffic) {
-    boolean room = connection != null && connection.hasRoom(traffic);
+    return hasRoom(traffic, 0);
+  }
+
+  /** As {@link #hasRoom(Traffic)}, after some bytes that are about to be sent. */
+  public boolean hasRoom(Traffic traffic, int pendingBytes) {
+    boolean room = connection != null && connection.hasRoom(traffic, pendingBytes);
     if (!room && !blocked && connection != null) {
       blocked = true;
       links.meters().creditWaits().add(1);
@@ -236,7 +245,10 @@ public final class Link {
             || shared.isLimiting(roundTripNanos(), now);
     if (report) {
       unreportedBytes = 0;
-      reportOwed = true;
+    }
+    if (packet.size() > TIMED_BYTES && report) {
+      // A frame takes time to cross a link even when nothing is ahead of it. This one does not.
+      connection.sendUnnumbered(ByteString.EMPTY);
     }
     connection.send(packet, traffic, copies, report);
   }
@@ -362,11 +374,14 @@ public final class Link {
             ? meters.bareFrames()
             : header.getCopies() > 0 ? meters.liveFrames() : meters.otherFrames())
         .add(1);
+    long pacedBefore = current.pacedArrived();
     boolean fresh = current.receive(header, sequence);
     links.handler().clock(this, header.getClockMs());
     gatherMillis = Math.clamp(header.getGatherMs(), 0, Protocols.LONGEST_GATHER_MILLIS);
     if (header.hasQueueUs()) {
-      report(Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO);
+      report(
+          Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO,
+          current.pacedArrived() - pacedBefore);
     }
     if (blocked) {
       blocked = false;
@@ -386,13 +401,15 @@ public final class Link {
     }
   }
 
-  private void report(long queueNanos) {
+  private void report(long reportedNanos, long pacedBytes) {
     long now = loop.nanos();
-    pacer.reported(queueNanos, roundTripNanos(), now);
+    // An overloaded node writes and reads its frames late, which says nothing about the link.
+    int overloadedEnds = (gatherMillis > 0 ? 1 : 0) + (links.gatherMillis() > 0 ? 1 : 0);
+    long queueNanos = Math.max(0, reportedNanos - overloadedEnds * OVERLOADED_TURN_NANOS);
+    pacer.reported(pacedBytes, queueNanos, roundTripNanos(), now);
     // Otherwise one peer's stream of false reports could slow what is sent to all the others.
-    if (reportOwed) {
-      reportOwed = false;
-      links.paced().pacer().reported(queueNanos, roundTripNanos(), now);
+    if (pacedBytes > 0) {
+      links.paced().pacer().reported(pacedBytes, queueNanos, roundTripNanos(), now);
     }
   }
 
@@ -481,7 +498,7 @@ public final class Link {
   }
 
   private void send(Header.Builder header, ByteString packet, int times) {
-    delays.stamp(header, links.gatherMillis() > 0, loop.nanos());
+    delays.stamp(header, loop.nanos());
     Envelope.Builder envelope =
         Envelope.newBuilder().setProtocol(Protocols.FEDERATION).setHeader(header).setPacket(packet);
     byte[] frame = links.seal(peer, envelope.build());

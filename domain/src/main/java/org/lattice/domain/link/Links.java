@@ -38,7 +38,7 @@ public final class Links implements RelayPort.Receiver {
   static final long LARGEST_WINDOW_BYTES = 4 << 20;
 
   /** A node that asks for this much gathering would rather have a repair than a second copy. */
-  private static final int ONE_COPY_FROM_MILLIS = 100;
+  private static final int ONE_COPY_FROM_MILLIS = 300;
 
   private static final int PROBES_PER_SECOND = 200;
   private static final int MOST_STRANGERS = 1024;

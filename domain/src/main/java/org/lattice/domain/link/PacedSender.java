@@ -18,6 +18,9 @@ import org.lattice.protocol.proto.FederationProto.Traffic;
  * round's changes leave together.
  */
 public final class PacedSender {
+  /** Thin links carry about this much, so the first paste or backfill floods none. */
+  private static final int FIRST_BYTES_PER_SECOND = 320 << 10;
+
   private static final long URGENT_LEAD_NANOS = 15 * MILLI;
 
   /** A peer says itself what is urgent, so that must not shut out everything else. */
@@ -61,7 +64,7 @@ public final class PacedSender {
   PacedSender(Loop loop, Chores chores) {
     this.loop = loop;
     this.chores = chores;
-    this.shared = new Pacer(loop.nanos());
+    this.shared = new Pacer(FIRST_BYTES_PER_SECOND, loop.nanos());
     this.wake = new Alarm(loop, this::schedule);
     this.lastBulkNanos = loop.nanos();
   }
@@ -73,6 +76,11 @@ public final class PacedSender {
 
   public double bytesPerSecond() {
     return shared.bytesPerSecond();
+  }
+
+  /** Starts at a pace that the domain's last leader had reached. */
+  public void inherit(double bytesPerSecond) {
+    shared.raiseTo(bytesPerSecond, loop.nanos());
   }
 
   Pacer pacer() {

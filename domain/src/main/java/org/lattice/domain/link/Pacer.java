@@ -9,7 +9,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
  * and otherwise grows, faster the longer it has not had to fall.
  */
 final class Pacer {
-  private static final double FIRST_BYTES_PER_SECOND = 512 << 10;
+
   private static final double LEAST_BYTES_PER_SECOND = 32 << 10;
   private static final long TOLERATED_NANOS = 8 * MILLI;
 
@@ -20,32 +20,33 @@ final class Pacer {
   private static final long LONG_AGO_NANOS = 3600 * SECOND;
   private static final int BURST_BYTES = 16 << 10;
   private static final double GENTLEST_CUT = 0.9;
-  private static final double HARSHEST_CUT = 0.5;
+  private static final double HARSHEST_CUT = 0.6;
   private static final double GROWTH_PER_ROUND_TRIP = 0.2;
   private static final double FIRST_GROWTH_PER_ROUND_TRIP = 0.6;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
-  /** A sender that is short of CPU must not bank a rate that the link has never been tried at. */
-  private static final double MOST_AHEAD_OF_USE = 1.5;
+  /** The rate stays near what has arrived, which bounds the queue before any report shows it. */
+  private static final double MOST_AHEAD_OF_DELIVERY = 1.6;
 
-  /** Live traffic earns this share again, so that catching up is never left behind by typing. */
-  private static final double EARNED_SHARE = 0.25;
-
-  private final Throughput used;
+  private final Throughput delivered;
+  private final double firstRate;
+  private long lastCutQueueNanos;
 
   /** A queue delays every frame and jitter only some, so the least of a few tells them apart. */
   private final long[] queues = new long[8];
 
   private int reports;
-  private long frameBytes;
-  private double rate = FIRST_BYTES_PER_SECOND;
+
+  private double rate;
   private long readyNanos;
   private long lastLimitedNanos;
   private long lastCutNanos;
   private long lastReportNanos;
 
-  Pacer(long now) {
-    this.used = new Throughput(100 * MILLI, now);
+  Pacer(double firstBytesPerSecond, long now) {
+    this.firstRate = firstBytesPerSecond;
+    this.rate = firstRate;
+    this.delivered = new Throughput(100 * MILLI, now);
     this.readyNanos = now - SECOND;
     this.lastReportNanos = now;
     this.lastLimitedNanos = now - LONG_AGO_NANOS;
@@ -56,6 +57,11 @@ final class Pacer {
     return rate;
   }
 
+  void raiseTo(double bytesPerSecond, long now) {
+    rate = Math.max(rate, bytesPerSecond);
+    lastLimitedNanos = now - FORGET_NANOS / 2;
+  }
+
   /** How long a sender must wait, if it may be this far ahead of the pace. */
   long waitNanos(long leadNanos, long now) {
     long wait = readyNanos - leadNanos - now;
@@ -64,9 +70,9 @@ final class Pacer {
       return wait;
     }
     // A rate that has held nothing back for a while has not been tried on the link as it is now.
-    if (now - lastLimitedNanos > FORGET_NANOS && rate > FIRST_BYTES_PER_SECOND) {
-      double tried = 2 * MOST_AHEAD_OF_USE * used.bytesPerSecond(now);
-      rate = Math.clamp(tried, FIRST_BYTES_PER_SECOND, rate);
+    if (now - lastLimitedNanos > FORGET_NANOS && rate > firstRate) {
+      double tried = 2 * MOST_AHEAD_OF_DELIVERY * delivered.bytesPerSecond(now);
+      rate = Math.clamp(tried, firstRate, rate);
       lastLimitedNanos = now - FORGET_NANOS / 2;
     }
     return 0;
@@ -77,49 +83,77 @@ final class Pacer {
     return now - lastLimitedNanos < 2 * Math.max(roundTripNanos, LEAST_ROUND_TRIP_NANOS);
   }
 
+  /** Live traffic earns as much again, so that catching up always outruns what is being typed. */
   void sentLive(int bytes, long now) {
     if (readyNanos - now > 0) {
-      readyNanos -= (long) (EARNED_SHARE * cost(bytes));
+      readyNanos -= cost(bytes);
     }
   }
 
   void sent(long bytes, long now) {
-    used.add(bytes, now);
-    frameBytes = Math.min(bytes, 2 * BURST_BYTES);
+
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
   }
 
-  void reported(long queueNanos, long roundTripNanos, long now) {
+  /** The peer has acknowledged this many paced bytes, and seen this queue. */
+  void reported(long bytes, long queueNanos, long roundTripNanos, long now) {
+    delivered.add(bytes, now);
     queues[reports++ & (queues.length - 1)] = queueNanos;
-    long queue = Long.MAX_VALUE;
-    for (long sample : queues) {
-      queue = Math.min(queue, sample);
-    }
     long roundTrip = Math.max(roundTripNanos, LEAST_ROUND_TRIP_NANOS);
-    // A frame takes time to cross a link even when nothing is ahead of it.
-    long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16) + cost(frameBytes);
+    long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
+    // Jitter may pass for a short queue in a few reports, but not for a long one.
+    long queue = leastOfLast(2) > 4 * tolerated ? leastOfLast(2) : leastOfLast(queues.length);
     boolean limiting = isLimiting(roundTripNanos, now);
     if (queue > tolerated) {
       // A pace that holds nothing back is the cause only of a long queue, and only if much is sent.
-      if ((limiting || (queue > 4 * tolerated && used.bytesPerSecond(now) > rate / 4))
-          && now - lastCutNanos > roundTrip + queue) {
+      if ((limiting || (queue > 4 * tolerated && delivered.bytesPerSecond(now) > rate / 4))
+          && hasFeltLastCut(queue, roundTrip, now)) {
+        lastCutQueueNanos = queue;
         cut(queue - tolerated, roundTrip, now);
       }
-    } else if (limiting && rate < MOST_AHEAD_OF_USE * used.bytesPerSecond(now)) {
+    } else if (limiting
+        && queueNanos <= 2 * tolerated
+        && rate < MOST_AHEAD_OF_DELIVERY * delivered.bytesPerSecond(now)) {
       double calm = (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS;
       double growth =
-          calm > 2 ? FIRST_GROWTH_PER_ROUND_TRIP : GROWTH_PER_ROUND_TRIP * Math.min(1, calm);
+          isFirstGrowth(roundTrip, now)
+              ? FIRST_GROWTH_PER_ROUND_TRIP
+              : GROWTH_PER_ROUND_TRIP * Math.min(1, calm);
       rate *= 1 + growth * Math.min(1, (double) (now - lastReportNanos) / roundTrip);
     }
     lastReportNanos = now;
   }
 
+  /** A queue that is already shrinking gets longer to drain. */
+  private boolean hasFeltLastCut(long queueNanos, long roundTripNanos, long now) {
+    return now - lastCutNanos
+        > (queueNanos > lastCutQueueNanos ? 1 : 2) * (roundTripNanos + queueNanos);
+  }
+
+  private boolean isFirstGrowth(long roundTripNanos, long now) {
+    return now - lastCutNanos > 2 * CAUTIOUS_ROUND_TRIPS * roundTripNanos;
+  }
+
+  private long leastOfLast(int count) {
+    long least = Long.MAX_VALUE;
+    for (int back = 1; back <= count; back++) {
+      least = Math.min(least, queues[(reports - back) & (queues.length - 1)]);
+    }
+    return least;
+  }
+
   private void cut(long excessNanos, long roundTripNanos, long now) {
-    double share = (double) roundTripNanos / (roundTripNanos + excessNanos);
-    rate = Math.max(LEAST_BYTES_PER_SECOND, rate * Math.clamp(share, HARSHEST_CUT, GENTLEST_CUT));
+    // While a queue stands, what arrives is what the link can carry.
+    double carried =
+        Math.max(
+            delivered.bytesPerSecond(now), rate * roundTripNanos / (roundTripNanos + excessNanos));
+    // The first growth is so quick that it has gone well past the link by the time that it shows.
+    double most =
+        isFirstGrowth(roundTripNanos, now) ? rate / MOST_AHEAD_OF_DELIVERY : GENTLEST_CUT * rate;
+    rate = Math.max(LEAST_BYTES_PER_SECOND, Math.clamp(carried, HARSHEST_CUT * rate, most));
     // A lower rate alone would drain the queue only slowly.
-    readyNanos = now + Math.max(0, readyNanos - now) + Math.min(excessNanos, roundTripNanos);
+    readyNanos = now + Math.max(0, readyNanos - now) + Math.min(excessNanos, 4 * roundTripNanos);
     lastCutNanos = now;
   }
 

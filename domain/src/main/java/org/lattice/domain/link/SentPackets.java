@@ -18,6 +18,7 @@ final class SentPackets {
 
   private final ArrayDeque<Sent> unacknowledged = new ArrayDeque<>(0);
   private long lastNumber;
+  private long pacedArrived;
   private long bytes;
   private final long[] spent = new long[Credit.KINDS];
   private final long[] credits = new long[Credit.KINDS];
@@ -28,6 +29,7 @@ final class SentPackets {
     final long number;
     final ByteString packet;
     final Traffic traffic;
+    int copies = 1;
     long sentNanos;
 
     /** When its acknowledgement is overdue. */
@@ -45,9 +47,9 @@ final class SentPackets {
   }
 
   /** Any credit at all lets one more packet go, so that the largest segment always can. */
-  boolean hasRoom(Traffic traffic) {
+  boolean hasRoom(Traffic traffic, int pendingBytes) {
     int share = traffic == Traffic.LIVE ? 1 : 2;
-    return spent[traffic.getNumber()] < credits[traffic.getNumber()]
+    return spent[traffic.getNumber()] + pendingBytes < credits[traffic.getNumber()]
         && bytes < MOST_BYTES / share
         && unacknowledged.size() < MOST_PACKETS / share;
   }
@@ -108,7 +110,12 @@ final class SentPackets {
     return unacknowledged;
   }
 
+  long pacedArrived() {
+    return pacedArrived;
+  }
+
   private void arrived(Sent sent) {
+    pacedArrived += sent.traffic == Traffic.LIVE ? 0 : (long) sent.copies * sent.packet.size();
     bytes -= sent.packet.size();
     if (lastSentOfArrived == null || sent.sentNanos - lastSentOfArrived.sentNanos > 0) {
       lastSentOfArrived = sent;

@@ -25,27 +25,36 @@ public final class Alarm {
 
   /** Rings after the delay, whatever was asked before. */
   public void after(long delayNanos) {
-    set = true;
-    deadline = loop.nanos() + delayNanos;
-    if (timer == null || deadline - timerDeadline < 0) {
-      arm(delayNanos);
-    }
+    set(loop.nanos(), delayNanos);
   }
 
   /** Rings after the delay, or sooner if that was asked before. */
   public void within(long delayNanos) {
-    if (!set || loop.nanos() + delayNanos - deadline < 0) {
-      after(delayNanos);
-    }
+    within(loop.nanos(), delayNanos);
   }
 
   /** As {@link #within}, but a little late. All such alarms ring together, in one wake-up. */
   public void roughlyWithin(long delayNanos) {
-    within(delayNanos + Math.floorMod(-(loop.nanos() + delayNanos), ROUGH_NANOS));
+    long now = loop.nanos();
+    within(now, delayNanos + Math.floorMod(-(now + delayNanos), ROUGH_NANOS));
   }
 
   public void clear() {
     set = false;
+  }
+
+  private void within(long now, long delayNanos) {
+    if (!set || now + delayNanos - deadline < 0) {
+      set(now, delayNanos);
+    }
+  }
+
+  private void set(long now, long delayNanos) {
+    set = true;
+    deadline = now + delayNanos;
+    if (timer == null || deadline - timerDeadline < 0) {
+      arm(delayNanos);
+    }
   }
 
   private void arm(long delayNanos) {

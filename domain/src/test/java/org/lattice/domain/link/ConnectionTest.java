@@ -41,7 +41,7 @@ class ConnectionTest {
     @Override
     public void transmit(Header.Builder builder, ByteString packet, int times) {
       connection.stamp(builder, 1 << 20, false);
-      delays.stamp(builder, false, loop.nanos());
+      delays.stamp(builder, loop.nanos());
       Header header = builder.build();
       long sequence = ++frames;
       End other = equals(sender) ? receiver : sender;
@@ -115,7 +115,7 @@ class ConnectionTest {
     receiver.handles = false;
     int sent = 0;
     for (int i = 0; i < 1000; i++) {
-      if (sender.connection.hasRoom(Traffic.BULK)) {
+      if (sender.connection.hasRoom(Traffic.BULK, 0)) {
         send(" ".repeat(1000), Traffic.BULK);
         sent += 1000;
       }
@@ -123,7 +123,7 @@ class ConnectionTest {
     }
 
     assertThat(sent).isBetween(40_000, 60_000);
-    assertThat(sender.connection.hasRoom(Traffic.LIVE)).isTrue();
+    assertThat(sender.connection.hasRoom(Traffic.LIVE, 0)).isTrue();
   }
 
   @Test

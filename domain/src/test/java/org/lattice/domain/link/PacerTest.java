@@ -20,7 +20,7 @@ class PacerTest {
   private static final long SETTLED_NANOS = 30 * SECOND;
   private static final long END_NANOS = 90 * SECOND;
 
-  private record Report(long atNanos, long queueNanos) {}
+  private record Report(long atNanos, int bytes, long queueNanos) {}
 
   @ParameterizedTest
   @CsvSource({"10, 80, 10", "100, 80, 10", "1000, 80, 10", "100, 20, 2", "50, 400, 40"})
@@ -28,7 +28,7 @@ class PacerTest {
     double capacity = mbit * 1e6 / 8;
     long roundTrip = roundTripMillis * MILLI;
     var random = new SplittableRandom(1);
-    Pacer pacer = new Pacer(0);
+    Pacer pacer = new Pacer(1 << 20, 0);
     var reports = new ArrayDeque<Report>();
     List<Long> queues = new ArrayList<>();
     long busyUntil = 0;
@@ -36,14 +36,16 @@ class PacerTest {
 
     for (long now = 0; now < END_NANOS; now += 100 * MICRO) {
       while (!reports.isEmpty() && reports.getFirst().atNanos() <= now) {
-        pacer.reported(reports.removeFirst().queueNanos(), roundTrip, now);
+        Report report = reports.removeFirst();
+        pacer.reported(report.bytes(), report.queueNanos(), roundTrip, now);
       }
       if (pacer.waitNanos(0, now) == 0) {
         int bytes = Math.clamp((long) pacer.bytesPerSecond() / 400, 4 << 10, 48 << 10);
         pacer.sent(bytes, now);
+        long ahead = Math.max(0, busyUntil - now);
         busyUntil = Math.max(busyUntil, now) + (long) (bytes * SECOND / capacity);
         long jitter = random.nextLong(jitterMillis * MILLI);
-        reports.add(new Report(busyUntil + roundTrip, busyUntil - now + jitter));
+        reports.add(new Report(busyUntil + roundTrip, bytes, ahead + jitter));
         if (now > SETTLED_NANOS) {
           sent += bytes;
           queues.add(busyUntil - now);
@@ -58,13 +60,13 @@ class PacerTest {
 
   @Test
   void doesNotBankARateThatASlowSenderNeverTried() {
-    Pacer pacer = new Pacer(0);
+    Pacer pacer = new Pacer(1 << 20, 0);
 
     // Bursts that are held back, and so look limited, but average 2 MB/s at most.
     for (long now = 0; now < 10 * SECOND; now += 20 * MILLI) {
       pacer.sent(40_000, now);
       var _ = pacer.waitNanos(0, now);
-      pacer.reported(0, 80 * MILLI, now);
+      pacer.reported(40_000, 0, 80 * MILLI, now);
     }
 
     assertThat(pacer.bytesPerSecond()).isBetween(2e6, 4e6);
