@@ -215,7 +215,12 @@ final class Connection {
 
   private void sendAgain(Sent packet) {
     resent.add(1);
-    transmit(packet, packet.packet.size() > RESENT_BYTES ? 0 : Math.max(2, copies), true);
+    transmit(
+        packet,
+        packet.packet.size() > (packet.traffic == Traffic.LIVE ? RESENT_BYTES : RESENT_BYTES / 4)
+            ? 0
+            : Math.max(2, copies),
+        true);
   }
 
   private void transmit(Sent packet, int times, boolean wantsReply) {
@@ -276,7 +281,8 @@ final class Connection {
 
   /** The rest may only be queueing. If a later packet arrives, its acknowledgement tells. */
   private void resendOldest(long nextNanos) {
-    int left = RESENT_BYTES;
+    // A peer that keeps not answering is sent ever less.
+    int left = RESENT_BYTES >> Math.min(resends / 2, 2);
     for (Sent packet : List.copyOf(sent.all())) {
       left -= Math.max(packet.packet.size(), RESENT_BYTES / 16);
       if (left >= 0) {

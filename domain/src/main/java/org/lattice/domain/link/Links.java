@@ -117,6 +117,7 @@ public final class Links implements RelayPort.Receiver {
       link = new Link(peer, this, loop);
       links.put(peer, link);
       rejected.remove(peer);
+      paced.countPeers(links.size());
     }
     return link;
   }

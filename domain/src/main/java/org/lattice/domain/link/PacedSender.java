@@ -21,6 +21,8 @@ public final class PacedSender {
   /** Thin links carry about this much, so the first paste or backfill floods none. */
   private static final int FIRST_BYTES_PER_SECOND = 320 << 10;
 
+  private static final int FIRST_BYTES_PER_SECOND_AND_PEER = 32 << 10;
+
   private static final long URGENT_LEAD_NANOS = 15 * MILLI;
 
   /** A peer says itself what is urgent, so that must not shut out everything else. */
@@ -81,6 +83,11 @@ public final class PacedSender {
   /** Starts at a pace that the domain's last leader had reached. */
   public void inherit(double bytesPerSecond) {
     shared.raiseTo(bytesPerSecond, loop.nanos());
+  }
+
+  /** A domain with many peers needs a thick link for its keystrokes alone. */
+  void countPeers(int peers) {
+    shared.assume((double) peers * FIRST_BYTES_PER_SECOND_AND_PEER, loop.nanos());
   }
 
   Pacer pacer() {

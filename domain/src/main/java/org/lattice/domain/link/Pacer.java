@@ -29,7 +29,7 @@ final class Pacer {
   private static final double MOST_AHEAD_OF_DELIVERY = 1.6;
 
   private final Throughput delivered;
-  private final double firstRate;
+  private double firstRate;
   private long lastCutQueueNanos;
 
   /** A queue delays every frame and jitter only some, so the least of a few tells them apart. */
@@ -55,6 +55,14 @@ final class Pacer {
 
   double bytesPerSecond() {
     return rate;
+  }
+
+  /** What it may assume of the link, until a queue shows otherwise. */
+  void assume(double bytesPerSecond, long now) {
+    firstRate = Math.max(firstRate, bytesPerSecond);
+    if (now - lastCutNanos >= LONG_AGO_NANOS) {
+      rate = Math.max(rate, firstRate);
+    }
   }
 
   void raiseTo(double bytesPerSecond, long now) {
