@@ -23,6 +23,7 @@ import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -62,6 +63,7 @@ public final class Submitter {
   private final LinkedHashSet<Progress> backlog = new LinkedHashSet<>();
   private final PacedSender.Source backlogSource = this::sendSlice;
   private final Alarm retry;
+  private final Stage waits;
   private @Nullable Batch live;
 
   /** Of the live batches that wait for their signature. */
@@ -95,6 +97,7 @@ public final class Submitter {
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
       writer.sent = delta.number();
+      waits.end(delta.writer().id() + delta.number());
     }
 
     Submission.Builder submission(Proof stem) {
@@ -125,12 +128,14 @@ public final class Submitter {
   public Submitter(Office office, Link link) {
     this.office = office;
     this.link = link;
+    this.waits = office.loop().meters().stage("wait_to_submit");
     this.retry = new Alarm(office.loop(), this::retry);
   }
 
   /** A delta that is about to enter the outbox. */
   public void hurry(Book book, Delta delta) {
     Progress writer = progress(book.id(), delta.writer());
+    waits.begin(delta.writer().id() + delta.number());
     boolean next =
         writer.sent == 0
             ? book.outbox().lastNumber(delta.writer()) == 0

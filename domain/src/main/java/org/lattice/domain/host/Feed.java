@@ -355,6 +355,7 @@ final class Feed {
       packet.addAnswers(answer(entry.want, book, readable));
     }
     named(entry);
+    loop.meters().stage(entry.urgency.stage).record(loop.nanos() - entry.queuedNanos);
     queue(entry.urgency).remove(entry);
     unsent.remove(entry.conversation);
     return true;
@@ -426,6 +427,7 @@ final class Feed {
   private void move(Unsent entry, Urgency urgency, boolean ahead) {
     queue(entry.urgency).remove(entry);
     entry.urgency = urgency;
+    entry.queuedNanos = loop.nanos();
     if (ahead) {
       queue(urgency).addFirst(entry);
     } else {

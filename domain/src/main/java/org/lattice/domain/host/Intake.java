@@ -25,6 +25,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.LruMap;
+import org.lattice.platform.meter.Stage;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -61,6 +62,7 @@ final class Intake implements Rounds.Source {
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
   private final Alarm sweep;
   private final Rests rests;
+  private final Stage waits;
 
   /** When each account last had a paste logged, as a count of pastes. */
   private final Map<String, Long> pasteTurns = new LruMap<>(MOST_PASTERS);
@@ -127,6 +129,7 @@ final class Intake implements Rounds.Source {
   Intake(Office office, PacedSender paced, BooleanSupplier takesEdits) {
     this.paced = paced;
     this.office = office;
+    this.waits = office.loop().meters().stage("wait_to_be_ordered");
     this.takesEdits = takesEdits;
     this.sweep = new Alarm(office.loop(), this::sweep);
     this.rests = new Rests(office.loop(), this::restEnded);
@@ -161,6 +164,7 @@ final class Intake implements Rounds.Source {
         order.setProof(proof);
       }
       lane.waiting.put(number, order.build());
+      waits.begin(delta.writer().id() + number);
       count(lane, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
       if (!backlog && delta.bytes().size() <= KEYSTROKE_BYTES) {
         // A backlog must shrink faster than its writer types, however low the pace falls.
@@ -295,6 +299,7 @@ final class Intake implements Rounds.Source {
     for (int i = 0; i < most && added < budget && lane.proposed < lane.received; i++) {
       Order order = take(lane);
       lane.proposed++;
+      waits.end(lane.writer.id() + lane.proposed);
       added += order.getDelta().size();
       office.rounds().add(command(lane.conversation, order));
     }

@@ -18,18 +18,27 @@ final class Unsent {
 
   @Nullable Want want;
 
+  /** When it joined its queue. */
+  long queuedNanos;
+
   /** In rising order. */
   enum Urgency {
     /** It is in no queue yet. */
-    NONE,
+    NONE(""),
     /** Nobody watches it. It waits for the link's next gathered packet. */
-    GATHERING,
+    GATHERING(""),
     /** Nobody watches it, and it goes when bulk may. */
-    DUE,
+    DUE("wait_to_send_bulk"),
     /** Someone waits, but it could fill the link. */
-    URGENT,
+    URGENT("wait_to_send_urgent"),
     /** Someone waits, and it is small. */
-    LIVE
+    LIVE("wait_to_send_live");
+
+    final String stage;
+
+    Urgency(String stage) {
+      this.stage = stage;
+    }
   }
 
   Unsent(String conversation, long sent) {

@@ -312,7 +312,7 @@ public final class Link {
     }
     switch (handshake.judge(header.getFrom(), header.getTo())) {
       case LATE -> {}
-      case UNKNOWN -> offer(header.getFrom(), 2);
+      case UNKNOWN -> offer(header.getFrom());
       case NEW -> {
         session = fromSession;
         connect(header, sequence, envelope.getPacket());
@@ -330,7 +330,7 @@ public final class Link {
   /** Frames may have been lost, or the peer has shown a key that lets it be sent some. */
   void check() {
     if (connection == null) {
-      offer(0, 2);
+      offer(0);
     } else if (offers.take(1, loop.nanos())) {
       connection.probe();
     }
@@ -478,7 +478,7 @@ public final class Link {
     if (probes++ % PROBES_PER_HELLO == 0) {
       links.greet(peer);
     }
-    offer(0, isLost() ? 1 : 2);
+    offer(0);
     probe.after(Math.max(2 * timeoutNanos(), probeGap(16)));
   }
 
@@ -487,13 +487,13 @@ public final class Link {
     return Math.clamp(gap, SHORTEST_PROBE_GAP_NANOS, LONGEST_PROBE_GAP_NANOS);
   }
 
-  private void offer(int to, int times) {
+  private void offer(int to) {
     if (offers.take(1, loop.nanos())) {
       Header.Builder header = Header.newBuilder().setFrom(handshake.offer()).setTo(to);
       header
           .addAllCredits(Collections.nCopies(Credit.KINDS, (long) Credit.FIRST_BYTES))
           .setWantedCopies(2);
-      send(header, ByteString.EMPTY, times);
+      send(header, ByteString.EMPTY, 2);
     }
   }
 

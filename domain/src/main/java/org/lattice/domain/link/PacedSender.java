@@ -157,6 +157,7 @@ public final class PacedSender {
     }
     double rate = Math.min(shared.bytesPerSecond(), 4 * queue.pacer.bytesPerSecond());
     int bytes = Math.clamp((long) rate / PACKETS_PER_SECOND, LEAST_PACKET_BYTES, MOST_PACKET_BYTES);
+    loop.meters().queue("pace_bytes_per_second").holds((long) shared.bytesPerSecond());
     turns.remove(queue);
     Source source = queue.sources.removeFirst();
     if (source.sendNext(bytes) && queue.link.isConnected()) {
