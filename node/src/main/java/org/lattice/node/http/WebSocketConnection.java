@@ -41,6 +41,10 @@ final class WebSocketConnection {
   private final SocketThread thread;
   private final NettyLoop loop;
   private final Channel channel;
+
+  /** Below the decoders, each of which would cost a write a cache miss or two. */
+  private final ChannelHandlerContext output;
+
   private final Traffic traffic;
   private final InputMeter meter;
   private final ConnectionMemory memory;
@@ -70,6 +74,7 @@ final class WebSocketConnection {
     this.thread = thread;
     this.loop = thread.loop;
     this.channel = channel;
+    this.output = channel.pipeline().context(meter);
     this.traffic = traffic;
     this.meter = meter;
     this.memory = memory;
@@ -166,11 +171,11 @@ final class WebSocketConnection {
     flushDue = false;
     if (queue.bytes() > 0 && channel.isWritable()) {
       ByteBuf piece = queue.take(channel.alloc());
-      var _ = channel.writeAndFlush(piece, channel.voidPromise());
+      var _ = output.writeAndFlush(piece, output.voidPromise());
       if (queue.bytes() > 0) {
         loop.execute(this::scheduleFlush);
       } else if (closing) {
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        output.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
       }
     }
     long held = queue.heldBytes();
