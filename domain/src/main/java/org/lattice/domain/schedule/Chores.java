@@ -13,9 +13,14 @@ import org.lattice.platform.Loop;
  */
 public final class Chores {
   private static final long SLICE_NANOS = 800 * MICRO;
-  private static final long LONGEST_SLICE_NANOS = 8 * SLICE_NANOS;
+  private static final long LONGEST_SLICE_NANOS = 16 * SLICE_NANOS;
   private static final int SLICE_STEPS = 64;
   private static final long LEAST_REST_NANOS = 50 * MICRO;
+
+  /** Most chores end within one turn. Otherwise each step would wait for the whole queue again. */
+  private static final long TURN_NANOS = 4 * SLICE_NANOS;
+
+  private static final int TURN_STEPS = 32;
 
   private final Loop loop;
   private final double share;
@@ -23,6 +28,10 @@ public final class Chores {
   private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>();
   private boolean scheduled;
   private long dueNanos;
+
+  // What the first in the queue has had of its turn.
+  private long turnNanos;
+  private int turnSteps;
 
   /** Uses at most {@code share} of the thread's time. */
   public Chores(Loop loop, double share) {
@@ -44,15 +53,24 @@ public final class Chores {
   private void slice() {
     long start = loop.nanos();
     long took = 0;
-    long owed = (long) ((start - dueNanos) * share / 2);
+    long owed = (long) ((start - dueNanos) * share * share);
     long slice = Math.clamp(owed, SLICE_NANOS, LONGEST_SLICE_NANOS);
     long steps = SLICE_STEPS * slice / SLICE_NANOS;
     for (int i = 0; i < steps && took < slice && !queue.isEmpty(); i++) {
       BooleanSupplier step = queue.remove();
-      if (step.getAsBoolean()) {
-        queue.add(step);
-      }
+      boolean more = step.getAsBoolean();
+      long before = took;
       took = loop.nanos() - start;
+      turnNanos += took - before;
+      if (more && ++turnSteps < TURN_STEPS && turnNanos < TURN_NANOS) {
+        queue.addFirst(step);
+      } else {
+        turnNanos = 0;
+        turnSteps = 0;
+        if (more) {
+          queue.addLast(step);
+        }
+      }
     }
     scheduled = !queue.isEmpty();
     if (scheduled) {

@@ -3,6 +3,9 @@ package org.lattice.domain.schedule;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
@@ -14,12 +17,24 @@ final class ChoresTest {
 
   @Test
   void aLoopWithLongTurnsGivesUrgentChoresLongerSlices() {
-    assertThat(stepsInTenLongTurns(0.75)).isBetween(4000, 5200);
+    assertThat(stepsInTenLongTurns(0.75)).isBetween(7000, 9000);
   }
 
   @Test
   void choresWithASmallShareKeepTheirShortSlices() {
     assertThat(stepsInTenLongTurns(0.05)).isEqualTo(640);
+  }
+
+  @Test
+  void shortChoresEndInTheOrderThatTheyCameAndALongOneGivesWay() {
+    Chores chores = new Chores(process, 0.75);
+    List<String> done = new ArrayList<>();
+    chores.add(() -> ++steps < 1000 || !done.add("long"));
+    var left = new AtomicInteger(5);
+    chores.add(() -> left.decrementAndGet() > 0 || !done.add("five steps"));
+    chores.add(() -> !done.add("one step"));
+    scheduler.runFor(ofMillis(10));
+    assertThat(done).containsExactly("five steps", "one step", "long");
   }
 
   private int stepsInTenLongTurns(double share) {
