@@ -36,6 +36,9 @@ final class Outflow {
   /** The pace of a crowd, and the unit in which a full node slows down. About twice a write. */
   private static final long PACED_WRITE_NANOS = 25 * MICRO;
 
+  /** Well above a write, or each turn's writes would earn the next turn as many. */
+  private static final long CATCH_UP_WRITE_NANOS = 75 * MICRO;
+
   /** However full the node, a line moves up once in this time. */
   private static final long LONGEST_WAIT_NANOS = 200 * MILLI;
 
@@ -146,7 +149,7 @@ final class Outflow {
 
     /** The pace is kept by the clock, since a full loop's turns are long and few. */
     private long mostWrites(long pace, long now) {
-      long each = writesOnLoop ? Math.max(pace, PACED_WRITE_NANOS) : pace;
+      long each = writesOnLoop ? Math.max(pace, CATCH_UP_WRITE_NANOS) : pace;
       return each == 0 ? Long.MAX_VALUE : Math.max(WRITES_PER_TURN, (now - movedNanos) / each);
     }
 
