@@ -8,8 +8,8 @@ import org.lattice.platform.Loop;
 
 /**
  * Long work, done in steps so that a keystroke never waits for more than one. Chores take turns,
- * and the loop rests between slices in proportion to what each slice took. A slice that was kept
- * waiting is longer, or on a full loop with its few turns chores would get almost no time.
+ * and the loop rests between slices in proportion to what each slice took. A full loop has few
+ * turns, so chores that may have most of the thread make up for a wait with a longer slice.
  */
 public final class Chores {
   private static final long SLICE_NANOS = 800 * MICRO;
@@ -23,7 +23,6 @@ public final class Chores {
   private static final int TURN_STEPS = 32;
 
   private final Loop loop;
-  private final double share;
   private final double restPerWork;
   private final ArrayDeque<BooleanSupplier> queue = new ArrayDeque<>();
   private boolean scheduled;
@@ -36,7 +35,6 @@ public final class Chores {
   /** Uses at most {@code share} of the thread's time. */
   public Chores(Loop loop, double share) {
     this.loop = loop;
-    this.share = share;
     this.restPerWork = (1 - share) / share;
   }
 
@@ -53,7 +51,7 @@ public final class Chores {
   private void slice() {
     long start = loop.nanos();
     long took = 0;
-    long owed = (long) ((start - dueNanos) * share * share);
+    long owed = (long) ((start - dueNanos) * (1 / restPerWork - 1));
     long slice = Math.clamp(owed, SLICE_NANOS, LONGEST_SLICE_NANOS);
     long steps = SLICE_STEPS * slice / SLICE_NANOS;
     for (int i = 0; i < steps && took < slice && !queue.isEmpty(); i++) {

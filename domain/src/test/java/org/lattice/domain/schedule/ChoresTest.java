@@ -17,12 +17,12 @@ final class ChoresTest {
 
   @Test
   void aLoopWithLongTurnsGivesUrgentChoresLongerSlices() {
-    assertThat(stepsInTenLongTurns(0.75)).isBetween(7000, 9000);
+    assertThat(stepsInTenLongTurns(0.75)).isBetween(9000, 10_000);
   }
 
   @Test
-  void choresWithASmallShareKeepTheirShortSlices() {
-    assertThat(stepsInTenLongTurns(0.05)).isEqualTo(640);
+  void choresWithHalfTheThreadKeepTheirShortSlices() {
+    assertThat(stepsInTenLongTurns(0.5)).isEqualTo(640);
   }
 
   @Test
