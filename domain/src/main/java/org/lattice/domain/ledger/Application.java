@@ -139,6 +139,9 @@ final class Application {
 
   private void checkBase(Conversation document, Delta delta) throws Refusal {
     long base = delta.baseVersion();
+    if (book.lastHashes.has(base, delta.baseHash())) {
+      return;
+    }
     boolean outsider = document.version() > 0 && document.role(delta.writer().author()) == null;
     if (outsider || base > document.version()) {
       return; // The document refuses both, and an outsider learns nothing about its hashes.

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
+import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.BookRow;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.protocol.Segment;
@@ -90,10 +91,20 @@ public final class Book {
   @Nullable Application application;
 
   long countedOutboxBytes;
+  private @Nullable Reader reader;
   int pins;
   long countedWeight;
   long consideredNanos;
   boolean used;
+
+  /** Who shows a book on this node. Finding it through the book spares each edit a look-up. */
+  public interface Reader {
+    /** The history grew. */
+    void refresh();
+
+    /** The writer's outbox grew. */
+    void held(WriterId writer);
+  }
 
   Book(String id, String ownDomain, OutboxShares outboxShares) {
     this.id = id;
@@ -188,6 +199,14 @@ public final class Book {
   /** Whether someone on this node is using it. */
   public boolean pinned() {
     return pins > 0;
+  }
+
+  public @Nullable Reader reader() {
+    return reader;
+  }
+
+  public void setReader(@Nullable Reader reader) {
+    this.reader = reader;
   }
 
   public void pin() {

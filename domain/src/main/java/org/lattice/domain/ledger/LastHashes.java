@@ -1,6 +1,7 @@
 package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.crypto.Hashes;
 
@@ -30,8 +31,13 @@ final class LastHashes {
     hash.copyTo(ring, offset(ring, version));
   }
 
+  boolean has(long version, ByteString hash) {
+    return holds(version)
+        && hash.equals(UnsafeByteOperations.unsafeWrap(ring, offset(ring, version), Hashes.BYTES));
+  }
+
   @Nullable ByteString find(long version) {
-    if (version > after && version <= end) {
+    if (holds(version)) {
       return ByteString.copyFrom(ring, offset(ring, version), Hashes.BYTES);
     }
     long behind = end - version;
@@ -49,6 +55,10 @@ final class LastHashes {
 
   int weight() {
     return capacity() * Hashes.BYTES;
+  }
+
+  private boolean holds(long version) {
+    return version > after && version <= end;
   }
 
   private void grow(int capacity) {

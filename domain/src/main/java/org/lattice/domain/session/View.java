@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
+import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Documents;
@@ -31,7 +32,7 @@ import org.lattice.protocol.proto.ClientProto.Status;
  * One conversation as this node shows it. {@code shown} only ever moves forward, one version after
  * another, and never past the checked document; every live viewer stands exactly there.
  */
-final class View implements Room.Audience {
+final class View implements Room.Audience, Book.Reader {
   /** More than this is checked in the background. */
   private static final int PROMPT_VERSIONS = 256;
 
@@ -66,6 +67,7 @@ final class View implements Room.Audience {
     this.housekeeping = new Alarm(views.loop(), this::keepHouse);
     this.status = views.status(book);
     ledger.library().pin(book);
+    book.setReader(this);
     housekeeping.after(LINGER_NANOS);
   }
 
@@ -150,8 +152,13 @@ final class View implements Room.Audience {
     admission.hostHas(version);
   }
 
-  /** The history grew. */
-  void refresh() {
+  @Override
+  public void held(WriterId writer) {
+    submissions.pump(writer);
+  }
+
+  @Override
+  public void refresh() {
     if (working) {
       return;
     }
@@ -320,6 +327,7 @@ final class View implements Room.Audience {
 
   private void retire() {
     ledger.library().unpin(book);
+    book.setReader(null);
     views.remove(this);
     if (!book.hosted() && shown > book.checked() && document() != null) {
       // No later check by another node may now cut what was shown here.

@@ -98,14 +98,18 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void appended(Book book, Segment segment) {
-    if (book.pinned()) {
-      tell(book.id(), View::refresh);
+    Book.Reader reader = book.reader();
+    if (reader != null) {
+      reader.refresh();
     }
   }
 
   @Override
   public void held(Book book, WriterId writer) {
-    tell(book.id(), view -> view.submissions().pump(writer));
+    Book.Reader reader = book.reader();
+    if (reader != null) {
+      reader.held(writer);
+    }
   }
 
   @Override
