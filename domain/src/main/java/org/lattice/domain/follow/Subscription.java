@@ -129,7 +129,7 @@ public final class Subscription {
     boolean known = interest.contains(book.id());
     int hash = Interest.hash(book.id());
     interest.add(hash);
-    (known ? link.later() : link.out()).addWatched(hash);
+    (known && link.isConnected() ? link.later() : link.out()).addWatched(hash);
     if (!known || fetcher.isFetching(book.id())) {
       var _ = fetcher.check(book, true);
     }
@@ -151,6 +151,7 @@ public final class Subscription {
 
   public void appended(Book book) {
     fetcher.appended(book);
+    allowListing();
   }
 
   /** A segment that we logged did not apply. */

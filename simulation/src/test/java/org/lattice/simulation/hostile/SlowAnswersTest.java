@@ -86,6 +86,35 @@ class SlowAnswersTest extends HostileStory {
         .doesNotContain(pad.id());
   }
 
+  @Test
+  void aFollowerLetsTheListingGoOnOnceItHasRoomHoweverItsFetchesEnded() {
+    int coming = 7000;
+    Packet.Builder heads = Packet.newBuilder();
+    for (int i = 0; i < coming; i++) {
+      heads.addHeadsBuilder().setConversation(EVIL + "/pad" + i).setVersion(1);
+    }
+    evil.send(B, heads);
+    pause(1);
+    // The host uses up its allowance with conversations that need no fetch.
+    Listing.Builder known = Listing.newBuilder().setMore(true);
+    for (int i = 0; i < 8192; i++) {
+      known.addHeadsBuilder().setConversation(EVIL + "/" + i);
+    }
+    evil.send(B, Packet.newBuilder().setListing(known));
+    pause(1);
+    evil.heard().clear();
+
+    for (int i = 0; i < coming; i++) {
+      ScriptedHistory pad = script(EVIL + "/pad" + i).create(EVE, ">", List.of(BOB));
+      evil.send(B, Packet.newBuilder().addSegments(pad.segment(0, 1).bytes()));
+      federation.runFor(Duration.ofMillis(1));
+    }
+    pause(30);
+
+    assertThat(peer(B, EVIL).missing()).isZero();
+    assertThat(evil.heard()).anyMatch(packet -> packet.getListLimit() > 8192);
+  }
+
   private OpenConversation share(String name) {
     OpenConversation open = user(ALICE, 0).create(name, ">", List.of(EVE));
     pause(1);
