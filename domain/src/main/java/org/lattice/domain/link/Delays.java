@@ -79,7 +79,9 @@ final class Delays {
       periodStartNanos = now;
     }
     leastNow = Math.min(leastNow, oneWay - origin);
-    leastUnreported = Math.min(leastUnreported, oneWay - origin);
+    if (header.getWantsReport()) {
+      leastUnreported = Math.min(leastUnreported, oneWay - origin);
+    }
     if (header.getEchoUs() != 0) {
       sample((micros(now) - header.getEchoUs()) * MICRO);
     }

@@ -40,6 +40,7 @@ public final class Link {
   private static final int REPORT_EVERY_BYTES = 16 << 10;
 
   private static final int FIRST_BYTES_PER_SECOND = 1 << 20;
+  private static final int MOST_REPORTS_OWED = 64;
   private static final int TIMED_BYTES = 2 << 10;
 
   private final String peer;
@@ -64,6 +65,8 @@ public final class Link {
   private long handling;
   private int gatherMillis;
   private long unreportedBytes;
+  private int reportsOwed;
+  private boolean timesNextFrame;
 
   private long connectedNanos;
   private long silentSinceNanos;
@@ -245,10 +248,13 @@ public final class Link {
             || shared.isLimiting(roundTripNanos(), now);
     if (report) {
       unreportedBytes = 0;
-    }
-    if (packet.size() > TIMED_BYTES && report) {
-      // A frame takes time to cross a link even when nothing is ahead of it. This one does not.
-      connection.sendUnnumbered(ByteString.EMPTY);
+      reportsOwed = Math.min(reportsOwed + 1, MOST_REPORTS_OWED);
+      // A large frame takes time to cross a link even when nothing is ahead of it. An empty one
+      // just before it meets only the queue that earlier ones have left.
+      timesNextFrame = true;
+      if (packet.size() > TIMED_BYTES) {
+        connection.sendUnnumbered(ByteString.EMPTY);
+      }
     }
     connection.send(packet, traffic, copies, report);
   }
@@ -378,10 +384,13 @@ public final class Link {
     boolean fresh = current.receive(header, sequence);
     links.handler().clock(this, header.getClockMs());
     gatherMillis = Math.clamp(header.getGatherMs(), 0, Protocols.LONGEST_GATHER_MILLIS);
+    long delivered = current.pacedArrived() - pacedBefore;
+    if (delivered > 0) {
+      pacer.delivered(delivered, loop.nanos());
+      links.paced().pacer().delivered(delivered, loop.nanos());
+    }
     if (header.hasQueueUs()) {
-      report(
-          Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO,
-          current.pacedArrived() - pacedBefore);
+      report(Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO);
     }
     if (blocked) {
       blocked = false;
@@ -401,15 +410,16 @@ public final class Link {
     }
   }
 
-  private void report(long reportedNanos, long pacedBytes) {
+  private void report(long reportedNanos) {
     long now = loop.nanos();
     // An overloaded node writes and reads its frames late, which says nothing about the link.
     int overloadedEnds = (gatherMillis > 0 ? 1 : 0) + (links.gatherMillis() > 0 ? 1 : 0);
     long queueNanos = Math.max(0, reportedNanos - overloadedEnds * OVERLOADED_TURN_NANOS);
-    pacer.reported(pacedBytes, queueNanos, roundTripNanos(), now);
+    pacer.reported(queueNanos, roundTripNanos(), now);
     // Otherwise one peer's stream of false reports could slow what is sent to all the others.
-    if (pacedBytes > 0) {
-      links.paced().pacer().reported(pacedBytes, queueNanos, roundTripNanos(), now);
+    if (reportsOwed > 0) {
+      reportsOwed--;
+      links.paced().pacer().reported(queueNanos, roundTripNanos(), now);
     }
   }
 
@@ -524,7 +534,12 @@ public final class Link {
       if (connection != null) {
         int gather = links.gatherMillis();
         connection.stamp(header, links.mostWindowBytes(), Links.dropsCopies(gather));
-        header.setFrom(handshake.own()).setTo(handshake.peer()).setGatherMs(gather);
+        header
+            .setFrom(handshake.own())
+            .setTo(handshake.peer())
+            .setGatherMs(gather)
+            .setWantsReport(timesNextFrame);
+        timesNextFrame = false;
         send(header.setClockMs(loop.wallMillis()), packet, times);
       }
     }

@@ -35,6 +35,7 @@ final class Pacer {
   /** A queue delays every frame and jitter only some, so the least of a few tells them apart. */
   private final long[] queues = new long[8];
 
+  private double lastDeliveryRate;
   private int reports;
 
   private double rate;
@@ -46,7 +47,7 @@ final class Pacer {
   Pacer(double firstBytesPerSecond, long now) {
     this.firstRate = firstBytesPerSecond;
     this.rate = firstRate;
-    this.delivered = new Throughput(100 * MILLI, now);
+    this.delivered = new Throughput(150 * MILLI, now);
     this.readyNanos = now - SECOND;
     this.lastReportNanos = now;
     this.lastLimitedNanos = now - LONG_AGO_NANOS;
@@ -104,9 +105,13 @@ final class Pacer {
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
   }
 
-  /** The peer has acknowledged this many paced bytes, and seen this queue. */
-  void reported(long bytes, long queueNanos, long roundTripNanos, long now) {
+  /** The peer has acknowledged this many more paced bytes. */
+  void delivered(long bytes, long now) {
     delivered.add(bytes, now);
+    lastDeliveryRate = delivered.bytesPerSecond(now);
+  }
+
+  void reported(long queueNanos, long roundTripNanos, long now) {
     queues[reports++ & (queues.length - 1)] = queueNanos;
     long roundTrip = Math.max(roundTripNanos, LEAST_ROUND_TRIP_NANOS);
     long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
@@ -122,7 +127,7 @@ final class Pacer {
       }
     } else if (limiting
         && queueNanos <= 2 * tolerated
-        && rate < MOST_AHEAD_OF_DELIVERY * delivered.bytesPerSecond(now)) {
+        && rate < MOST_AHEAD_OF_DELIVERY * lastDeliveryRate) {
       double calm = (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS;
       double growth =
           isFirstGrowth(roundTrip, now)

@@ -37,7 +37,8 @@ class PacerTest {
     for (long now = 0; now < END_NANOS; now += 100 * MICRO) {
       while (!reports.isEmpty() && reports.getFirst().atNanos() <= now) {
         Report report = reports.removeFirst();
-        pacer.reported(report.bytes(), report.queueNanos(), roundTrip, now);
+        pacer.delivered(report.bytes(), now);
+        pacer.reported(report.queueNanos(), roundTrip, now);
       }
       if (pacer.waitNanos(0, now) == 0) {
         int bytes = Math.clamp((long) pacer.bytesPerSecond() / 400, 4 << 10, 48 << 10);
@@ -66,7 +67,8 @@ class PacerTest {
     for (long now = 0; now < 10 * SECOND; now += 20 * MILLI) {
       pacer.sent(40_000, now);
       var _ = pacer.waitNanos(0, now);
-      pacer.reported(40_000, 0, 80 * MILLI, now);
+      pacer.delivered(40_000, now);
+      pacer.reported(0, 80 * MILLI, now);
     }
 
     assertThat(pacer.bytesPerSecond()).isBetween(2e6, 4e6);
