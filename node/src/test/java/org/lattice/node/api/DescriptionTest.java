@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 class DescriptionTest {
   @Test
   void describesExactlyTheRoutes() {
-    // These four belong to other classes. HttpApiTest calls them.
+    // These four belong to other classes. HttpApiTest and TokenApiTest call them.
     List<String> routes =
         new ArrayList<>(
             List.of(

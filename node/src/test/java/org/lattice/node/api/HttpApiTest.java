@@ -9,73 +9,17 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.lattice.document.proto.DocumentProto;
-import org.lattice.node.admin.Admin;
 import org.lattice.node.api.Program.Answer;
 import org.lattice.node.api.Program.Events;
-import org.lattice.node.launch.LocalDomain;
-import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.protocol.proto.ClientProto.Update;
 import org.lattice.trust.RootTrust;
-import org.lattice.trust.folder.KeysFolder;
 
-/** The API and its examples, on two domains of real processes. Alice's hosts; Bob's follows. */
-@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class HttpApiTest {
-  private static final String PASSWORD = "a long password";
-  private static final AtomicInteger TESTS = new AtomicInteger();
-  private static LocalFederation federation;
-  private static KeysFolder keys;
-  private static LocalDomain a;
-  private static LocalDomain b;
-
-  private Program alice;
-  private Program bob;
-  private String id;
-  private String pad;
-  private String first;
-
-  @BeforeAll
-  static void start(@TempDir Path dir) throws Exception {
-    federation =
-        LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test", "b.test")));
-    a = federation.domain("a.test");
-    b = federation.domain("b.test");
-    keys = new KeysFolder(a.nodes().getFirst().config().paths().keys());
-  }
-
-  @AfterAll
-  static void stop() {
-    federation.close();
-  }
-
-  @BeforeEach
-  void shareAConversation() throws Exception {
-    int test = TESTS.incrementAndGet();
-    alice = Program.signUp(a, "alice" + test);
-    bob = Program.signUp(b, "bob" + test);
-    Answer created =
-        alice.call(
-            "POST conversations",
-            "{'title':'Outage','text':'🔥 db is down','participants':[{'address':'%s','role':'editor'}]}"
-                .formatted(bob.address()));
-    id = created.ok().at("/conversation");
-    pad = "conversations/" + id;
-    first = pad + "/messages/" + created.at("/message");
-    bob.await(pad, 1);
-  }
-
+class HttpApiTest extends ApiFixture {
   @Test
   void editsAtAnOldVersionMergeAndEveryVersionCanBeRead() throws Exception {
     alice
@@ -329,102 +273,6 @@ class HttpApiTest {
   }
 
   @Test
-  void aRevokedTokenLosesEveryRouteAndItsStream() throws Exception {
-    a.admin().putAccounts(List.of(new Admin.NewAccount("carol", "a long password", null)));
-    Program carol =
-        alice.bearing(
-            alice
-                .call("POST sign-in", "{'name':'carol','password':'a long password'}")
-                .at("/token"));
-    Answer issued = carol.call("POST tokens", "{'label':'bot'}");
-    Program bot = carol.bearing(issued.at("/token")).through(a.urls().getLast());
-    assertThat(bot.call("GET tokens").all("current")).containsExactly("false", "true");
-    assertThat(alice.call("DELETE tokens/" + issued.at("/id")).status()).isEqualTo(404);
-
-    try (Events events = bot.follow("events")) {
-      assertThat(events.next()).startsWith("event: ready");
-      carol.call("DELETE tokens/" + issued.at("/id")).ok();
-      assertThat(events.next()).isEqualTo("event: end data: {'cause':'unauthorized'}");
-    }
-    for (UserApi.Route route : UserApi.routes()) {
-      assertThat(probe(bot, route, id).status()).as(route.path()).isEqualTo(401);
-    }
-    carol.call("POST sign-out").ok();
-  }
-
-  @Test
-  void aNewPasswordEndsEveryTokenAndItsStreamsOnEveryNode() throws Exception {
-    Program dana = Program.signUp(a, "dana");
-    List<Events> streams = new ArrayList<>();
-    for (URI node : a.urls()) {
-      streams.add(dana.through(node).follow("events"));
-      assertThat(streams.getLast().next()).startsWith("event: ready");
-    }
-    a.admin()
-        .putAccounts(List.of(new Admin.NewAccount("dana", null, "dana.one-more-token-of-hers")));
-    assertThat(dana.call("GET tokens").all("id")).as("no password changed").hasSize(2);
-
-    a.admin().putAccounts(List.of(new Admin.NewAccount("dana", "a long password", null)));
-
-    for (Events events : streams) {
-      try (events) {
-        assertThat(events.next()).isEqualTo("event: end data: {'cause':'unauthorized'}");
-      }
-    }
-    for (URI node : a.urls()) {
-      assertThat(dana.through(node).call("GET tokens").status()).isEqualTo(401);
-    }
-  }
-
-  @Test
-  void aUserChangesTheirPasswordAndKeepsOnlyTheTokenThatDidIt() throws Exception {
-    Program erin = signIn("erin");
-    Program other = erin.bearing(erin.call("POST tokens", "{'label':'bot'}").at("/token"));
-    String change = "{'current':'%s','replacement':'%s'}";
-
-    assertThat(erin.call("POST password", change.formatted("a guess", "a new one")).status())
-        .isEqualTo(403);
-    assertThat(erin.call("POST password", change.formatted(PASSWORD, "short")).status())
-        .isEqualTo(400);
-    assertThat(
-            erin.bearing("none")
-                .call("POST password", change.formatted(PASSWORD, "a new one"))
-                .status())
-        .isEqualTo(401);
-    try (Events others = other.through(a.urls().getLast()).follow("events")) {
-      assertThat(others.next()).startsWith("event: ready");
-      erin.call("POST password", change.formatted(PASSWORD, "a new one")).ok();
-      assertThat(others.next()).isEqualTo("event: end data: {'cause':'unauthorized'}");
-    }
-
-    assertThat(other.call("GET tokens").status()).isEqualTo(401);
-    assertThat(erin.call("GET tokens").all("label")).containsExactly("sign-in");
-    String signIn = "{'name':'erin','password':'%s'}";
-    assertThat(erin.call("POST sign-in", signIn.formatted(PASSWORD)).status()).isEqualTo(401);
-    erin.call("POST sign-in", signIn.formatted("a new one")).ok();
-  }
-
-  @Test
-  void guessesAtTheOldPasswordAreLimitedTogetherWithSignIns() throws Exception {
-    Program fay = signIn("fay");
-    String guess = "{'current':'a guess','replacement':'a new one'}";
-    for (int i = 0; i < 10; i++) {
-      assertThat(fay.call("POST password", guess).status()).isEqualTo(403);
-    }
-
-    assertThat(fay.call("POST password", guess).status()).isEqualTo(429);
-    assertThat(fay.call("POST sign-in", "{'name':'fay','password':'a guess'}").status())
-        .isEqualTo(429);
-  }
-
-  private static Program signIn(String name) throws Exception {
-    a.admin().putAccounts(List.of(new Admin.NewAccount(name, PASSWORD, null)));
-    Program nobody = new Program(a.urls().getFirst(), name + "@" + a.name(), "");
-    String credentials = "{'name':'%s','password':'%s'}".formatted(name, PASSWORD);
-    return nobody.bearing(nobody.call("POST sign-in", credentials).at("/token"));
-  }
-
-  @Test
   void badInputGetsAClearErrorAndChangesNothing() throws Exception {
     String post = "POST " + pad + "/messages";
     String edit = "PATCH " + first;
@@ -533,27 +381,6 @@ class HttpApiTest {
             "looking",
             "Ack, on it",
             "Thanks. Paging stopped.");
-  }
-
-  /** Calls a route with a request that is well formed. */
-  private Answer probe(Program caller, UserApi.Route route, String conversation) throws Exception {
-    String path =
-        route
-            .path()
-            .replace("/v1/", "")
-            .replace("{host}/{name}", conversation)
-            .replace("{id}", first.substring(first.lastIndexOf('/') + 1))
-            .replace("{address}", caller.address());
-    String body =
-        switch (route.method()) {
-          case "POST" -> "{'text':'x'}";
-          case "PUT" -> path.endsWith("/read") ? "{'version':1}" : "{'role':'reader'}";
-          case "PATCH" -> path.contains("/messages") ? "{'version':1,'text':'x'}" : "{'title':'x'}";
-          default -> "";
-        };
-    return caller.call(
-        route.method() + " " + path + (route.query().contains("version") ? "?version=1" : ""),
-        body);
   }
 
   private Process example(String file, String... arguments) throws Exception {
