@@ -1,0 +1,142 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their figures, and the wrong guesses. An entry
+describes its own day, and is never brought up to date. The right column says what later work overturned; the rest of
+the entry stands. [docs/](../docs/architecture.md) describes the present.
+
+## State, the log and the store
+
+| Entry | Overturned |
+|---|---|
+| [Answers come from committed state, and only the leader federates](answers-from-committed-state.md) | Between domains, packets are now acknowledged: [protocol version 2](../docs/federation-protocol.md). Answers still come only from the log. |
+| [The store lags the log, conversation by conversation](write-back-store.md) | |
+| [What MicroRaft does for the log, and what it does not](log-on-microraft.md) | A follower now commits by itself: [a-followers-own-commit](a-followers-own-commit.md). The failover timings: [a-new-leaders-first-second](a-new-leaders-first-second.md). |
+| [One Raft group or several](raft-groups.md) | |
+| [Unproven nodes, eras, and how the log is tested](unproven-nodes.md) | |
+| [Log files, and copying a store](log-files-and-rebuilds.md) | When the next file is filled: [stalls-in-step](stalls-in-step.md). |
+| [A read that fails](unreadable-sectors.md) | |
+| [How long a round is](round-length.md) | The leader's announcement of each commit: [a-followers-own-commit](a-followers-own-commit.md). |
+| [A follower commits by itself, and what a round costs](a-followers-own-commit.md) | |
+| [What can keep a leader from its heartbeats](heartbeats-and-crowds.md) | |
+
+## Documents
+
+| Entry | Overturned |
+|---|---|
+| [Rebasing with a stamped index](stamped-index.md) | |
+| [Rebasing, and deltas in flight](rebasing-and-in-flight.md) | |
+| [Bringing a long-absent client to the head](leaps.md) | |
+| [Opening a long conversation after a restart](cold-opens.md) | The first two results, by its own later sections. When documents are stored: [stalls-in-step](stalls-in-step.md). |
+| [One frozen form, and four tidyings not made](one-frozen-form.md) | |
+| [Millions of writers](millions-of-writers.md) | |
+| [Who changed a message](who-changed-a-message.md) | |
+| [Two creations of one name](two-creations-of-one-name.md) | |
+| [Three times for an entry](three-times-for-an-entry.md) | |
+| [Cursors are mapped where they are shown](cursors-mapped-where-shown.md) | |
+
+## Links and catching up
+
+| Entry | Overturned |
+|---|---|
+| [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [protocol version 2](../docs/federation-protocol.md). |
+| [Bulk traffic paces itself by delay](pacing.md) | Pulls, and pushing into an outage: [protocol version 2](../docs/federation-protocol.md). The pace was not what stalled a failover: [failover-storm](failover-storm.md). |
+| [Links unlike the usual one](links-unlike-the-usual-one.md) | Filling holes from kept pushes: [protocol version 2](../docs/federation-protocol.md). |
+| [Catching up: a request for each conversation, or bulk pulls](catch-up.md) | Pulls and their timeouts: [protocol version 2](../docs/federation-protocol.md). |
+| [A leader with 199 peers](many-peers.md) | Repeating the last push: [protocol version 2](../docs/federation-protocol.md). The leader as the limit: [largest-domain](largest-domain.md). |
+| [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [protocol version 2](../docs/federation-protocol.md). |
+| [When a host has lost history](lost-history.md) | |
+| [Keeping the relay's own delay near a millisecond](relay-timing.md) | |
+
+## Trust and access
+
+| Entry | Overturned |
+|---|---|
+| [Roots, keys and their files](keys-and-roots.md) | |
+| [Sealing frames between domains](sealed-frames.md) | |
+| [One signature a round](one-signature-a-round.md) | |
+| [When to check followed history](checking-followed-history.md) | |
+| [Dishonest peers](dishonest-peers.md) | |
+| [A host's word for a root](a-hosts-word-for-a-root.md) | |
+| [Ending an account's tokens](ending-tokens.md) | |
+| [Addresses with nobody behind them](addresses-with-nobody-behind-them.md) | |
+| [Ending a stolen node's access](a-stolen-node.md) | |
+
+## Failover
+
+| Entry | Overturned |
+|---|---|
+| [A failover is cheap; its clients are not](failover-storm.md) | Clients now move, [leader-without-clients](leader-without-clients.md), and silence is noticed sooner, [a-new-leaders-first-second](a-new-leaders-first-second.md). |
+| [A leader without clients](leader-without-clients.md) | |
+| [A new leader's first second](a-new-leaders-first-second.md) | Sending kept pushes again: [protocol version 2](../docs/federation-protocol.md). |
+| [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | |
+
+## A node's time and memory
+
+| Entry | Overturned |
+|---|---|
+| [What one turn of the loop does](loop-turns.md) | |
+| [Writing to clients' sockets](client-sockets.md) | The limit on unfinished input: [one-budget-of-bytes](one-budget-of-bytes.md). |
+| [Where delay should gather](where-delay-should-gather.md) | |
+| [Calls that hold the loop](calls-that-hold-the-loop.md) | |
+| [Stalls that come in step](stalls-in-step.md) | |
+| [One budget of bytes](one-budget-of-bytes.md) | |
+| [A concurrent collector, and a smaller compiler](collector-and-compiler.md) | The compiler's priority: [crowds-restarts-and-headroom](crowds-restarts-and-headroom.md). Fixed cores and heap: [what-a-node-finds](what-a-node-finds.md). |
+| [The cores and memory that a node finds](what-a-node-finds.md) | |
+| [Two copies of zstd](two-copies-of-zstd.md) | |
+
+## Large and overloaded federations
+
+| Entry | Overturned |
+|---|---|
+| [The baseline](baseline.md) | |
+| [One conversation on thirty domains](hot-conversation.md) | Stores were not the main cause of the spikes: [stalls-in-step](stalls-in-step.md). The browser now gathers too: [web-typing-after-held-text](web-typing-after-held-text.md). |
+| [What real one-core machines changed](one-core-machines.md) | The guess about a killed leader: [failover-storm](failover-storm.md). |
+| [The largest domain's leader was not the limit](largest-domain.md) | With 199 peers the leader is the limit: [spare-cores](spare-cores.md). |
+| [Spare cores for the largest domain](spare-cores.md) | Dropped pushes: [protocol version 2](../docs/federation-protocol.md). Helper threads now run by default: [what-a-node-finds](what-a-node-finds.md). |
+| [Spending one run](one-run-at-full-load.md) | |
+| [A leader past its capacity](a-leader-past-its-capacity.md) | Left open here, and taken up in [protocol version 2](../docs/federation-protocol.md). |
+
+## APIs and client libraries
+
+| Entry | Overturned |
+|---|---|
+| [The Java client](java-client.md) | |
+| [The clients as packages, and a tested upgrade](clients-as-packages.md) | |
+| [A program's write names itself](writes-that-name-themselves.md) | The limit of a million writers: [millions-of-writers](millions-of-writers.md). Checkpoints: [calls-that-hold-the-loop](calls-that-hold-the-loop.md). |
+| [Typing pays nothing for the inbox](inbox-without-indexes.md) | |
+| [Event ids after a restore](event-ids-after-a-restore.md) | |
+| [Exports that read back](exports-that-read-back.md) | |
+
+## The web app
+
+| Entry | Overturned |
+|---|---|
+| [The browser's edits name items, not positions](web-items-by-identity.md) | |
+| [Keeping the page quick in a hot conversation](web-large-messages.md) | A line without spaces is split too: [using-the-app-hard](using-the-app-hard.md). |
+| [Where the browser's frames went](web-frames.md) | |
+| [Unsent typing in the browser](web-unsent-typing.md) | A reloaded page does carry on as the old writer: [web-typing-after-held-text](web-typing-after-held-text.md). |
+| [Typing after text that is still held](web-typing-after-held-text.md) | |
+| [One status, and controls that claim nothing](web-one-status.md) | |
+| [The first line's marker](web-first-line.md) | |
+| [Reading pasted HTML](web-pasting.md) | |
+| [Using the app and the APIs with awkward input](using-the-app-hard.md) | Two creations of a name no longer merge: [two-creations-of-one-name](two-creations-of-one-name.md). |
+
+## Operating
+
+| Entry | Overturned |
+|---|---|
+| [Building and launching](launching.md) | |
+| [Letting an operator see trouble](seeing-trouble.md) | |
+
+## Testing, measuring and the code
+
+| Entry | Overturned |
+|---|---|
+| [What the simulation's checker listens to](simulation-checker.md) | |
+| [The independent checker](independent-checker.md) | |
+| [Tests that give the same answer every time](tests-that-repeat.md) | |
+| [The code, read against what it relies on](reading-the-libraries.md) | RocksDB does stop the loop: [heartbeats-and-crowds](heartbeats-and-crowds.md). |
+| [One script for every machine](one-script-for-every-machine.md) | |
+| [Taking delivery samples after the run](samples-after-the-run.md) | |
+| [Seeing the largest domain's load on one machine](focused-runs.md) | |
+| [Putting Lattice beside its peers](peer-comparison.md) | A stale return no longer sends every change: [leaps](leaps.md). |
