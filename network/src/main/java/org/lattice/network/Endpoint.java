@@ -30,16 +30,8 @@ public record Endpoint(NettyLoop loop, Security security, Protocol protocol, Str
     InetSocketAddress local = Addresses.resolve(address).getFirst();
     security.check(local);
     ChannelFuture bound =
-        Transport.server(loop.eventLoop())
-            .childHandler(pipeline(false, listeners))
-            .bind(local)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new IOException(
-          "cannot listen on " + Addresses.format(address) + ": " + bound.cause().getMessage(),
-          bound.cause());
-    }
-    return (InetSocketAddress) bound.channel().localAddress();
+        Transport.server(loop.eventLoop()).childHandler(pipeline(false, listeners)).bind(local);
+    return Transport.awaitBound(bound, address);
   }
 
   /** Keeps one connection open to an address. The listener hears of each in turn. */

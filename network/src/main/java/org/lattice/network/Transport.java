@@ -3,6 +3,7 @@ package org.lattice.network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +21,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 
 /** The one place that chooses Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class Transport {
@@ -54,6 +57,17 @@ public final class Transport {
         .channel(LINUX ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /** Waits for a bind, and returns the address taken. {@code address} is the configured one. */
+  public static InetSocketAddress awaitBound(ChannelFuture bound, InetSocketAddress address)
+      throws IOException {
+    if (!bound.awaitUninterruptibly().isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + Addresses.format(address) + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    return (InetSocketAddress) bound.channel().localAddress();
   }
 
   /**

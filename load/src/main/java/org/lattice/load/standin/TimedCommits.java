@@ -1,12 +1,10 @@
 package org.lattice.load.standin;
 
-import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Consumer;
-import org.lattice.platform.Disk;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
+import org.lattice.platform.simulated.CustomSyncDisk;
 
 /**
  * A stand-in's storage. A write to its log takes a set time, that of a commit on three nodes, and
@@ -17,7 +15,7 @@ final class TimedCommits {
 
   static Storage of(Storage real, Loop loop, long commitNanos) {
     return new Storage(
-        new UnsyncedDisk(real.disk()),
+        new CustomSyncDisk(real.disk(), _ -> {}),
         real.store(),
         new TimedWorker(loop, commitNanos),
         real.background());
@@ -38,53 +36,6 @@ final class TimedCommits {
             }
             done.run();
           });
-    }
-  }
-
-  private record UnsyncedDisk(Disk disk) implements Disk {
-    @Override
-    public List<String> list() {
-      return disk.list();
-    }
-
-    @Override
-    public File open(String name) {
-      return new UnsyncedFile(disk.open(name));
-    }
-
-    @Override
-    public void delete(String name) {
-      disk.delete(name);
-    }
-  }
-
-  private record UnsyncedFile(Disk.File file) implements Disk.File {
-    @Override
-    public long size() {
-      return file.size();
-    }
-
-    @Override
-    public ByteBuffer read(long position, int length) {
-      return file.read(position, length);
-    }
-
-    @Override
-    public void write(long position, ByteBuffer bytes) {
-      file.write(position, bytes);
-    }
-
-    @Override
-    public void truncate(long size) {
-      file.truncate(size);
-    }
-
-    @Override
-    public void sync() {}
-
-    @Override
-    public void close() {
-      file.close();
     }
   }
 }

@@ -112,14 +112,8 @@ public final class HttpServer {
                     return handshakes;
                   }
                 })
-            .bind(local)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new IOException(
-          "cannot listen on " + Addresses.format(address) + ": " + bound.cause().getMessage(),
-          bound.cause());
-    }
-    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+            .bind(local);
+    return Transport.awaitBound(bound, address).getPort();
   }
 
   private void accept(Channel channel, @Nullable Supplier<SslContext> tls, Handshakes handshakes) {

@@ -1,6 +1,5 @@
 package org.lattice.platform.simulated;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,10 @@ public final class SimulatedStorage {
   public Storage mount(SimulatedProcess process) {
     store.crash(scheduler.random());
     return new Storage(
-        new SlowDisk(), store, new SlowWorker(process, true), new SlowWorker(process, false));
+        new CustomSyncDisk(disk, this::sync),
+        store,
+        new SlowWorker(process, true),
+        new SlowWorker(process, false));
   }
 
   /** Loses or tears unsynced writes. End the process first. */
@@ -65,6 +67,14 @@ public final class SimulatedStorage {
 
   public MemoryStore store() {
     return store;
+  }
+
+  private void sync(Disk.File file) {
+    if (inUrgentJob) {
+      syncing.add(file);
+    } else {
+      file.sync();
+    }
   }
 
   /**
@@ -125,65 +135,6 @@ public final class SimulatedStorage {
         outcome = () -> failed.accept(e);
       }
       outcome.run();
-    }
-  }
-
-  private final class SlowDisk implements Disk {
-    @Override
-    public List<String> list() {
-      return disk.list();
-    }
-
-    @Override
-    public File open(String name) {
-      return new SlowFile(disk.open(name));
-    }
-
-    @Override
-    public void delete(String name) {
-      disk.delete(name);
-    }
-  }
-
-  private final class SlowFile implements Disk.File {
-    private final Disk.File file;
-
-    SlowFile(Disk.File file) {
-      this.file = file;
-    }
-
-    @Override
-    public long size() {
-      return file.size();
-    }
-
-    @Override
-    public ByteBuffer read(long position, int length) {
-      return file.read(position, length);
-    }
-
-    @Override
-    public void write(long position, ByteBuffer bytes) {
-      file.write(position, bytes);
-    }
-
-    @Override
-    public void truncate(long size) {
-      file.truncate(size);
-    }
-
-    @Override
-    public void sync() {
-      if (inUrgentJob) {
-        syncing.add(file);
-      } else {
-        file.sync();
-      }
-    }
-
-    @Override
-    public void close() {
-      file.close();
     }
   }
 }
