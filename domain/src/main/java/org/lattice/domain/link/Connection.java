@@ -29,7 +29,7 @@ final class Connection {
   /** On a longer link a repair takes so long that a third, later copy is always worth its bytes. */
   private static final long SLOW_REPAIR_NANOS = 260 * MILLI;
 
-  private static final int RESENT_BYTES = 16 << 10;
+  private static final int COPIED_BYTES = 32 << 10; private static final int RESENT_BYTES = 16 << 10;
   private static final long LONGEST_RESEND_NANOS = 600 * MILLI;
 
   private final Loop loop;
@@ -116,7 +116,7 @@ final class Connection {
    * How often to send a packet that someone waits for. Larger ones are sent again quickly instead.
    */
   int copies(int bytes) {
-    return bytes > RESENT_BYTES ? 0 : copies;
+    return bytes > COPIED_BYTES ? 0 : copies;
   }
 
   /**
