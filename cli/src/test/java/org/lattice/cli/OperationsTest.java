@@ -211,6 +211,30 @@ class OperationsTest {
   }
 
   @Test
+  void commandsReachANodeAtItsNamesSecondAddress() throws Exception {
+    Path hosts =
+        Files.writeString(dir.resolve("hosts"), "127.0.0.2 localhost\n127.0.0.1 localhost\n");
+    Path named =
+        Files.writeString(
+            process(0).config().resolveSibling("named.toml"),
+            Files.readString(process(0).config()).replace("//127.0.0.1", "//localhost"));
+    Process status =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djdk.net.hosts.file=" + hosts,
+                "-Djava.library.path=" + System.getProperty("java.library.path"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Lattice.class.getName(),
+                "status",
+                "--config=" + named)
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(status.inputReader().readAllAsString()).contains("3 of 3 nodes serving");
+  }
+
+  @Test
   void addressesAndConversationsMayBeSpelledInAnyWay() throws Exception {
     on(0, "accounts", "add", "Spelled@Alpha.TEST.", "--no-password").succeeds();
     assertThat(alpha.admin().account("spelled")).isPresent();

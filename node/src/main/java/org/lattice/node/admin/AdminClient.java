@@ -7,22 +7,31 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.UnresolvedAddressException;
-import java.time.Duration;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.hc.client5.http.HttpHostConnectException;
+import org.apache.hc.client5.http.classic.HttpClient;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.config.TlsConfig;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
@@ -40,9 +49,9 @@ import tools.jackson.core.JacksonException;
  * is answered from that node's own state.
  */
 public final class AdminClient {
-  private static final Duration QUICK = Duration.ofSeconds(5);
-  private static final Duration PATIENT = Duration.ofMinutes(10);
-  private static final HttpClient PLAIN = builder().build();
+  private static final Timeout QUICK = Timeout.ofSeconds(5);
+  private static final Timeout PATIENT = Timeout.ofMinutes(10);
+  private static final int MOST_CONNECTIONS = 1024;
 
   private final HttpClient http;
   private final URI url;
@@ -57,13 +66,21 @@ public final class AdminClient {
   /** Reaches any node of the domain that a configuration describes. */
   public static AdminClient of(NodeConfig config, int node) throws IOException {
     String secret = new SecretFile(config.paths().adminSecret()).read();
-    HttpClient http =
-        config.listening().tls() ? builder().sslContext(ClientTls.forJdk(config)).build() : PLAIN;
+    var connections = PoolingHttpClientConnectionManagerBuilder.create();
+    if (config.listening().tls()) {
+      connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(ClientTls.forJdk(config)));
+    }
+    connections
+        .setMaxConnTotal(MOST_CONNECTIONS)
+        .setMaxConnPerRoute(MOST_CONNECTIONS)
+        .setDefaultTlsConfig(TlsConfig.custom().setHandshakeTimeout(QUICK).build())
+        .setDefaultConnectionConfig(
+            ConnectionConfig.custom()
+                .setConnectTimeout(QUICK)
+                .setValidateAfterInactivity(TimeValue.ZERO_MILLISECONDS)
+                .build());
+    HttpClient http = HttpClients.createMinimal(connections.build());
     return new AdminClient(http, config.nodes().get(node).url(), secret);
-  }
-
-  private static HttpClient.Builder builder() {
-    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(QUICK);
   }
 
   /** Whether the node answers, and serves clients. */
@@ -78,7 +95,7 @@ public final class AdminClient {
 
   private boolean succeeds(String path) {
     try {
-      send(request(path).timeout(QUICK)).close();
+      send(request("GET", path, QUICK)).close();
       return true;
     } catch (IOException e) {
       return false;
@@ -86,12 +103,12 @@ public final class AdminClient {
   }
 
   public NodeStatus status() throws IOException {
-    return read(request("/admin/status").timeout(QUICK), NodeStatus.class);
+    return read(request("GET", "/admin/status", QUICK), NodeStatus.class);
   }
 
   /** The node's figures, in Prometheus's text format. */
   public String metrics() throws IOException {
-    try (InputStream page = send(request("/metrics").timeout(QUICK))) {
+    try (InputStream page = send(request("GET", "/metrics", QUICK))) {
       return new String(page.readAllBytes(), UTF_8);
     }
   }
@@ -140,11 +157,11 @@ public final class AdminClient {
 
   public Admin.IssuedToken issueToken(String name, String label) throws IOException {
     String path = accountPath(name) + "/tokens?label=" + encode(label);
-    return read(request(path).POST(BodyPublishers.noBody()), Admin.IssuedToken.class);
+    return read(request("POST", path, PATIENT), Admin.IssuedToken.class);
   }
 
   public void revokeToken(String name, String id) throws IOException {
-    send(request(accountPath(name) + "/tokens/" + encode(id)).DELETE()).close();
+    send(request("DELETE", accountPath(name) + "/tokens/" + encode(id), PATIENT)).close();
   }
 
   /** A page of every conversation's head, in order. Start after the empty string. */
@@ -231,40 +248,46 @@ public final class AdminClient {
   }
 
   private void command(String path) throws IOException {
-    send(request(path).POST(BodyPublishers.noBody())).close();
+    send(request("POST", path, PATIENT)).close();
   }
 
-  private HttpRequest.Builder post(String path, Object body) {
-    return request(path)
-        .header("Content-Type", "application/json")
-        .POST(BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+  private ClassicHttpRequest post(String path, Object body) {
+    ClassicHttpRequest request = request("POST", path, PATIENT);
+    request.setEntity(
+        new ByteArrayEntity(Json.MAPPER.writeValueAsBytes(body), ContentType.APPLICATION_JSON));
+    return request;
   }
 
-  private HttpRequest.Builder request(String path) {
-    return HttpRequest.newBuilder(url.resolve(path))
-        .timeout(PATIENT)
-        .header("Authorization", "Bearer " + secret);
+  private ClassicHttpRequest request(String path) {
+    return request("GET", path, PATIENT);
   }
 
-  private <T> T read(HttpRequest.Builder request, Class<T> type) throws IOException {
+  private ClassicHttpRequest request(String method, String path, Timeout timeout) {
+    var request = new HttpUriRequestBase(method, url.resolve(path));
+    request.setConfig(RequestConfig.custom().setResponseTimeout(timeout).build());
+    request.setHeader("Authorization", "Bearer " + secret);
+    return request;
+  }
+
+  private <T> T read(ClassicHttpRequest request, Class<T> type) throws IOException {
     return parse(send(request), type);
   }
 
-  private InputStream send(HttpRequest.Builder request) throws IOException {
-    HttpResponse<InputStream> response;
+  /** Closing the body frees the connection. */
+  private InputStream send(ClassicHttpRequest request) throws IOException {
+    ClassicHttpResponse response;
     try {
-      response = http.send(request.build(), BodyHandlers.ofInputStream());
+      response = http.executeOpen(HttpHost.create(url), request, null);
     } catch (IOException e) {
       throw new IOException(url + " does not answer: " + reason(e), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
     }
-    if (response.statusCode() >= 300) {
-      String message = parse(response.body(), HttpException.Problem.class).message();
-      throw new RefusedException(response.statusCode(), url + ": " + message);
+    HttpEntity entity = response.getEntity();
+    InputStream body = entity == null ? InputStream.nullInputStream() : entity.getContent();
+    if (response.getCode() >= 300) {
+      String message = parse(body, HttpException.Problem.class).message();
+      throw new RefusedException(response.getCode(), url + ": " + message);
     }
-    return response.body();
+    return body;
   }
 
   private <T> T parse(InputStream body, Class<T> type) throws IOException {
@@ -275,12 +298,11 @@ public final class AdminClient {
     }
   }
 
-  /** The JDK's client leaves most of its exceptions without a message. */
   private static String reason(IOException failure) {
     Throwable root = Throwables.getRootCause(failure);
     return switch (root) {
-      case UnresolvedAddressException _ -> "unknown host";
-      case ClosedChannelException _ -> "connection refused";
+      case UnknownHostException _ -> "unknown host";
+      case HttpHostConnectException _ -> "cannot connect";
       default -> Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
     };
   }
