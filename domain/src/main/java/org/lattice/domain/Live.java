@@ -102,17 +102,32 @@ public final class Live {
   /** Reads state that includes the domain's latest commit. */
   public <T> CompletableFuture<T> read(Supplier<T> reader) {
     CompletableFuture<T> result = call();
-    Loop.Timer timeout =
-        scope.schedule(
-            BARRIER_NANOS,
-            () ->
-                result.completeExceptionally(new UnavailableException("the domain has no leader")));
+    Loop.Timer timeout = failWithoutLeader(result);
     views.barrier(
         () -> {
           timeout.cancel();
           result.complete(reader.get());
         });
     return result;
+  }
+
+  /** Completes once {@link Views#status} knows which of these the leader knows to be behind. */
+  public CompletableFuture<Void> learnTargets(List<String> conversations) {
+    CompletableFuture<Void> result = call();
+    Loop.Timer timeout = failWithoutLeader(result);
+    Runnable done =
+        () -> {
+          timeout.cancel();
+          result.complete(null);
+        };
+    views.targets().learn(conversations, () -> !result.isDone(), done);
+    return result;
+  }
+
+  private Loop.Timer failWithoutLeader(CompletableFuture<?> call) {
+    return scope.schedule(
+        BARRIER_NANOS,
+        () -> call.completeExceptionally(new UnavailableException("the domain has no leader")));
   }
 
   /** Repeats a step of about a millisecond, between live traffic, until it completes the result. */
@@ -175,6 +190,8 @@ public final class Live {
   void receive(int sibling, Note note) {
     if (note.hasBurden()) {
       balance.heard(sibling, note.getBurden());
+    } else if (note.hasTargetQuestion() || note.hasTargetAnswer()) {
+      views.targets().receive(note);
     } else {
       leadership.receive(sibling, note);
     }

@@ -36,6 +36,9 @@ final class Fetch {
   /** The log records that the conversation lacks history, so the fetch holds up no position. */
   boolean noted;
 
+  /** The host listed it, so what it lacks is old and not merely on its way. */
+  boolean listed;
+
   /** Someone is waiting: it is open, or being typed in. */
   boolean urgent;
 

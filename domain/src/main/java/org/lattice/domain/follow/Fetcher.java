@@ -89,6 +89,10 @@ final class Fetcher {
     return fetches.isEmpty() && appender.isIdle();
   }
 
+  @Nullable Fetch find(String conversation) {
+    return fetches.get(conversation);
+  }
+
   boolean isFetching(String conversation) {
     return fetches.containsKey(conversation);
   }
@@ -150,6 +154,7 @@ final class Fetcher {
     if (fetch != null) {
       fetch.target = Math.max(fetch.target, head.getVersion());
       if (!coming) {
+        fetch.listed = true;
         wants.ask(fetch);
       }
     }

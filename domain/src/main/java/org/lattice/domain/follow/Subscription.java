@@ -2,7 +2,6 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -215,22 +214,26 @@ public final class Subscription {
     return fetcher.fetches().size();
   }
 
-  /** Adds the heads of conversations that are far behind, or have been behind for a while. */
-  public void addTargets(List<Head> targets, int limit) {
-    long overdueBefore = office.loop().nanos() - OVERDUE_NANOS;
-    for (Fetch fetch : Iterables.limit(fetcher.fetches(), MOST_FETCHES_LOOKED_AT)) {
-      boolean overdue = fetch.startedNanos - overdueBefore < 0;
-      if (targets.size() < (fetch.urgent ? limit : limit / 2) && (overdue || fetch.urgent)) {
-        long behind = fetch.target - office.book(fetch.conversation).version();
-        if (behind >= (overdue ? 1 : FAR_BEHIND_VERSIONS)) {
-          targets.add(
-              Head.newBuilder()
-                  .setConversation(fetch.conversation)
-                  .setVersion(fetch.target)
-                  .build());
-        }
-      }
-    }
+  /** Whether {@link #target} may name a version for some conversation. */
+  public boolean isLacking() {
+    return listing
+        || fetcher.fetches().size() - stopped.size() > MOST_FETCHES_LOOKED_AT
+        || fetcher.fetches().stream().anyMatch(this::isBehind);
+  }
+
+  /** The version that the host is known to have, if the copy counts as behind, and otherwise 0. */
+  public long target(String conversation) {
+    Fetch fetch = fetcher.find(conversation);
+    return fetch != null && isBehind(fetch) ? fetch.target : 0;
+  }
+
+  /** A few versions that are on their way do not count, nor does a copy that says it is stopped. */
+  private boolean isBehind(Fetch fetch) {
+    boolean overdue = fetch.listed || office.loop().nanos() - fetch.startedNanos > OVERDUE_NANOS;
+    return (overdue || fetch.urgent)
+        && !stopped.contains(fetch.conversation)
+        && fetch.target - office.book(fetch.conversation).version()
+            >= (overdue ? 1 : FAR_BEHIND_VERSIONS);
   }
 
   private void missed() {

@@ -213,6 +213,11 @@ public final class Leader implements Ledger.Listener {
     return peers.health();
   }
 
+  /** The version that the host is known to have, if the copy counts as behind, and otherwise 0. */
+  long target(String conversation) {
+    return peers.target(conversation);
+  }
+
   /** What operators should be told. */
   public List<PeerStatus> peers() {
     return peers.statuses();

@@ -42,7 +42,6 @@ import org.lattice.trust.Signer;
 
 /** A leader's dealings with other domains. It gives each part of a packet to whoever acts on it. */
 final class Peers implements Links.Handler {
-  private static final int MOST_TARGETS = 1024;
   private static final long SWEEP_NANOS = 60 * SECOND;
 
   private final Office office;
@@ -232,7 +231,6 @@ final class Peers implements Links.Handler {
   /** What users should be told. */
   Health health() {
     Health.Builder health = Health.newBuilder().addAllUnreported(recovery.unreported());
-    List<Head> targets = new ArrayList<>();
     for (Host host : hosts.values()) {
       Link link = host.link();
       if (link.isLost()) {
@@ -243,10 +241,17 @@ final class Peers implements Links.Handler {
       if (link.gatherMillis() > 0) {
         health.putGatherMs(link.peer(), link.gatherMillis());
       }
-      host.subscription().addTargets(targets, MOST_TARGETS);
+      if (host.subscription().isLacking()) {
+        health.addLacking(link.peer());
+      }
     }
     health.setPace(Long.highestOneBit((long) links.paced().bytesPerSecond()));
-    return health.addAllTargets(targets).build();
+    return health.build();
+  }
+
+  long target(String conversation) {
+    Host host = hosts.get(Names.hostOf(conversation));
+    return host == null ? 0 : host.subscription().target(conversation);
   }
 
   /** What operators should be told. */

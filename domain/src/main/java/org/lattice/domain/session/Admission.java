@@ -58,22 +58,33 @@ final class Admission {
     if (views.leadership().health().getBehindList().contains(book.host())) {
       views.leadership().want(book.id());
     }
-    views.barrier(
-        () -> {
-          if (viewer.state == State.SYNCING) {
-            viewer.state = State.WAITING;
-            viewer.needs = Math.max(book.version(), viewer.open.getVersion());
-            if (missedNothing(viewer)) {
-              sendResumed(viewer);
-            } else {
-              view.load();
-            }
-            admit(viewer);
-            if (viewer.state == State.WAITING && viewer.needs > book.version()) {
-              askHost();
-            }
-          }
-        });
+    views
+        .targets()
+        .learn(
+            List.of(book.id()),
+            () -> viewer.state == State.SYNCING,
+            () -> {
+              if (views.targets().mayBeBehind(book.id())) {
+                view.showStatus();
+              }
+              views.barrier(() -> synced(viewer));
+            });
+  }
+
+  private void synced(Viewer viewer) {
+    if (viewer.state == State.SYNCING) {
+      viewer.state = State.WAITING;
+      viewer.needs = Math.max(book.version(), viewer.open.getVersion());
+      if (missedNothing(viewer)) {
+        sendResumed(viewer);
+      } else {
+        view.load();
+      }
+      admit(viewer);
+      if (viewer.state == State.WAITING && viewer.needs > book.version()) {
+        askHost();
+      }
+    }
   }
 
   void remove(Viewer viewer) {

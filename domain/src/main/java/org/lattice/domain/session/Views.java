@@ -1,8 +1,8 @@
 package org.lattice.domain.session;
 
-import static java.util.stream.Collectors.toMap;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
+import com.google.common.collect.Lists;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +15,7 @@ import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.lead.Targets;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.OutboxShares;
@@ -24,6 +25,7 @@ import org.lattice.domain.presence.CursorQueue;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Chores;
 import org.lattice.domain.schedule.Scope;
 import org.lattice.platform.Loop;
@@ -39,6 +41,8 @@ import org.lattice.replication.ReplicatedLog;
  */
 public final class Views implements Ledger.Listener, Leadership.Listener {
   private static final double CHORE_SHARE = 0.75;
+  private static final long TARGET_GAP_NANOS = 500 * MILLI;
+  private static final int TARGETS_PER_QUESTION = 2048;
   private static final long CURSOR_GAP_NANOS = 100 * MILLI;
 
   private final Scope loop;
@@ -51,11 +55,12 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final Loads loads;
   private final Loads snapshots;
   private final CursorQueue cursors;
+  private final Targets targets;
+  private final Alarm targetCheck;
   private final Map<String, View> views = new LinkedHashMap<>();
 
   // The leader's health, indexed: every view may look itself up at each change.
   private Set<String> unreachable = Set.of();
-  private Map<String, Long> targets = Map.of();
 
   public Views(Scope loop, Ledger ledger, Leadership leadership, ReplicatedLog log, Budget budget) {
     this.loop = loop;
@@ -67,6 +72,8 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     this.openDocuments = new Pool(loop::execute, budget.openDocuments(), "open conversations");
     this.loads = new Loads(loop);
     this.snapshots = new Loads(loop);
+    this.targets = new Targets(loop, leadership);
+    this.targetCheck = new Alarm(loop, this::checkTargets);
     this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
   }
 
@@ -77,6 +84,10 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   /** Runs a task once this node has applied the domain's latest commit. */
   public void barrier(Runnable task) {
     log.barrier(loop.guard(task));
+  }
+
+  public Targets targets() {
+    return targets;
   }
 
   /** For work that someone is waiting for. */
@@ -150,22 +161,33 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   @Override
   public void health(Health before, Health now) {
     unreachable = Set.copyOf(now.getUnreachableList());
-    targets =
-        now.getTargetsList().stream()
-            .collect(toMap(Head::getConversation, Head::getVersion, Math::max));
+    boolean lackingChanged = targets.setLacking(now.getLackingList());
+    if (lackingChanged) {
+      checkTargets();
+    }
     Set<String> newlyBehind = new HashSet<>(now.getBehindList());
     before.getBehindList().forEach(newlyBehind::remove);
     if (newlyBehind.isEmpty()
+        && !lackingChanged
         && before.getUnreachableList().equals(now.getUnreachableList())
         && before.getUnreportedList().equals(now.getUnreportedList())) {
-      before.getTargetsList().forEach(target -> tell(target.getConversation(), View::showStatus));
-      now.getTargetsList().forEach(target -> tell(target.getConversation(), View::showStatus));
       return;
     }
     for (View view : views.values()) {
       view.showStatus();
       if (newlyBehind.contains(view.book().host())) {
         leadership.want(view.book().id());
+      }
+    }
+  }
+
+  /** Keeps the status of open conversations fresh while some host's copies are behind. */
+  private void checkTargets() {
+    if (leadership.health().getLackingCount() > 0) {
+      targetCheck.after(TARGET_GAP_NANOS);
+      List<String> doubtful = views.keySet().stream().filter(targets::mayBeBehind).toList();
+      for (List<String> some : Lists.partition(doubtful, TARGETS_PER_QUESTION)) {
+        targets.learn(some, () -> false, () -> some.forEach(id -> tell(id, View::showStatus)));
       }
     }
   }
@@ -205,7 +227,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     } else if (unreachable.contains(book.host())) {
       status.setState(Status.State.HOST_UNREACHABLE);
     } else {
-      long target = targets.getOrDefault(book.id(), 0L);
+      long target = targets.of(book.id());
       if (target > book.version()) {
         status.setState(Status.State.CATCHING_UP).setVersion(book.version()).setTarget(target);
       }

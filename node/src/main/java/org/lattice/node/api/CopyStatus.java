@@ -1,11 +1,13 @@
 package org.lattice.node.api;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Live;
 import org.lattice.domain.UnavailableException;
+import org.lattice.node.http.Response;
 import org.lattice.protocol.proto.ClientProto.Status;
 
 /**
@@ -47,13 +49,19 @@ record CopyStatus(
     return target == null ? null : "This copy is behind. Its host has version " + target + ".";
   }
 
-  /** The handler, with the state in a header too, for answers that are not JSON. */
-  static UserApi.Handler inHeader(UserApi.Handler read) {
+  /** Repeats the state in a header, for answers that are not JSON. */
+  Response inHeader(Response response) {
+    return response.header("Lattice-Status", state);
+  }
+
+  /** Must complete before {@link #of} is asked about these conversations. */
+  static CompletableFuture<Void> learn(Domain domain, List<String> conversations) {
+    return domain.call(live -> live.learnTargets(conversations));
+  }
+
+  /** The handler, run once the state of its conversation is known. */
+  static UserApi.Handler learnedFirst(UserApi.Handler read) {
     return call ->
-        read.handle(call)
-            .thenApply(
-                response ->
-                    response.header(
-                        "Lattice-Status", of(call.domain(), call.conversation()).state()));
+        learn(call.domain(), List.of(call.conversation())).thenCompose(_ -> read.handle(call));
   }
 }

@@ -56,8 +56,9 @@ final class ReadCalls {
       return snapshot(call)
           .thenCompose(
               snapshot ->
-                  call.render(
-                      () ->
+                  render(
+                      call,
+                      _ ->
                           Response.bytes(PROTOBUF, snapshot.document().content().toByteArray())
                               .header("Lattice-Version", Long.toString(snapshot.version()))));
     }
@@ -97,7 +98,11 @@ final class ReadCalls {
             document ->
                 document.message(id) != null && document.length(id) > LONG_MESSAGE
                     ? aside.apply(document.freeze())
-                    : Bodies.json(single(document, document.version(), id, status(call))).now());
+                    : shortMessage(document, id, status(call)).now());
+  }
+
+  private static Response shortMessage(Conversation document, long id, CopyStatus status) {
+    return status.inHeader(Bodies.json(single(document, document.version(), id, status)));
   }
 
   static CompletableFuture<Response> changes(Call call) {
@@ -149,7 +154,7 @@ final class ReadCalls {
                 .authenticate(call.request())
                 .thenCompose(_ -> call.reads().export(conversation, after));
     return HistoryExport.respond(conversation, pages)
-        .thenApply(response -> attach(call, "lattice", response));
+        .thenApply(response -> status(call).inHeader(attach(call, "lattice", response)));
   }
 
   private static Response changes(
@@ -191,7 +196,7 @@ final class ReadCalls {
   private static CompletableFuture<Response> render(
       Call call, Function<CopyStatus, Response> work) {
     CopyStatus status = status(call);
-    return call.render(() -> work.apply(status));
+    return call.render(() -> status.inHeader(work.apply(status)));
   }
 
   private static CopyStatus status(Call call) {
