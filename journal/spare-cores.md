@@ -31,7 +31,7 @@ The profile was flat. No method had more than 7%, and the commonest sample was a
 | Checking a round's signatures in parallel, and waiting | Not built: a helper that loses its processor would stop the loop. |
 | **Checking ahead, without waiting** (`Lookahead`) | The helper only fills the cache of good roots. The loop's own checks fell from 13% to 3.5% on a follower, and those of submissions from 6% to 1.4%. Waking the helper costs 1.5%. Chosen. |
 | **Keeping a written book's last four hashes** | A typist's base is a key or two old, so after each write a node read and decoded the block: about 3% of a follower's loop. Chosen. A host that is behind still reads. |
-| Joining and compressing blocks on another thread | Not built; worth about 6%. Entries that arrive meanwhile would make a second, tiny block. |
+| Joining and compressing blocks on another thread | Built later: see [the cost of an edit](cost-of-an-edit.md). Entries that arrive meanwhile would make a second, tiny block. |
 | Opening, parsing and sealing frames on the relay's thread | Not built; worth about 20%, and the next thing to do. `Seals`, `Links` and the keyring's checks would have to move together. |
 
 ## It was not enough

@@ -18,7 +18,8 @@ import org.lattice.trust.testing.TestFederation;
  * What an edit costs one node, from a committed round to a checked document and a stored block.
  * Thousands of conversations take turns, so the processor's caches are cold, as on a real node.
  *
- * <p>Arguments: conversations, typists, edits in a round, rounds, passes. See docs/performance.md.
+ * <p>Arguments: conversations, typists, edits in a round, rounds, passes. See
+ * journal/cost-of-an-edit.md.
  */
 public final class LedgerBenchmark {
   private static final int KEYS_PER_SECOND = 6;
