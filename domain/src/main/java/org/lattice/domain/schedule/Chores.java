@@ -9,13 +9,16 @@ import org.lattice.platform.Loop;
 /**
  * Long work, done in steps so that a keystroke never waits for more than one. Chores take turns,
  * and the loop rests between slices in proportion to what each slice took. A full loop has few
- * turns, so chores that may have most of the thread make up for a wait with a longer slice.
+ * turns, so a crowd of chores that may have most of the thread makes up for a wait with a longer
+ * slice.
  */
 public final class Chores {
   private static final long SLICE_NANOS = 800 * MICRO;
   private static final long LONGEST_SLICE_NANOS = 16 * SLICE_NANOS;
   private static final int SLICE_STEPS = 64;
   private static final long LEAST_REST_NANOS = 50 * MICRO;
+
+  private static final int CROWD = 64;
 
   /** Most chores end within one turn. Otherwise each step would wait for the whole queue again. */
   private static final long TURN_NANOS = 4 * SLICE_NANOS;
@@ -51,7 +54,7 @@ public final class Chores {
   private void slice() {
     long start = loop.nanos();
     long took = 0;
-    long owed = (long) ((start - dueNanos) * (1 / restPerWork - 1));
+    long owed = queue.size() < CROWD ? 0 : (long) ((start - dueNanos) * (1 / restPerWork - 1));
     long slice = Math.clamp(owed, SLICE_NANOS, LONGEST_SLICE_NANOS);
     long steps = SLICE_STEPS * slice / SLICE_NANOS;
     for (int i = 0; i < steps && took < slice && !queue.isEmpty(); i++) {

@@ -16,13 +16,18 @@ final class ChoresTest {
   private int steps;
 
   @Test
-  void aLoopWithLongTurnsGivesUrgentChoresLongerSlices() {
-    assertThat(stepsInTenLongTurns(0.75)).isBetween(9000, 10_000);
+  void aLoopWithLongTurnsGivesACrowdOfUrgentChoresLongerSlices() {
+    assertThat(stepsInTenLongTurns(100, 0.75)).isBetween(9000, 10_000);
   }
 
   @Test
   void choresWithHalfTheThreadKeepTheirShortSlices() {
-    assertThat(stepsInTenLongTurns(0.5)).isEqualTo(640);
+    assertThat(stepsInTenLongTurns(100, 0.5)).isEqualTo(640);
+  }
+
+  @Test
+  void aFewLongChoresKeepTheirShortSlices() {
+    assertThat(stepsInTenLongTurns(12, 0.75)).isEqualTo(640);
   }
 
   @Test
@@ -37,9 +42,12 @@ final class ChoresTest {
     assertThat(done).containsExactly("five steps", "one step", "long");
   }
 
-  private int stepsInTenLongTurns(double share) {
+  private int stepsInTenLongTurns(int count, double share) {
     process.setTaskCost(ofMillis(20));
-    new Chores(process, share).add(() -> ++steps > 0);
+    Chores chores = new Chores(process, share);
+    for (int i = 0; i < count; i++) {
+      chores.add(() -> ++steps > 0);
+    }
     scheduler.runFor(ofMillis(190));
     return steps;
   }
