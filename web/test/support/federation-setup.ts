@@ -49,10 +49,10 @@ async function up(dir: string): Promise<() => Promise<void>> {
   throw new Error(`./lattice up ended before it was ready. Its logs are in ${dir}.`);
 }
 
-/** The first of enough free ports in a row, below the range that the system hands out. */
+/** The first of enough free ports in a row, below those that Java's tests and the system use. */
 async function freePorts(): Promise<number> {
   for (;;) {
-    const base = 12_000 + PORTS * Math.floor(Math.random() * 400);
+    const base = 9000 + PORTS * Math.floor(Math.random() * 52);
     const free = await Promise.all(Array.from({ length: PORTS }, (_, i) => isFree(base + i)));
     if (!free.includes(false)) return base;
   }
