@@ -53,6 +53,7 @@ public final class Board implements Closeable {
     try (var line = new NoteConnection(socket)) {
       if (!(line.receive() instanceof Note.Hello hello) || !join(hello, line)) {
         line.send(new Note.Failed("the board belongs to another run, or has this part already"));
+        line.awaitHangUp();
         return;
       }
       part = hello.part();

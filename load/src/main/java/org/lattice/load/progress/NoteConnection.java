@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Writer;
 import java.net.Socket;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,6 +43,11 @@ final class NoteConnection implements Closeable {
     } catch (JacksonException e) {
       throw new IOException("not a note", e);
     }
+  }
+
+  /** Closing first would fail the other end's next write, before it has read why. */
+  void awaitHangUp() throws IOException {
+    in.transferTo(Writer.nullWriter());
   }
 
   @Override

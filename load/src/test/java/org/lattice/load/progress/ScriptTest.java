@@ -105,6 +105,17 @@ final class ScriptTest {
     assertThatThrownBy(play("other", new Actor("a"))::get).hasMessageContaining("another run");
   }
 
+  @Test
+  void aPartThatIsTurnedAwayLearnsWhyHoweverLateItSpeaks() throws Exception {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), board.port());
+    try (var progress = Progress.join(address, "other", "a", Duration.ofMillis(1))) {
+      assertThat(progress.failure().get()).contains("another run");
+      Thread.sleep(50); // Its clock's questions go on meanwhile.
+      assertThatThrownBy(() -> progress.reach("start", Map.of()))
+          .hasMessageContaining("another run");
+    }
+  }
+
   private Future<List<Long>> play(String run, Actor actor) {
     var task =
         new FutureTask<>(
