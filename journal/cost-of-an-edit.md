@@ -81,7 +81,7 @@ a wait in each round. Their loops were 45% busy and the leader's 61%, so it woul
 
 A host needs its document to apply an edit, and cannot put that off. Rebuilding one of 500,000 versions took 1.6 s, on
 every node at once. Rebuilding in steps would need each node to finish before the leader takes an edit. Instead a node
-rebuilds every hosted document of 4,096 versions or more as it first starts, while its siblings serve (`OutdatedDocuments`).
+rebuilds every hosted document of 4,096 versions or more as it first starts, before it serves (`OutdatedDocuments`).
 
 ## What is left
 
