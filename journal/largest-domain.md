@@ -1,6 +1,6 @@
 # The largest domain's leader was not the limit
 
-Single runs of `own/large-domain.json` on the virtual machines of docs/performance-fleet.md, which lists the later ones.
+Single runs of `own/large-domain.json` on the virtual machines of [0.1.0's runs](first-release-on-separate-machines.md), which include the later ones.
 
 ## The problem
 

@@ -39,4 +39,4 @@ the path, on a crowded machine, showed steps that run once and so run in the int
 | Each node rebases them | 55-170 ms | [Counts are remembered for each leaf](stamped-index.md) | 43-58 ms |
 | Followers started only when the leader had finished | 68 ms | The commit leaves before it is applied | not timed alone |
 
-[docs/performance.md](../docs/performance.md#beside-other-systems) has the result.
+[The entry on 0.1.0](first-release-on-one-machine.md#beside-other-systems) has the result.

@@ -34,7 +34,7 @@ never run, each changing one thing: 4 domains, 580 actions/s, seven cores of a b
 | 30 ms slots | 200 | 549 | 79, 75 |
 | 10% random loss, which had 119 and 424 | 126 | 284 | 74, 88 |
 
-[docs/performance.md](../docs/performance.md) has the runs by turns.
+[The entry on 0.1.0](first-release-on-one-machine.md#other-links-and-audiences) has the runs by turns.
 
 ## A wrong guess
 

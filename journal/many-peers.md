@@ -1,6 +1,6 @@
 # A leader with 199 peers
 
-Single runs on the virtual machines of docs/performance-fleet.md.
+Single runs on the virtual machines of [0.1.0's runs](first-release-on-separate-machines.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # What real one-core machines changed
 
-Single runs on rented virtual machines; docs/performance-fleet.md describes them. Several runs changed
+Single runs on rented virtual machines; [0.1.0's runs](first-release-on-separate-machines.md) describe them. Several runs changed
 more than one thing, and the tables say which.
 
 ## A hot conversation

@@ -1,6 +1,6 @@
 # Spare cores for the largest domain
 
-Single runs on the virtual machines of docs/performance-fleet.md.
+Single runs on the virtual machines of [0.1.0's runs](first-release-on-separate-machines.md).
 
 ## The problem
 
@@ -28,8 +28,8 @@ The profile was flat. No method had more than 7%, and the commonest sample was a
 | A heap of 3 GiB | Young collections took a twentieth as much time as the loop, instead of over a quarter. Used. It is a quarter again once the leader is behind. |
 | **The relay's socket on another thread** | That thread uses 0.11-0.15 of a core. Chosen. |
 | The siblings' sockets too | Not built. After a pause, an election timer could fire before the other thread had handed over the heartbeats. |
-| Checking a round's signatures in parallel, and waiting | Not built: a helper that loses its processor would stop the loop. |
-| **Checking ahead, without waiting** (`Lookahead`) | The helper only fills the cache of good roots. The loop's own checks fell from 13% to 3.5% on a follower, and those of submissions from 6% to 1.4%. Waking the helper costs 1.5%. Chosen. |
+| Checking a round's signatures in parallel, and waiting | Not built: a thread that loses its processor would stop the loop. |
+| **Checking ahead, without waiting** (`Lookahead`) | The other thread only fills the cache of good roots. The loop's own checks fell from 13% to 3.5% on a follower, and those of submissions from 6% to 1.4%. Waking it costs 1.5%. Chosen. |
 | **Keeping a written book's last four hashes** | A typist's base is a key or two old, so after each write a node read and decoded the block: about 3% of a follower's loop. Chosen. A host that is behind still reads. |
 | Joining and compressing blocks on another thread | Built later: see [the cost of an edit](cost-of-an-edit.md). Entries that arrive meanwhile would make a second, tiny block. |
 | Opening, parsing and sealing frames on the relay's thread | Not built; worth about 20%, and the next thing to do. `Seals`, `Links` and the keyring's checks would have to move together. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node's options named one core and 1.5 GiB. The largest domain needed five flags to use a bigger machine, and its helper threads never ran by default.
+A node's options named one core and 1.5 GiB. The largest domain needed five flags to use a bigger machine, and its extra threads never ran by default.
 We also suspected that one core and many want different collectors and compilers.
 
 ## Options
@@ -45,4 +45,4 @@ Half a millisecond did not pay for native calls and a collector that could starv
 ## What changed
 
 The JVM counts the cores. The largest heap is 38% of the memory, as before on 4 GiB, and at most 8 GiB. The first heap stays 1 GiB, because it is touched before the node
-serves. A launcher that starts several nodes on one machine gives each one core and 4 GiB, as before: helper threads cost wake-ups, and gain only on a loop that is full.
+serves. A launcher that starts several nodes on one machine gives each one core and 4 GiB, as before: extra threads cost wake-ups, and gain only on a loop that is full.

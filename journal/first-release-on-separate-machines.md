@@ -1,4 +1,6 @@
-# Performance on separate machines
+# Release 0.1.0 on separate machines
+
+The runs that led up to 5a9cb20, each with its commit. [docs/performance.md](../docs/performance.md) has the present figures.
 
 Lattice has run the target's 200 domains, 2 million accounts, 500,000 conversations and 600,000 clients through all its faults with
 **half of its typing: 25,000 keystrokes/s, at a p99 of 285 ms against a target of 150.** With a fifth, the p99 was 185 ms.
@@ -9,7 +11,7 @@ four-core host. No finished run lost, repeated or reordered anything.
 ## Machines and method
 
 The machines are virtual, with AMD EPYC processors, 4 GiB a core and TLS on every connection. Each figure is from
-one run, with the scenario's own seed, made as [the load tool's page](load-tool.md#across-machines) describes.
+one run, with the scenario's own seed, made as [the load tool's page](../docs/load-tool.md#across-machines) describes.
 Times are from keystroke to a screen on another domain.
 
 - Only some nodes had a one-core machine of their own. Each run says which.
@@ -40,7 +42,7 @@ Times are from keystroke to a screen on another domain.
 | The load tool's `schedule_lag` p99, in `peak` and at worst | 6.2, 17 ms | 2.0, 22 ms | |
 | The worst moment of any worker's clock | 36 ms; 6 ms for the median worker | 24.5 ms | |
 
-¹ With clients' handshakes on the loop and the start-up rehearsal at normal priority, both changed in search of [a crash](../journal/two-copies-of-zstd.md).
+¹ With clients' handshakes on the loop and the start-up rehearsal at normal priority, both changed in search of [a crash](two-copies-of-zstd.md).
 
 | Machines | `--typists 0.5` | `--typists 0.2` |
 |---|---|---|
@@ -71,7 +73,7 @@ It was stopped 130 s into `peak`, so **its promises were not checked**, and thes
 | About the third | 49,900 | 98.9% | 157 ms | 4.9 s | 154 s |
 
 The percentiles are medians over workers and five-second stretches. The median machine of each kind was 56-66% busy, and one loop in 600 was over 72%:
-that of domain 0's leader, at 97% without any clients. [The journal](../journal/spare-cores.md) has its profile, and what was tried.
+that of domain 0's leader, at 97% without any clients. [The journal](spare-cores.md) has its profile, and what was tried.
 
 ## The full backfill
 
@@ -115,7 +117,7 @@ On 9edd078 the median second had a p99 of 83 ms, and one stall of 2 s set the ph
 
 ¹ Two runs at a time shared the machines of the peers and of the load tool.
 
-On one core the followers fill up first, with their clients' packets. [The journal](../journal/largest-domain.md) has the profiles and the runs on older code.
+On one core the followers fill up first, with their clients' packets. [The journal](largest-domain.md) has the profiles and the runs on older code.
 
 ## A hot conversation
 
@@ -176,7 +178,7 @@ In `failover.json` another node led within 0.6 s. The rest is handshakes and col
 take about 250 clients a second, the most lately active first. Two nodes of its smallest domain shared
 the load tool's machine.
 
-The power cuts dropped every write that had not been synced. [The independent checker](checker.md)
+The power cuts dropped every write that had not been synced. [The independent checker](../docs/checker.md)
 also passed on that run's recording.
 
 ## Cost of a keystroke
