@@ -53,6 +53,7 @@ final class Feed {
   private static final long COMMIT_NANOS = 40 * MILLI;
 
   private static final int LIVE_SEGMENT_BYTES = 8 << 10;
+  private static final int ANSWER_BYTES = 100;
   private static final int LIVE_PACKET_BYTES = 15 << 10;
 
   /** A larger segment may be long on its way, so its readers are told that they are behind. */
@@ -231,6 +232,7 @@ final class Feed {
     return first;
   }
 
+  /** Call {@link #sendLive} afterwards. */
   void want(Want want) {
     Unsent entry = unsent.get(want.getConversation());
     if (entry == null || entry.want == null) {
@@ -249,7 +251,7 @@ final class Feed {
     boolean continues = want.getContinues() && entry.want != null;
     entry.sent = continues ? Math.max(entry.sent, want.getAfter()) : want.getAfter();
     entry.want = want;
-    raise(entry, want.getUrgent() ? Urgency.URGENT : Urgency.DUE, false);
+    raise(entry, want.getUrgent() ? Urgency.LIVE : Urgency.DUE, false);
   }
 
   /** Sends the small changes that someone waits for, as far as the peer's credit goes. */
@@ -287,8 +289,11 @@ final class Feed {
   }
 
   private int addLive(Unsent entry, Packet.Builder packet) {
-    Segment segment = recent.recentAfter(entry.conversation, entry.sent);
     Book book = ledger.library().get(entry.conversation);
+    if (finishIfSent(entry, book, packet)) {
+      return ANSWER_BYTES;
+    }
+    Segment segment = recent.recentAfter(entry.conversation, entry.sent);
     if (segment == null
         || segment.entryBytes() > LIVE_SEGMENT_BYTES
         || segment.end() > readable(book, link.peer())) {
@@ -434,7 +439,7 @@ final class Feed {
       queue(urgency).add(entry);
     }
     switch (urgency) {
-      case GATHERING -> gathered.roughlyWithin(GATHER_NANOS + UNWATCHED_STRETCH * gatherNanos());
+      case GATHERING -> gathered.roughlyWithin(GATHER_NANOS);
       case DUE -> link.addSource(bulkSource, Traffic.BULK);
       case URGENT -> link.addSource(urgentSource, Traffic.URGENT);
       case LIVE, NONE -> {}
@@ -442,7 +447,15 @@ final class Feed {
   }
 
   private void releaseGathered() {
-    List.copyOf(queue(Urgency.GATHERING)).forEach(entry -> move(entry, Urgency.DUE, false));
+    SequencedSet<Unsent> gathering = queue(Urgency.GATHERING);
+    long longest = GATHER_NANOS + UNWATCHED_STRETCH * gatherNanos();
+    if (gatherNanos() > 0
+        && !gathering.isEmpty()
+        && loop.nanos() - gathering.getFirst().queuedNanos < longest) {
+      gathered.roughlyWithin(GATHER_NANOS / 8);
+    } else {
+      List.copyOf(gathering).forEach(entry -> move(entry, Urgency.DUE, false));
+    }
   }
 
   private long gatherNanos() {

@@ -71,7 +71,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
         loop.meters().counter("watched_entries_sent", "To peers that waited for them.");
     this.unwatchedEntries =
         loop.meters().counter("unwatched_entries_sent", "To peers that did not wait for them.");
-    this.recent = new RecentChanges(loop, ledger.histories());
+    this.recent = new RecentChanges(loop, ledger.histories(), term.gatherMillis());
   }
 
   public void connected(Link link) {
@@ -231,5 +231,6 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
         link.blame("sent a malformed want");
       }
     }
+    feed.sendLive();
   }
 }

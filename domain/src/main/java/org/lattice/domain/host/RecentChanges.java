@@ -6,11 +6,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.schedule.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.Segment;
 
 /**
@@ -25,7 +27,7 @@ final class RecentChanges {
   /** A conversation that has been quiet for this long is news to its members' inboxes. */
   private static final long LULL_NANOS = 30 * SECOND;
 
-  private static final long MOST_BYTES = 16 << 20;
+  private static final long MOST_BYTES = 48 << 20;
   private static final int MOST_CONVERSATIONS = 65_536;
   private static final int SEGMENT_WEIGHT = 1000;
 
@@ -34,6 +36,7 @@ final class RecentChanges {
 
   private final Loop loop;
   private final Histories histories;
+  private final IntSupplier gatherMillis;
   private final Alarm expiry;
 
   /** Longest unchanged first. */
@@ -67,7 +70,8 @@ final class RecentChanges {
 
   private record Kept(Activity activity, Segment segment, long nanos) {}
 
-  RecentChanges(Loop loop, Histories histories) {
+  RecentChanges(Loop loop, Histories histories, IntSupplier gatherMillis) {
+    this.gatherMillis = gatherMillis;
     this.loop = loop;
     this.histories = histories;
     this.expiry = new Alarm(loop, this::expire);
@@ -148,7 +152,10 @@ final class RecentChanges {
 
   private void expire() {
     long now = loop.nanos();
-    while (!kept.isEmpty() && (bytes > MOST_BYTES || now - kept.getFirst().nanos() > KEPT_NANOS)) {
+    // Past capacity they are gathered for longer, and reading them from the store would cost most.
+    long keptNanos =
+        KEPT_NANOS + 2 * KEPT_NANOS * gatherMillis.getAsInt() / Protocols.LONGEST_GATHER_MILLIS;
+    while (!kept.isEmpty() && (bytes > MOST_BYTES || now - kept.getFirst().nanos() > keptNanos)) {
       Activity activity = kept.remove().activity();
       bytes -= weight(activity.segments.remove());
       activity.joined = null;

@@ -29,7 +29,8 @@ final class Connection {
   /** On a longer link a repair takes so long that a third, later copy is always worth its bytes. */
   private static final long SLOW_REPAIR_NANOS = 260 * MILLI;
 
-  private static final int COPIED_BYTES = 32 << 10; private static final int RESENT_BYTES = 16 << 10;
+  private static final int COPIED_BYTES = 32 << 10;
+  private static final int RESENT_BYTES = 16 << 10;
   private static final long LONGEST_RESEND_NANOS = 600 * MILLI;
 
   private final Loop loop;

@@ -1,14 +1,10 @@
 package org.lattice.domain.link;
 
-import static org.lattice.domain.schedule.Nanos.MILLI;
-import static org.lattice.domain.schedule.Nanos.SECOND;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.platform.Loop;
@@ -24,23 +20,13 @@ import org.lattice.protocol.proto.FederationProto.Traffic;
  *
  * <p>While it is connected, every packet arrives once. A connection ends when either side has a new
  * leader or falls silent, and its users then start again from what the ledger holds. An absent link
- * drops what it is given, and only probes, at a fraction of the time that the peer has been silent.
- * So a short outage ends promptly and a long one is quiet.
+ * drops what it is given, and only probes.
  */
 public final class Link {
-  private static final long LONGEST_PROBE_GAP_NANOS = 30 * SECOND;
-  private static final long SHORTEST_PROBE_GAP_NANOS = 100 * MILLI;
-  private static final long OVERLOADED_TURN_NANOS = 75 * MILLI;
   private static final int FAVOURS_PER_SECOND = 200;
   private static final int FAVOURS_AT_ONCE = 512;
-  private static final int PROBES_PER_HELLO = 4;
   private static final int OFFERS_PER_SECOND = 20;
 
-  /** A pace needs reports of the delay that it causes, but a trickle causes none. */
-  private static final int REPORT_EVERY_BYTES = 16 << 10;
-
-  private static final int FIRST_BYTES_PER_SECOND = 1 << 20;
-  private static final int MOST_REPORTS_OWED = 64;
   private static final int TIMED_BYTES = 2 << 10;
 
   private final String peer;
@@ -49,11 +35,11 @@ public final class Link {
   private final Handshake handshake;
   private final Delays delays = new Delays();
   private final Congestion congestion;
-  private final Pacer pacer;
+  private final LinkPace pace;
   private final PacedSender.Queue urgentSources;
   private final PacedSender.Queue bulkSources;
   private final PacketQueue.Sender inbound;
-  private final Alarm probe;
+  private final Prober prober;
   private final Allowance favours;
   private final Allowance offers;
 
@@ -64,15 +50,10 @@ public final class Link {
   private long session;
   private long handling;
   private int gatherMillis;
-  private long unreportedBytes;
-  private int reportsOwed;
   private boolean timesNextFrame;
 
   private long connectedNanos;
   private long silentSinceNanos;
-  private int probes;
-  private long lastProbeNanos;
-  private long lastWantedNanos;
   private int protocol = Protocols.FEDERATION;
   private String lastError = "";
 
@@ -83,17 +64,16 @@ public final class Link {
     long now = loop.nanos();
     this.handshake = new Handshake(loop.random());
     this.congestion = new Congestion(now);
-    this.pacer = new Pacer(FIRST_BYTES_PER_SECOND, now);
+    this.pace = new LinkPace(links.paced().pacer(), now);
     this.inbound = links.inbound().newSender();
-    this.urgentSources = new PacedSender.Queue(this, pacer, Traffic.URGENT);
-    this.bulkSources = new PacedSender.Queue(this, pacer, Traffic.BULK);
-    this.probe = new Alarm(loop, this::probe);
+    this.urgentSources = new PacedSender.Queue(this, pace.own(), Traffic.URGENT);
+    this.bulkSources = new PacedSender.Queue(this, pace.own(), Traffic.BULK);
+    this.prober = new Prober(loop, this, links);
     this.favours = new Allowance(FAVOURS_PER_SECOND, FAVOURS_AT_ONCE, now);
     this.offers = new Allowance(OFFERS_PER_SECOND, OFFERS_PER_SECOND / 4.0, now);
     this.silentSinceNanos = now;
-    this.lastProbeNanos = now;
-    this.lastWantedNanos = now;
-    probe.after(0);
+
+    prober.start();
   }
 
   public String peer() {
@@ -216,8 +196,7 @@ public final class Link {
           Traffic.LIVE,
           connection.copies(packet.getSerializedSize()),
           false);
-      pacer.sentLive(packet.getSerializedSize(), loop.nanos());
-      links.paced().pacer().sentLive(packet.getSerializedSize(), loop.nanos());
+      pace.sentLive(packet.getSerializedSize(), loop.nanos());
       restartIfOverfull();
     }
   }
@@ -238,17 +217,8 @@ public final class Link {
     long now = loop.nanos();
     int copies = last && traffic != Traffic.BULK ? connection.copies(packet.size()) : 0;
     long bytes = (long) packet.size() * Math.max(1, copies);
-    Pacer shared = links.paced().pacer();
-    pacer.sent(bytes, now);
-    shared.sent(bytes, now);
-    unreportedBytes += bytes;
-    boolean report =
-        unreportedBytes >= REPORT_EVERY_BYTES
-            || pacer.isLimiting(roundTripNanos(), now)
-            || shared.isLimiting(roundTripNanos(), now);
+    boolean report = pace.sent(bytes, roundTripNanos(), now);
     if (report) {
-      unreportedBytes = 0;
-      reportsOwed = Math.min(reportsOwed + 1, MOST_REPORTS_OWED);
       // A large frame takes time to cross a link even when nothing is ahead of it. An empty one
       // just before it meets only the queue that earlier ones have left.
       timesNextFrame = true;
@@ -287,11 +257,7 @@ public final class Link {
   /** Something is waiting for a connection. */
   public void wantConnection() {
     if (connection == null) {
-      // The first thing to send after a lull is worth a probe at once. A stream of them is not.
-      long now = loop.nanos();
-      boolean lull = now - lastWantedNanos > LONGEST_PROBE_GAP_NANOS;
-      lastWantedNanos = now;
-      probe.within(lull ? 0 : lastProbeNanos + probeGap(512) - now);
+      prober.hurry();
     }
   }
 
@@ -344,7 +310,7 @@ public final class Link {
 
   void close() {
     endConnection();
-    probe.clear();
+    prober.stop();
   }
 
   private Packet.Builder next() {
@@ -357,7 +323,7 @@ public final class Link {
   private void connect(Header header, long sequence, ByteString packet) {
     silentSinceNanos = loop.nanos() - silentNanos();
     endConnection();
-    probe.clear();
+    prober.stop();
     delays.newSession();
     congestion.newSession();
     connection = new Connection(loop, delays, congestion, links.meters().resent(), new Wire());
@@ -384,13 +350,11 @@ public final class Link {
     boolean fresh = current.receive(header, sequence);
     links.handler().clock(this, header.getClockMs());
     gatherMillis = Math.clamp(header.getGatherMs(), 0, Protocols.LONGEST_GATHER_MILLIS);
-    long delivered = current.pacedArrived() - pacedBefore;
-    if (delivered > 0) {
-      pacer.delivered(delivered, loop.nanos());
-      links.paced().pacer().delivered(delivered, loop.nanos());
-    }
+    pace.delivered(current.pacedArrived() - pacedBefore, loop.nanos());
     if (header.hasQueueUs()) {
-      report(Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO);
+      long queueNanos = Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO;
+      int overloadedEnds = (gatherMillis > 0 ? 1 : 0) + (links.gatherMillis() > 0 ? 1 : 0);
+      pace.reported(queueNanos, overloadedEnds, roundTripNanos(), loop.nanos());
     }
     if (blocked) {
       blocked = false;
@@ -407,19 +371,6 @@ public final class Link {
         blame("sends more than it was granted");
         restart();
       }
-    }
-  }
-
-  private void report(long reportedNanos) {
-    long now = loop.nanos();
-    // An overloaded node writes and reads its frames late, which says nothing about the link.
-    int overloadedEnds = (gatherMillis > 0 ? 1 : 0) + (links.gatherMillis() > 0 ? 1 : 0);
-    long queueNanos = Math.max(0, reportedNanos - overloadedEnds * OVERLOADED_TURN_NANOS);
-    pacer.reported(queueNanos, roundTripNanos(), now);
-    // Otherwise one peer's stream of false reports could slow what is sent to all the others.
-    if (reportsOwed > 0) {
-      reportsOwed--;
-      links.paced().pacer().reported(queueNanos, roundTripNanos(), now);
     }
   }
 
@@ -466,8 +417,8 @@ public final class Link {
     endConnection();
     handshake.disconnect();
     silentSinceNanos = sinceNanos;
-    probes = 0;
-    probe.after(0);
+
+    prober.start();
   }
 
   private void endConnection() {
@@ -480,21 +431,6 @@ public final class Link {
       links.paced().clear(bulkSources);
       links.handler().disconnected(this);
     }
-  }
-
-  private void probe() {
-    lastProbeNanos = loop.nanos();
-    // A peer that cannot open the offer asks for our hello. But it may have a key that we lack.
-    if (probes++ % PROBES_PER_HELLO == 0) {
-      links.greet(peer);
-    }
-    offer(0);
-    probe.after(Math.max(2 * timeoutNanos(), probeGap(16)));
-  }
-
-  private long probeGap(int fractionOfSilence) {
-    long gap = Math.max(silentNanos() / fractionOfSilence, isLost() ? links.probeGapNanos() : 0);
-    return Math.clamp(gap, SHORTEST_PROBE_GAP_NANOS, LONGEST_PROBE_GAP_NANOS);
   }
 
   private void offer(int to) {

@@ -23,6 +23,7 @@ final class Pacer {
   private static final double HARSHEST_CUT = 0.6;
   private static final double GROWTH_PER_ROUND_TRIP = 0.2;
   private static final double FIRST_GROWTH_PER_ROUND_TRIP = 0.6;
+  private static final double REFUTED_AT = 1.3;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
   /** The rate stays near what has arrived, which bounds the queue before any report shows it. */
@@ -39,6 +40,7 @@ final class Pacer {
   private int reports;
 
   private double rate;
+  private double rateAtCut;
   private long readyNanos;
   private long lastLimitedNanos;
   private long lastCutNanos;
@@ -144,8 +146,10 @@ final class Pacer {
         > (queueNanos > lastCutQueueNanos ? 1 : 2) * (roundTripNanos + queueNanos);
   }
 
+  /** Nothing is known of the link's limit, or the rate has left the supposed one well behind. */
   private boolean isFirstGrowth(long roundTripNanos, long now) {
-    return now - lastCutNanos > 2 * CAUTIOUS_ROUND_TRIPS * roundTripNanos;
+    return now - lastCutNanos > 2 * CAUTIOUS_ROUND_TRIPS * roundTripNanos
+        || rate > REFUTED_AT * rateAtCut;
   }
 
   private long leastOfLast(int count) {
@@ -164,6 +168,10 @@ final class Pacer {
     // The first growth is so quick that it has gone well past the link by the time that it shows.
     double most =
         isFirstGrowth(roundTripNanos, now) ? rate / MOST_AHEAD_OF_DELIVERY : GENTLEST_CUT * rate;
+    rateAtCut =
+        now - lastCutNanos < CAUTIOUS_ROUND_TRIPS / 8 * roundTripNanos
+            ? Math.max(rateAtCut, rate)
+            : rate;
     rate = Math.max(LEAST_BYTES_PER_SECOND, Math.clamp(carried, HARSHEST_CUT * rate, most));
     // A lower rate alone would drain the queue only slowly.
     readyNanos = now + Math.max(0, readyNanos - now) + Math.min(excessNanos, 4 * roundTripNanos);

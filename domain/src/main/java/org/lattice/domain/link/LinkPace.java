@@ -1,0 +1,66 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+/** One link's part in pacing: its own pace, and what it tells the pace that all links share. */
+final class LinkPace {
+  private static final int FIRST_BYTES_PER_SECOND = 1 << 20;
+
+  /** A pace needs reports of the delay that it causes, but a trickle causes none. */
+  private static final int REPORT_EVERY_BYTES = 16 << 10;
+
+  private static final int MOST_REPORTS_OWED = 64;
+  private static final long OVERLOADED_TURN_NANOS = 75 * MILLI;
+
+  private final Pacer own;
+  private final Pacer shared;
+  private long unreportedBytes;
+  private int reportsOwed;
+
+  LinkPace(Pacer shared, long now) {
+    this.own = new Pacer(FIRST_BYTES_PER_SECOND, now);
+    this.shared = shared;
+  }
+
+  Pacer own() {
+    return own;
+  }
+
+  void sentLive(int bytes, long now) {
+    own.sentLive(bytes, now);
+    shared.sentLive(bytes, now);
+  }
+
+  /** Counts a paced packet. Returns whether the peer should report the queue that it meets. */
+  boolean sent(long bytes, long roundTripNanos, long now) {
+    own.sent(bytes, now);
+    shared.sent(bytes, now);
+    unreportedBytes += bytes;
+    if (unreportedBytes < REPORT_EVERY_BYTES
+        && !own.isLimiting(roundTripNanos, now)
+        && !shared.isLimiting(roundTripNanos, now)) {
+      return false;
+    }
+    unreportedBytes = 0;
+    reportsOwed = Math.min(reportsOwed + 1, MOST_REPORTS_OWED);
+    return true;
+  }
+
+  void delivered(long bytes, long now) {
+    if (bytes > 0) {
+      own.delivered(bytes, now);
+      shared.delivered(bytes, now);
+    }
+  }
+
+  /** An overloaded end writes and reads its frames late, which says nothing about the link. */
+  void reported(long reportedNanos, int overloadedEnds, long roundTripNanos, long now) {
+    long queueNanos = Math.max(0, reportedNanos - overloadedEnds * OVERLOADED_TURN_NANOS);
+    own.reported(queueNanos, roundTripNanos, now);
+    // Otherwise one peer's stream of false reports could slow what is sent to all the others.
+    if (reportsOwed > 0) {
+      reportsOwed--;
+      shared.reported(queueNanos, roundTripNanos, now);
+    }
+  }
+}

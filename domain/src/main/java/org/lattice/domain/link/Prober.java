@@ -1,0 +1,67 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Loop;
+
+/**
+ * Calls an absent peer, at a fraction of the time that it has been silent. So a short outage ends
+ * promptly and a long one is quiet.
+ */
+final class Prober {
+  private static final long LONGEST_GAP_NANOS = 30 * SECOND;
+  private static final long SHORTEST_GAP_NANOS = 100 * MILLI;
+  private static final int PROBES_PER_HELLO = 4;
+
+  private final Loop loop;
+  private final Link link;
+  private final Links links;
+  private final Alarm alarm;
+  private int probes;
+  private long lastProbeNanos;
+  private long lastWantedNanos;
+
+  Prober(Loop loop, Link link, Links links) {
+    this.loop = loop;
+    this.link = link;
+    this.links = links;
+    this.alarm = new Alarm(loop, this::probe);
+    this.lastProbeNanos = loop.nanos();
+    this.lastWantedNanos = lastProbeNanos;
+  }
+
+  void start() {
+    probes = 0;
+    alarm.after(0);
+  }
+
+  void stop() {
+    alarm.clear();
+  }
+
+  /** The first thing to send after a lull is worth a probe at once. A stream of them is not. */
+  void hurry() {
+    long now = loop.nanos();
+    boolean lull = now - lastWantedNanos > LONGEST_GAP_NANOS;
+    lastWantedNanos = now;
+    alarm.within(lull ? 0 : lastProbeNanos + gap(512) - now);
+  }
+
+  private void probe() {
+    lastProbeNanos = loop.nanos();
+    // A peer that cannot open the offer asks for our hello. But it may have a key that we lack.
+    if (probes++ % PROBES_PER_HELLO == 0) {
+      links.greet(link.peer());
+    }
+    link.check();
+    alarm.after(Math.max(2 * link.timeoutNanos(), gap(16)));
+  }
+
+  private long gap(int fractionOfSilence) {
+    long least = link.isLost() ? links.probeGapNanos() : 0;
+    long gap = Math.max(link.silentNanos() / fractionOfSilence, least);
+    return Math.clamp(gap, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
+  }
+}
