@@ -45,14 +45,28 @@ A keystroke pays for none of this beyond a few hash lookups: a writable socket w
 - Opening six 10 MB conversations on each node at once gave other people a p99 of 249 ms, from encoding the snapshots back to back.
   With snapshots paced it was 138 ms. One run each, on a shared machine.
 
+## Pastes and inboxes
+
+With memory in hand, writing was the worst phase. An account could submit 32 MiB a second to each node. At about 30 MB a second of pastes,
+others' p99 was 471, 168 and 543 ms in three runs, with up to three changes of leader. A fourth, at four tenths of the size, had a median of 36 ms and a p99 of 439.
+
+Two changes went in together, so their shares are not known. The median became 12 ms and the p99 128, over 61,000 keystrokes.
+
+- Deltas of over 512 bytes get 4 MiB a second, after a burst of 64 MiB. A lower rate for all deltas would have slowed a backlog of typing, and
+  stopped the account's own keystrokes while it pastes. Writing 13 GB now takes 17 minutes.
+- A round took 512 KiB, writer by writer, so one account with 200 writers had 200 turns before a keystroke. Now keystrokes go first, and then about 128 KiB of pastes,
+  account by account.
+
+Listing an inbox of such conversations gave others a p99 of 782 ms. We blamed the loads and paced them, and it was 1,003 ms. Counting unread messages goes
+through all of a document that its reader wrote and never marked as read, loaded or not. With that paced too it was 52 ms, in a run with 130 conversations.
+
 ## What is still weak
 
-Writing is the worst phase, not memory. An account may submit 32 MiB a second to each node, and at about 30 MB a second of pastes
-others' p99 was 471, 168 and 543 ms in three runs, on 32 shared cores at a load average of up to 80. The leader changed
-during the phase, once in the second and three times in the last; why is not known. A lower rate and a fair queue for the log are both untried.
+The leader still changed once in those 17 minutes, on a machine with more work than cores. Why is not known. Opening eighteen 10 MB conversations at
+once gave a p99 of 138 to 411 ms, which leaves the least margin. The rate is for each node and each account, so many accounts can still fill the log.
 
 Shares are by account. Several accounts together can fill a part, and then only newcomers with little get in.
-A conversation's weight is an estimate, and an inbox's listing loads documents without a pace, though within the cache's limit.
+A conversation's weight is an estimate.
 
 ## Exiting
 

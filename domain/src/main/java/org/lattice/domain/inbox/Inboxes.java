@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.Book;
 import org.lattice.domain.ledger.Keys;
@@ -35,6 +36,7 @@ public final class Inboxes implements Ledger.Listener {
   private final Access access;
   private final Orders orders;
   private final Primer primer;
+  private final Loads scans;
   private final Batcher batcher;
   private final Map<String, Set<Watcher>> watchers = new HashMap<>();
   private final LinkedHashMap<String, Book> changed = new LinkedHashMap<>();
@@ -54,6 +56,7 @@ public final class Inboxes implements Ledger.Listener {
     this.access = ledger.access();
     this.orders = new Orders(loop);
     this.primer = new Primer(loop, ledger, orders, leader);
+    this.scans = new Loads(loop);
     this.batcher = new Batcher(loop, GAP_NANOS, this::startTelling);
   }
 
@@ -119,6 +122,11 @@ public final class Inboxes implements Ledger.Listener {
 
   Orders orders() {
     return orders;
+  }
+
+  /** Paces the counting of unread messages, which may go through all of a large document. */
+  Loads scans() {
+    return scans;
   }
 
   Primer primer() {

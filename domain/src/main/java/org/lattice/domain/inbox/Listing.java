@@ -41,8 +41,10 @@ final class Listing {
   private @Nullable Order order;
   private boolean ordered;
 
-  /** The last step needed a large document, and the account must wait to load another. */
+  /** The last step needed a large document, and the account must wait for its turn. */
   private boolean paused;
+
+  private boolean mayScan;
 
   private Place done;
   private @Nullable Place current;
@@ -113,7 +115,13 @@ final class Listing {
         return;
       }
     }
-    if (!visit(ledger.library().get(current.conversation()))) {
+    Book book = ledger.library().get(current.conversation());
+    if (!mayScan) {
+      mayScan = live.inboxes().scans().take(address, book.documentWeight()) || isRead(current);
+      paused = !mayScan;
+    }
+    if (mayScan && !visit(book)) {
+      mayScan = false;
       done = current;
       current = null;
       search = null;
