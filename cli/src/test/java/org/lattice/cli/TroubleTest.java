@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.lattice.client.Credentials;
 import org.lattice.node.ClientTls;
 import org.lattice.node.launch.LocalFederation;
@@ -20,6 +22,7 @@ import org.lattice.node.launch.LocalNode;
 
 /** Each trouble shows in the status, the metrics and the log, and then goes. */
 @Timeout(600)
+@Execution(ExecutionMode.CONCURRENT) // Each has its own servers, and mostly waits for their clocks.
 class TroubleTest {
   private static final String PAD = "beta.test/pad";
 
