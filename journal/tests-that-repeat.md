@@ -31,3 +31,19 @@ Three hazards were closed without having been seen to fail:
 
 With ports reserved, modules are tested side by side. In one run that took 5.4 minutes, where the modules'
 own times add up to 9.0.
+
+**Classes now run side by side too,** in one JVM for every eight cores, and the browser's tests run beside Java's. On 32 cores at a load average
+of 20 to 90, one run each:
+
+| Seconds | One class at a time | Side by side |
+|---|---|---|
+| `simulation` | 140 | 61 |
+| `node` | 128 | 48 |
+| `load` | 101 | 63 |
+| `cli`, whose `TroubleTest` mostly waits | 397 | 62 |
+| All of Maven | 864 | 292 |
+
+The load fell during the second run, which flatters it. The browser's tests take 450 s on one federation, and are now the longest part.
+
+A busy machine showed one race, in the load tool: its board closed on a part that it had turned away, whose next write
+then failed before it had read the reason. The board now waits for the part to hang up.
