@@ -7,7 +7,6 @@ import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
-import org.lattice.protocol.Protocols;
 
 /**
  * How far a node is past its capacity, as the time for which those who give it work should gather
@@ -20,10 +19,7 @@ import org.lattice.protocol.Protocols;
 public final class Pressure {
   private static final long SAMPLE_NANOS = 50 * MILLI;
   private static final long IDLE_SAMPLE_NANOS = 100 * MILLI;
-  private static final long STANDING_NANOS = 50 * MILLI;
   private static final double WATCHFUL_SHARE = 0.5;
-  private static final double EASY_SHARE = 0.65;
-  private static final double FULL_SHARE = 0.85;
 
   private final Loop loop;
   private final Load load;
@@ -31,7 +27,7 @@ public final class Pressure {
   private final Executor throughLog;
   private final IntConsumer sampled;
   private final Alarm alarm;
-  private int gatherMillis;
+  private final GatherLevel level;
   private long lastWaitNanos;
   private boolean probing;
   private long probeSentNanos;
@@ -45,6 +41,7 @@ public final class Pressure {
   public Pressure(Loop loop, LongSupplier queueNanos, Executor throughLog, IntConsumer sampled) {
     this.loop = loop;
     this.load = new Load(loop);
+    this.level = new GatherLevel(loop.nanos());
     this.queueNanos = queueNanos;
     this.throughLog = throughLog;
     this.sampled = sampled;
@@ -53,7 +50,7 @@ public final class Pressure {
   }
 
   public int gatherMillis() {
-    return gatherMillis;
+    return level.millis();
   }
 
   private void sample() {
@@ -62,15 +59,9 @@ public final class Pressure {
     long wait = watchful ? Math.max(queueNanos.getAsLong(), probe()) : 0;
     long standing = Math.min(wait, lastWaitNanos);
     lastWaitNanos = wait;
-    int before = gatherMillis;
-    int change;
-    if (standing >= STANDING_NANOS) {
-      change = (int) Math.min(standing / MILLI, Protocols.LONGEST_GATHER_MILLIS) + before / 2;
-    } else {
-      change =
-          share < WATCHFUL_SHARE ? -25 : share < EASY_SHARE ? -8 : share < FULL_SHARE ? -3 : -1;
-    }
-    gatherMillis = Math.clamp(before + change, 0, Protocols.LONGEST_GATHER_MILLIS);
+    int before = level.millis();
+    level.sample(standing, share, loop.nanos());
+    int gatherMillis = level.millis();
     if (before + gatherMillis > 0) {
       loop.meters().queue("gather_ms").holds(gatherMillis);
       sampled.accept(gatherMillis);

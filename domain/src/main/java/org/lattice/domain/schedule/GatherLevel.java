@@ -1,0 +1,72 @@
+package org.lattice.domain.schedule;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import org.lattice.protocol.Protocols;
+
+/**
+ * The gathering time that {@link Pressure} asks for. One stall must not slow typists for long, and
+ * a lasting overload must not keep coming back. So it falls quickly, except below a level at which
+ * a queue has lately come back.
+ */
+final class GatherLevel {
+  private static final long STANDING_NANOS = 50 * MILLI;
+
+  /** Gathering takes about this long to thin out what arrives. */
+  private static final long FELT_NANOS = 300 * MILLI;
+
+  /** A queue that is back within this time has the same cause. */
+  private static final long RELAPSE_NANOS = 4 * SECOND;
+
+  private static final int QUICK_FALL_FRACTION = 16;
+  private static final double IDLE_SHARE = 0.5;
+  private static final double EASY_SHARE = 0.65;
+  private static final double FULL_SHARE = 0.85;
+
+  private int millis;
+  private int neededMillis;
+  private long stoodNanos;
+  private long doubledNanos;
+
+  GatherLevel(long now) {
+    this.stoodNanos = now - RELAPSE_NANOS;
+  }
+
+  int millis() {
+    return millis;
+  }
+
+  /**
+   * @param queueNanos the wait that two samples in a row have shown
+   * @param share how busy the loop is
+   */
+  void sample(long queueNanos, double share, long now) {
+    if (queueNanos >= STANDING_NANOS) {
+      rise(queueNanos, now);
+    } else {
+      int step = share < IDLE_SHARE ? 25 : share < EASY_SHARE ? 8 : share < FULL_SHARE ? 3 : 1;
+      int quick = millis > neededMillis ? 2 + (millis - neededMillis) / QUICK_FALL_FRACTION : 0;
+      millis = Math.max(0, millis - Math.max(step, quick));
+      neededMillis = Math.min(neededMillis, millis);
+    }
+  }
+
+  private void rise(long queueNanos, long now) {
+    long calm = now - stoodNanos;
+    stoodNanos = now;
+    if (calm >= FELT_NANOS) {
+      neededMillis = calm < RELAPSE_NANOS ? bounded(2L * millis + STANDING_NANOS / MILLI) : 0;
+      doubledNanos = now;
+    } else if (now - doubledNanos >= FELT_NANOS) {
+      neededMillis = millis;
+      millis = bounded(2L * millis);
+      doubledNanos = now;
+    }
+    millis = Math.max(Math.max(millis, neededMillis), bounded(2 * queueNanos / MILLI));
+  }
+
+  private static int bounded(long millis) {
+    return Math.clamp(millis, 0, Protocols.LONGEST_GATHER_MILLIS);
+  }
+}

@@ -1,0 +1,51 @@
+package org.lattice.domain.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import org.junit.jupiter.api.Test;
+import org.lattice.protocol.Protocols;
+
+class GatherLevelTest {
+  private static final int SAMPLE_MILLIS = 25;
+
+  private final GatherLevel level = new GatherLevel(0);
+  private long now;
+
+  @Test
+  void aFullLoopWithoutAQueueAsksForNothing() {
+    pass(5000, 20);
+    assertThat(level.millis()).isZero();
+  }
+
+  @Test
+  void oneStallIsSoonForgottenThoughTheLoopStaysFull() {
+    pass(200, 150);
+    assertThat(level.millis()).isEqualTo(300);
+    pass(1000, 0);
+    assertThat(level.millis()).isZero();
+  }
+
+  @Test
+  void aQueueThatStaysRaisesItToTheLimit() {
+    pass(1000, 60);
+    assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
+  }
+
+  @Test
+  void itFallsSlowlyOnceAQueueHasComeBack() {
+    pass(200, 150);
+    pass(400, 0);
+    int tooLow = level.millis();
+    pass(100, 60);
+    pass(2000, 0);
+    assertThat(level.millis()).isGreaterThan(tooLow);
+  }
+
+  private void pass(int millis, int queueMillis) {
+    for (int i = 0; i < millis / SAMPLE_MILLIS; i++) {
+      now += SAMPLE_MILLIS * MILLI;
+      level.sample(queueMillis * MILLI, 0.95, now);
+    }
+  }
+}
