@@ -121,6 +121,6 @@ final class FillTask implements ConversationListener {
 
   private void problem(String what) {
     step = () -> {};
-    connection.thread().context.problems().problem(conversation.id() + ": its creator " + what);
+    connection.thread().context.problems().fatal(conversation.id() + ": its creator " + what);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.lattice.load.support.BenchException;
 
 /** What went wrong for a worker's clients. Thread safe. */
@@ -13,9 +14,28 @@ final class Problems {
 
   private final List<String> problems = new ArrayList<>();
   private final Map<String, Long> disconnects = new TreeMap<>();
+  private boolean measuring;
+  private @Nullable String fatal;
 
-  /** Something that no scenario should cause. It fails the run. */
+  /** From now on the run has figures to lose, so it goes on to its report if it can. */
+  synchronized void beginMeasuring() {
+    measuring = true;
+  }
+
+  /** Something that no scenario should cause. It fails the run, and during set-up ends it. */
   synchronized void problem(String what) {
+    note(what, !measuring);
+  }
+
+  /** A problem that leaves work undone for which the run waits. */
+  synchronized void fatal(String what) {
+    note(what, true);
+  }
+
+  private void note(String what, boolean endsRun) {
+    if (endsRun && fatal == null) {
+      fatal = what;
+    }
     if (problems.size() < MAX_PROBLEMS) {
       problems.add(what);
       WorkerMain.log(what);
@@ -31,9 +51,9 @@ final class Problems {
     }
   }
 
-  synchronized void failOnProblem() {
-    if (!problems.isEmpty()) {
-      throw new BenchException(problems.getFirst());
+  synchronized void failIfFatal() {
+    if (fatal != null) {
+      throw new BenchException(fatal);
     }
   }
 

@@ -13,14 +13,14 @@ final class Waiting {
 
   private Waiting() {}
 
-  /** Fails if the count stands still for long, or if a client meets a problem. */
+  /** Fails if the count stands still for long, or on a fatal problem. */
   static void untilNone(String what, LongSupplier count, Problems problems)
       throws InterruptedException {
     long movedAt = System.nanoTime();
     long loggedAt = movedAt;
     long last = -1;
     for (long left = count.getAsLong(); left > 0; left = count.getAsLong()) {
-      problems.failOnProblem();
+      problems.failIfFatal();
       long now = System.nanoTime();
       if (left != last) {
         last = left;

@@ -87,6 +87,7 @@ final class Worker implements Part {
   @Override
   public void begin(int phase) {
     if (phase == 0) {
+      context.problems().beginMeasuring();
       ProgressLog.start(threads, context);
     }
     for (ClientThread thread : threads) {
