@@ -2,13 +2,14 @@
 
 One entry for each design decision: the problem, the options with their figures, and the wrong guesses. An entry
 describes its own day, and is never brought up to date. The right column says what later work overturned; the rest of
-the entry stands. [docs/](../docs/architecture.md) describes the present.
+the entry stands. [docs/](../docs/architecture.md) describes the present, and
+[packages-one-way](packages-one-way.md#names) has today's names for the classes that older entries mention.
 
 ## State, the log and the store
 
 | Entry | Overturned |
 |---|---|
-| [Answers come from committed state, and only the leader federates](answers-from-committed-state.md) | Between domains, packets are now acknowledged: [protocol version 2](../docs/federation-protocol.md). Answers still come only from the log. |
+| [Answers come from committed state, and only the leader federates](answers-from-committed-state.md) | Between domains, packets are now acknowledged: [one-way-to-send-history](one-way-to-send-history.md). Answers still come only from the log. |
 | [The store lags the log, conversation by conversation](write-back-store.md) | |
 | [What MicroRaft does for the log, and what it does not](log-on-microraft.md) | A follower now commits by itself: [a-followers-own-commit](a-followers-own-commit.md). The failover timings: [a-new-leaders-first-second](a-new-leaders-first-second.md). |
 | [One Raft group or several](raft-groups.md) | |
@@ -18,6 +19,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present.
 | [How long a round is](round-length.md) | The leader's announcement of each commit: [a-followers-own-commit](a-followers-own-commit.md). |
 | [A follower commits by itself, and what a round costs](a-followers-own-commit.md) | |
 | [What can keep a leader from its heartbeats](heartbeats-and-crowds.md) | |
+| [Unlike releases in one domain](unlike-releases-in-one-domain.md) | |
 
 ## Documents
 
@@ -38,12 +40,15 @@ the entry stands. [docs/](../docs/architecture.md) describes the present.
 
 | Entry | Overturned |
 |---|---|
-| [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [protocol version 2](../docs/federation-protocol.md). |
-| [Bulk traffic paces itself by delay](pacing.md) | Pulls, and pushing into an outage: [protocol version 2](../docs/federation-protocol.md). The pace was not what stalled a failover: [failover-storm](failover-storm.md). |
-| [Links unlike the usual one](links-unlike-the-usual-one.md) | Filling holes from kept pushes: [protocol version 2](../docs/federation-protocol.md). |
-| [Catching up: a request for each conversation, or bulk pulls](catch-up.md) | Pulls and their timeouts: [protocol version 2](../docs/federation-protocol.md). |
-| [A leader with 199 peers](many-peers.md) | Repeating the last push: [protocol version 2](../docs/federation-protocol.md). The leader as the limit: [largest-domain](largest-domain.md). |
-| [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [protocol version 2](../docs/federation-protocol.md). |
+| [One way to send history](one-way-to-send-history.md) | |
+| [Pacing, by the frames that time the queue](pacing-by-timed-frames.md) | |
+| [Which copies are behind](which-copies-are-behind.md) | |
+| [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [one-way-to-send-history](one-way-to-send-history.md). |
+| [Bulk traffic paces itself by delay](pacing.md) | Pulls, and pushing into an outage: [one-way-to-send-history](one-way-to-send-history.md). The pace was not what stalled a failover: [failover-storm](failover-storm.md). What counts as a queue: [pacing-by-timed-frames](pacing-by-timed-frames.md). |
+| [Links unlike the usual one](links-unlike-the-usual-one.md) | Filling holes from kept pushes: [one-way-to-send-history](one-way-to-send-history.md). |
+| [Catching up: a request for each conversation, or bulk pulls](catch-up.md) | Pulls and their timeouts: [one-way-to-send-history](one-way-to-send-history.md). |
+| [A leader with 199 peers](many-peers.md) | Repeating the last push: [one-way-to-send-history](one-way-to-send-history.md). The leader as the limit: [largest-domain](largest-domain.md). |
+| [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [one-way-to-send-history](one-way-to-send-history.md). |
 | [When a host has lost history](lost-history.md) | |
 | [Keeping the relay's own delay near a millisecond](relay-timing.md) | |
 
@@ -67,7 +72,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present.
 |---|---|
 | [A failover is cheap; its clients are not](failover-storm.md) | Clients now move, [leader-without-clients](leader-without-clients.md), and silence is noticed sooner, [a-new-leaders-first-second](a-new-leaders-first-second.md). |
 | [A leader without clients](leader-without-clients.md) | |
-| [A new leader's first second](a-new-leaders-first-second.md) | Sending kept pushes again: [protocol version 2](../docs/federation-protocol.md). |
+| [A new leader's first second](a-new-leaders-first-second.md) | Sending kept pushes again: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | |
 
 ## A node's time and memory
@@ -75,7 +80,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present.
 | Entry | Overturned |
 |---|---|
 | [What one turn of the loop does](loop-turns.md) | |
-| [Writing to clients' sockets](client-sockets.md) | The limit on unfinished input: [one-budget-of-bytes](one-budget-of-bytes.md). |
+| [Writing to clients' sockets](client-sockets.md) | The limit on unfinished input: [one-budget-of-bytes](one-budget-of-bytes.md). Sockets left the loop: [sockets-on-other-threads](sockets-on-other-threads.md). |
 | [Where delay should gather](where-delay-should-gather.md) | 48 writes a turn: [limits-for-each-turn](limits-for-each-turn.md). |
 | [Limits for each turn starve a full loop](limits-for-each-turn.md) | |
 | [Clients' sockets on other threads](sockets-on-other-threads.md) | |
@@ -85,18 +90,22 @@ the entry stands. [docs/](../docs/architecture.md) describes the present.
 | [A concurrent collector, and a smaller compiler](collector-and-compiler.md) | The compiler's priority: [crowds-restarts-and-headroom](crowds-restarts-and-headroom.md). Fixed cores and heap: [what-a-node-finds](what-a-node-finds.md). |
 | [The cores and memory that a node finds](what-a-node-finds.md) | |
 | [Two copies of zstd](two-copies-of-zstd.md) | |
+| [What an edit costs every node](cost-of-an-edit.md) | |
 
 ## Large and overloaded federations
 
 | Entry | Overturned |
 |---|---|
 | [The baseline](baseline.md) | |
+| [Release 0.1.0 on one machine](first-release-on-one-machine.md) | |
+| [Release 0.1.0 on separate machines](first-release-on-separate-machines.md) | |
+| [Release 0.1.0: every call, and the browser's frames](first-release-calls-and-frames.md) | |
 | [One conversation on thirty domains](hot-conversation.md) | Stores were not the main cause of the spikes: [stalls-in-step](stalls-in-step.md). The browser now gathers too: [web-typing-after-held-text](web-typing-after-held-text.md). |
 | [What real one-core machines changed](one-core-machines.md) | The guess about a killed leader: [failover-storm](failover-storm.md). |
 | [The largest domain's leader was not the limit](largest-domain.md) | With 199 peers the leader is the limit: [spare-cores](spare-cores.md). |
-| [Spare cores for the largest domain](spare-cores.md) | Dropped pushes: [protocol version 2](../docs/federation-protocol.md). Helper threads now run by default: [what-a-node-finds](what-a-node-finds.md). |
+| [Spare cores for the largest domain](spare-cores.md) | Dropped pushes: [one-way-to-send-history](one-way-to-send-history.md). Helper threads now run by default: [what-a-node-finds](what-a-node-finds.md). |
 | [Spending one run](one-run-at-full-load.md) | |
-| [A leader past its capacity](a-leader-past-its-capacity.md) | Left open here, and taken up in [protocol version 2](../docs/federation-protocol.md). |
+| [A leader past its capacity](a-leader-past-its-capacity.md) | Left open here, and taken up in [one-way-to-send-history](one-way-to-send-history.md). |
 
 ## APIs and client libraries
 
@@ -135,6 +144,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present.
 | Entry | Overturned |
 |---|---|
 | [What the simulation's checker listens to](simulation-checker.md) | |
+| [Conversations that nobody touches again](quiet-conversations-in-the-simulation.md) | |
 | [The independent checker](independent-checker.md) | |
 | [Tests that give the same answer every time](tests-that-repeat.md) | |
 | [The code, read against what it relies on](reading-the-libraries.md) | RocksDB does stop the loop: [heartbeats-and-crowds](heartbeats-and-crowds.md). |
@@ -142,3 +152,4 @@ the entry stands. [docs/](../docs/architecture.md) describes the present.
 | [Taking delivery samples after the run](samples-after-the-run.md) | |
 | [Seeing the largest domain's load on one machine](focused-runs.md) | |
 | [Putting Lattice beside its peers](peer-comparison.md) | A stale return no longer sends every change: [leaps](leaps.md). |
+| [Packages that depend one way, and plain names](packages-one-way.md) | |

@@ -1,6 +1,6 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as wire from "../generated/lattice/client_pb";
-import { Vigil } from "./vigil";
+import { Watchdog } from "./watchdog";
 
 const PROTOCOL = 1;
 const WELCOME_TIMEOUT_MS = 4000;
@@ -68,7 +68,7 @@ export class Connection {
   private spareIndex = 0;
   /** Whether the node asked for the spare. */
   private moving = false;
-  private readonly vigil = new Vigil(() => this.doubt());
+  private readonly watchdog = new Watchdog(() => this.doubt());
   /** When the user last typed, or was shown a change. */
   private activeAt = performance.now();
   /** Waiting only to let busier clients reconnect first. */
@@ -172,10 +172,11 @@ export class Connection {
     const { socket } = this;
     const { messages, nextMs, moveTo } = fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
     if (!this.moving) this.takeSpare()?.close();
-    this.vigil.heard(nextMs);
+    this.watchdog.heard(nextMs);
     for (const { kind } of messages) {
       if (kind.case === "welcome") this.welcome(kind.value);
-      if (kind.case === "held" || kind.case === "saved") this.vigil.gatherMs = kind.value.gatherMs;
+      if (kind.case === "held" || kind.case === "saved")
+        this.watchdog.gatherMs = kind.value.gatherMs;
       if (kind.case === "update") this.activeAt = performance.now();
       this.listener.received(kind);
       if (kind.case === "goodbye") this.goodbye(kind.value);
@@ -217,8 +218,8 @@ export class Connection {
   }
 
   private welcome({ nodes, silenceMs, answerMs }: wire.Welcome): void {
-    this.vigil.answerMs = answerMs;
-    this.vigil.gatherMs = 0;
+    this.watchdog.answerMs = answerMs;
+    this.watchdog.gatherMs = 0;
     this.nodes = [...new Set([...this.nodes, ...nodes])];
     this.silenceMs = silenceMs;
     this.failures = 0;
@@ -250,7 +251,7 @@ export class Connection {
       this.queueMs = dropped || this.spare ? LEAST_QUEUE_MS + this.idleMs() / IDLE_PER_PATIENCE : 0;
     }
     const givingWay = dropped && rounds === 0 && this.state === "connected";
-    const spreadMs = SHORTEST_SPREAD_MS + this.vigil.crowdMs / 2;
+    const spreadMs = SHORTEST_SPREAD_MS + this.watchdog.crowdMs / 2;
     const turnMs = givingWay ? Math.floor((spreadMs * this.idleMs()) / LONG_IDLE_MS) : 0;
     const waitMs =
       rounds === 0 ? turnMs : Math.min(MAX_RETRY_MS, FIRST_RETRY_MS * 2 ** (rounds - 1));
@@ -269,7 +270,7 @@ export class Connection {
   private drop(state: ConnectionState): void {
     const { socket } = this;
     clearTimeout(this.timer);
-    this.vigil.stop();
+    this.watchdog.stop();
     this.takeSpare()?.close();
     this.socket = undefined;
     this.probe = undefined;
@@ -286,7 +287,7 @@ export class Connection {
 
   private flush(): void {
     if (this.queue.length === 0) return;
-    if (this.queuedBytes > 0 && this.state === "connected") this.vigil.submitted();
+    if (this.queuedBytes > 0 && this.state === "connected") this.watchdog.submitted();
     const frame = create(wire.ClientFrameSchema, {
       messages: this.queue.map((kind) => ({ kind })),
     });

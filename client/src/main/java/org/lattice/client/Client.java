@@ -37,7 +37,7 @@ public final class Client {
 
   private final Loop loop;
   private final ClientListener listener;
-  private final Connection connection;
+  private final NodeConnection connection;
   private final Map<String, OpenConversation> conversations = new LinkedHashMap<>(2);
 
   /** The writers that have something unsaved, by id. */
@@ -52,7 +52,7 @@ public final class Client {
     this.loop = loop;
     this.listener = listener;
     this.credentials = settings.credentials();
-    this.connection = new Connection(this, transport, new Redial(settings.nodes()), listener);
+    this.connection = new NodeConnection(this, transport, new Redial(settings.nodes()), listener);
   }
 
   public String address() {

@@ -128,7 +128,7 @@ final class Writer {
    *
    * @param urgent whether to pass the {@link Throttle}
    */
-  void flush(Connection connection, boolean urgent) {
+  void flush(NodeConnection connection, boolean urgent) {
     if (deferral != null) {
       return;
     }

@@ -3,76 +3,59 @@ package org.lattice.domain;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.Operator;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Note;
-import org.lattice.platform.Loop;
-import org.lattice.platform.RelayPort;
-import org.lattice.platform.Siblings;
-import org.lattice.platform.Store;
-import org.lattice.platform.Worker;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
+import org.lattice.domain.session.ClientInput;
+import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.meter.Counter;
 import org.lattice.platform.meter.Stage;
 import org.lattice.replication.ReplicatedLog;
-import org.lattice.trust.Keyring;
 
 /**
- * One node's share of a domain. It owns no socket, clock or thread: all come in as {@link Parts},
- * so the same code runs in production and in the simulation. Every call is made on the loop.
+ * One node's share of a domain. It owns no socket, clock or thread: all come in as {@link
+ * Environment}, so the same code runs in production and in the simulation. Every call is made on
+ * the loop.
  *
- * <p>A keystroke's path: {@code session.Lane}, {@code follow.Courier}, the relay, {@code
- * host.Reception}, the log, {@code ledger.Application}, {@code host.Pusher}, the relay, {@code
- * follow.Fetcher}, the log, {@code session.View}.
+ * <p>The path of a keystroke is in docs/architecture.md.
  */
-public final class Domain {
+public final class Domain implements DomainAccess {
   private final Settings settings;
-  private final Parts parts;
-  private @Nullable Live live;
+  private final Environment environment;
+  private @Nullable Services services;
 
-  /**
-   * {@code aside} is for computing that nobody waits for. {@code siblings} is a channel apart from
-   * the log's. {@code spareCores}, if there are any, parse and check what peers send.
-   */
-  public record Parts(
-      Loop loop,
-      Worker aside,
-      Store store,
-      ReplicatedLog log,
-      Siblings siblings,
-      RelayPort relay,
-      Keyring keyring,
-      List<Worker> spareCores) {
-    Parts on(Loop other) {
-      return new Parts(other, aside, store, log, siblings, relay, keyring, spareCores);
-    }
-  }
-
-  public Domain(Settings settings, Parts parts) {
+  public Domain(Settings settings, Environment environment) {
     this.settings = settings;
-    this.parts = parts;
+    this.environment = environment;
   }
 
   public void start() {
-    parts.siblings().listen(this::fromSibling);
-    parts.log().start(new Machine());
+    environment.siblings().listen(this::fromSibling);
+    environment.log().start(new Machine());
   }
 
+  @Override
   public Settings settings() {
     return settings;
   }
 
-  public Connection connect(ClientLink link) {
-    if (live != null) {
-      return live.sessions().connect(link);
+  @Override
+  public ClientInput connect(ClientLink link) {
+    if (services != null) {
+      return services.sessions().connect(link);
     }
     link.close();
-    return new Connection() {
+    return new ClientInput() {
       @Override
       public void receive(ByteString frame) {}
 
@@ -93,55 +76,53 @@ public final class Domain {
     return new Operator(this);
   }
 
+  @Override
   public ReplicatedLog.Status logStatus() {
-    return parts.log().status();
+    return environment.log().status();
   }
 
-  /** Null while the store is being rebuilt. */
-  public @Nullable Live live() {
-    return live;
+  @Override
+  public @Nullable Services services() {
+    return services;
   }
 
-  /**
-   * Makes a call, or fails it at once with {@link UnavailableException} if this node may not
-   * answer.
-   */
-  public <T> CompletableFuture<T> call(Function<Live, CompletableFuture<T>> call) {
+  @Override
+  public <T> CompletableFuture<T> call(Function<Services, CompletableFuture<T>> call) {
     ReplicatedLog.Status status = logStatus();
-    if (live == null || !status.serving()) {
+    if (services == null || !status.serving()) {
       return CompletableFuture.failedFuture(
           new UnavailableException("this node is not serving: " + status.state()));
     }
-    return call.apply(live);
+    return call.apply(services);
   }
 
   private void fromSibling(int node, byte[] message) {
     Note note = Stored.parse(Note.parser(), message);
     Stored.checkFormat(note.getFormat());
-    if (live != null) {
-      live.receive(node, note);
+    if (services != null) {
+      services.receive(node, note);
     }
   }
 
   private final class Machine implements ReplicatedLog.StateMachine {
-    private final Stage applying = parts.loop().meters().stage("apply_round");
+    private final Stage applying = environment.loop().meters().stage("apply_round");
     private final Counter leaderships =
-        parts.loop().meters().counter("leaderships", "How often this node took the lead.");
+        environment.loop().meters().counter("leaderships", "How often this node took the lead.");
     private long ledTerm = -1;
 
     @Override
     public void open(long index) {
       // Assigned before the store is read, so that it is closed even if that fails. Left running,
       // its timers would later tell the next log that entries were stored which are not.
-      live = new Live(settings, parts);
-      live.ledger().open(index);
+      services = new Services(settings, environment);
+      services.ledger().open(index);
     }
 
     @Override
     public void apply(long index, byte[] entry) {
-      long sinceNanos = parts.loop().nanos();
-      requireNonNull(live).apply(index, entry);
-      applying.record(parts.loop().nanos() - sinceNanos);
+      long sinceNanos = environment.loop().nanos();
+      requireNonNull(services).apply(index, entry);
+      applying.record(environment.loop().nanos() - sinceNanos);
     }
 
     @Override
@@ -150,22 +131,22 @@ public final class Domain {
         ledTerm = status.term();
         leaderships.add(1);
       }
-      if (live != null) {
-        live.changed(status);
+      if (services != null) {
+        services.changed(status);
       }
     }
 
     @Override
     public void seemsCutOff() {
-      if (live != null) {
-        live.sessions().seemsCutOff();
+      if (services != null) {
+        services.sessions().seemsCutOff();
       }
     }
 
     @Override
     public void close() {
-      Live closing = live;
-      live = null;
+      Services closing = services;
+      services = null;
       if (closing != null) {
         closing.close();
       }

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.RelayPort;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.simulated.MemoryStore;
@@ -28,7 +30,7 @@ class DomainTest {
     var siblings = new SimulatedNetwork(scheduler, 1).attach(0, 0, process);
     var keyring = new TestFederation(1).keyring("a.test");
     var parts =
-        new Domain.Parts(
+        new Environment(
             process,
             (_, _, _) -> {},
             store,

@@ -27,7 +27,7 @@ final class Multiplexer {
     void receive(int channel, byte[] message);
   }
 
-  private static final class Lane {
+  private static final class ChannelState {
     final Queue<byte[]> waiting = new ArrayDeque<>();
     long waitingBytes;
     int sentBytes;
@@ -37,15 +37,15 @@ final class Multiplexer {
 
   private final Connection connection;
   private final Receiver receiver;
-  private final Lane[] lanes = new Lane[TcpSiblings.CHANNELS];
+  private final ChannelState[] states = new ChannelState[TcpSiblings.CHANNELS];
   private int waitingMessages;
   private int turn;
 
   Multiplexer(Connection connection, Receiver receiver) {
     this.connection = connection;
     this.receiver = receiver;
-    for (int channel = 0; channel < lanes.length; channel++) {
-      lanes[channel] = new Lane();
+    for (int channel = 0; channel < states.length; channel++) {
+      states[channel] = new ChannelState();
     }
   }
 
@@ -54,10 +54,10 @@ final class Multiplexer {
   }
 
   void send(int channel, byte[] message) {
-    Lane lane = lanes[channel];
-    if (lane.waitingBytes < MAX_WAITING_BYTES_PER_CHANNEL) {
-      lane.waiting.add(message);
-      lane.waitingBytes += OVERHEAD_BYTES + message.length;
+    ChannelState state = states[channel];
+    if (state.waitingBytes < MAX_WAITING_BYTES_PER_CHANNEL) {
+      state.waiting.add(message);
+      state.waitingBytes += OVERHEAD_BYTES + message.length;
       waitingMessages++;
       pump();
     }
@@ -69,21 +69,21 @@ final class Multiplexer {
     }
     int channel = frame.readUnsignedByte();
     long length = frame.readUnsignedInt();
-    if (channel >= lanes.length || length > TcpSiblings.MAX_MESSAGE_BYTES) {
+    if (channel >= states.length || length > TcpSiblings.MAX_MESSAGE_BYTES) {
       throw new ProtocolException("it sent " + length + " bytes on channel " + channel);
     }
-    Lane lane = lanes[channel];
-    byte[] message = lane.arriving == null ? new byte[(int) length] : lane.arriving;
+    ChannelState state = states[channel];
+    byte[] message = state.arriving == null ? new byte[(int) length] : state.arriving;
     int chunkBytes = frame.readableBytes();
-    if (length != message.length || chunkBytes > length - lane.arrivedBytes) {
+    if (length != message.length || chunkBytes > length - state.arrivedBytes) {
       throw new ProtocolException("a chunk does not fit its message");
     }
-    frame.readBytes(message, lane.arrivedBytes, chunkBytes);
-    lane.arriving = message;
-    lane.arrivedBytes += chunkBytes;
-    if (lane.arrivedBytes == length) {
-      lane.arriving = null;
-      lane.arrivedBytes = 0;
+    frame.readBytes(message, state.arrivedBytes, chunkBytes);
+    state.arriving = message;
+    state.arrivedBytes += chunkBytes;
+    if (state.arrivedBytes == length) {
+      state.arriving = null;
+      state.arrivedBytes = 0;
       receiver.receive(channel, message);
     }
   }
@@ -94,23 +94,23 @@ final class Multiplexer {
         connection.whenDrained(this::pump);
         return;
       }
-      turn = (turn + 1) % lanes.length;
-      Lane lane = lanes[turn];
-      byte[] message = lane.waiting.peek();
+      turn = (turn + 1) % states.length;
+      ChannelState state = states[turn];
+      byte[] message = state.waiting.peek();
       if (message == null) {
         continue;
       }
-      int chunkBytes = Math.min(CHUNK_BYTES, message.length - lane.sentBytes);
+      int chunkBytes = Math.min(CHUNK_BYTES, message.length - state.sentBytes);
       ByteBuf out = connection.startFrame(HEADER_BYTES + chunkBytes);
       if (out == null) {
         return; // Closed: the window is far below the connection's limit.
       }
-      out.writeByte(turn).writeInt(message.length).writeBytes(message, lane.sentBytes, chunkBytes);
-      lane.sentBytes += chunkBytes;
-      if (lane.sentBytes == message.length) {
-        lane.waiting.remove();
-        lane.waitingBytes -= OVERHEAD_BYTES + message.length;
-        lane.sentBytes = 0;
+      out.writeByte(turn).writeInt(message.length).writeBytes(message, state.sentBytes, chunkBytes);
+      state.sentBytes += chunkBytes;
+      if (state.sentBytes == message.length) {
+        state.waiting.remove();
+        state.waitingBytes -= OVERHEAD_BYTES + message.length;
+        state.sentBytes = 0;
         waitingMessages--;
       }
     }

@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
-import org.lattice.domain.Settings;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Settings;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.admin.AdminApi;
@@ -121,7 +122,7 @@ public final class Node {
             Settings.of(config.domain(), config.index(), urls)
                 .withSocketThreads(socketThreads)
                 .withBudget(new Budget(Runtime.getRuntime().maxMemory())),
-            new Domain.Parts(
+            new Environment(
                 loop,
                 data.encoder(),
                 data.storage().store(),

@@ -24,7 +24,7 @@ import org.lattice.protocol.Version;
 /**
  * Writes, stores and opens a made-up conversation while a node starts. Otherwise the first user to
  * need that code waits for it to be loaded and compiled, and so does everyone else on the loop: the
- * compression library alone takes about 300 ms to link. Nothing is kept.
+ * compression cache alone takes about 300 ms to link. Nothing is kept.
  */
 final class Rehearsal implements Runnable {
   private static final String ID = "rehearsal.invalid/c";

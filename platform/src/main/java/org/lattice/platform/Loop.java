@@ -9,9 +9,7 @@ import org.lattice.platform.meter.Meters;
  *
  * <p>A {@link StorageException} ends only the task that throws it. Any other stops the process.
  */
-public interface Loop {
-  /** Monotonic time, from an arbitrary origin. */
-  long nanos();
+public interface Loop extends Timers {
 
   /** The wall clock, which may jump. */
   long wallMillis();
@@ -28,8 +26,6 @@ public interface Loop {
 
   /** Runs a task after the input that is already being handled. */
   void execute(Runnable task);
-
-  Timer schedule(long delayNanos, Runnable task);
 
   /** Unpredictable in production. */
   RandomGenerator random();

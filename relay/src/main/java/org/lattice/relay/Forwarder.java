@@ -9,12 +9,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.Connection;
 import org.lattice.platform.Loop;
-import org.lattice.relay.fault.Alarm;
 import org.lattice.relay.fault.Carrier;
 import org.lattice.relay.fault.Counters;
 import org.lattice.relay.fault.Counters.Drop;
 import org.lattice.relay.fault.Downlink;
 import org.lattice.relay.fault.Parcel;
+import org.lattice.relay.fault.TickTimer;
 import org.lattice.trust.pki.Subject;
 
 /**
@@ -31,7 +31,7 @@ final class Forwarder implements Carrier, Connection.Listener {
   private final Counters counters;
 
   private final int shard;
-  private final Alarm alarm;
+  private final TickTimer alarm;
   private final List<Copy> batch = new ArrayList<>();
   private long batchBytes;
   private @Nullable Connection connection;
@@ -41,7 +41,7 @@ final class Forwarder implements Carrier, Connection.Listener {
     this.counters = counters;
 
     this.shard = shard;
-    this.alarm = new Alarm(loop, Downlink.TICK_NANOS, this::flush);
+    this.alarm = new TickTimer(loop, Downlink.TICK_NANOS, this::flush);
   }
 
   @Override

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
-import org.lattice.relay.fault.Alarm;
 import org.lattice.relay.fault.Counters;
 import org.lattice.relay.fault.Counters.Drop;
 import org.lattice.relay.fault.Parcel;
+import org.lattice.relay.fault.TickTimer;
 
 /**
  * Hands a domain's frames to the node that claims them with the highest term, or the latest of
@@ -34,7 +34,7 @@ final class Mailboxes {
   private final Loop loop;
   private final Counters counters;
   private final long maxStoredBytes;
-  private final Alarm sweep;
+  private final TickTimer sweep;
   private final Map<String, Mailbox> mailboxes = new HashMap<>();
   private long storedBytes;
 
@@ -42,7 +42,7 @@ final class Mailboxes {
     this.loop = loop;
     this.counters = counters;
     this.maxStoredBytes = maxStoredBytes;
-    this.sweep = new Alarm(loop, SWEEP_NANOS, this::sweep);
+    this.sweep = new TickTimer(loop, SWEEP_NANOS, this::sweep);
   }
 
   void deliver(Parcel parcel) {

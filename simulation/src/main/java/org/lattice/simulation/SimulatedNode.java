@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.lattice.domain.Domain;
-import org.lattice.domain.Settings;
+import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
 import org.lattice.platform.simulated.SimulatedProcess;
@@ -97,7 +98,7 @@ public final class SimulatedNode {
   }
 
   private void opened() {
-    federation.observer().opened(this, requireNonNull(domain().live()).ledger());
+    federation.observer().opened(this, requireNonNull(domain().services()).ledger());
   }
 
   private Life boot() {
@@ -114,7 +115,7 @@ public final class SimulatedNode {
     Domain domain =
         new Domain(
             settings,
-            new Domain.Parts(
+            new Environment(
                 process,
                 mounted.background(),
                 mounted.store(),

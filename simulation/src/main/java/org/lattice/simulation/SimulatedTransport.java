@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.ClientTransport;
-import org.lattice.domain.ClientLink;
-import org.lattice.domain.Connection;
+import org.lattice.domain.session.ClientInput;
+import org.lattice.domain.session.ClientLink;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
 
@@ -48,7 +48,7 @@ public final class SimulatedTransport implements ClientTransport {
     private final SimulatedNode node;
     private final SimulatedProcess server;
     private final Receiver receiver;
-    private @Nullable Connection connection;
+    private @Nullable ClientInput connection;
     private boolean clientOpen = true;
     private boolean severed;
     private long queuedBytes;

@@ -67,6 +67,6 @@ class BalanceTest extends Story {
   }
 
   private static int clients(SimulatedNode node) {
-    return requireNonNull(node.domain().live()).sessions().count();
+    return requireNonNull(node.domain().services()).sessions().count();
   }
 }

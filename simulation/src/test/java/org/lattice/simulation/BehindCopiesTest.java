@@ -15,7 +15,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
-import org.lattice.domain.Live;
+import org.lattice.domain.service.Services;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -44,7 +44,7 @@ class BehindCopiesTest {
           .first()
           .returns(Status.State.CATCHING_UP, message -> message.getStatus().getState());
 
-      CompletableFuture<Void> learned = live(node).learnTargets(ids);
+      CompletableFuture<Void> learned = services(node).learnTargets(ids);
       federation.await("the leader answers", ofMillis(100), learned::isDone);
       assertThat(behind(node))
           .hasSizeGreaterThan(2048)
@@ -71,7 +71,7 @@ class BehindCopiesTest {
     federation.await(
         "the host has listed them",
         () -> {
-          var peers = Objects.requireNonNull(live(leader).leadership().leader()).peers();
+          var peers = Objects.requireNonNull(services(leader).leadership().leader()).peers();
           return peers.getFirst().missing() + COPIES - behind(leader).size() >= COPIES;
         });
     long resumeNanos = federation.scheduler().nanos() + ofSeconds(2).toNanos();
@@ -82,12 +82,12 @@ class BehindCopiesTest {
   private void write(long writer, Op... ops) {
     for (List<String> some : Lists.partition(ids, 100)) {
       RawClient alice = new RawClient(federation, ALICE);
-      Live host = live(federation.domain("a.test").leader());
+      Services host = services(federation.domain("a.test").leader());
       for (String id : some) {
-        var book = host.ledger().library().get(id);
+        var copy = host.ledger().conversation(id);
         WriterId by = new WriterId(ALICE, writer);
         alice.submit(
-            id, Delta.of(by, 1, book.version(), book.hash(), ByteString.EMPTY, List.of(ops)));
+            id, Delta.of(by, 1, copy.version(), copy.hash(), ByteString.EMPTY, List.of(ops)));
       }
       federation.await(
           "they are saved", () -> alice.received(ServerMessage::hasSaved).size() == some.size());
@@ -95,14 +95,16 @@ class BehindCopiesTest {
   }
 
   private List<String> behind(SimulatedNode node) {
-    return ids.stream().filter(id -> live(node).ledger().library().get(id).version() < 2).toList();
+    return ids.stream()
+        .filter(id -> services(node).ledger().conversation(id).version() < 2)
+        .toList();
   }
 
   private static Status status(SimulatedNode node, String id) {
-    return live(node).views().status(live(node).ledger().library().get(id));
+    return services(node).views().status(services(node).ledger().conversation(id));
   }
 
-  private static Live live(SimulatedNode node) {
-    return Objects.requireNonNull(node.domain().live());
+  private static Services services(SimulatedNode node) {
+    return Objects.requireNonNull(node.domain().services());
   }
 }

@@ -12,11 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Role;
-import org.lattice.domain.inbox.Inbox;
-import org.lattice.domain.inbox.RefusedTexts;
+import org.lattice.domain.inbox.InboxPage;
+import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.RefusedTexts;
 
 class InboxTest extends Story {
   private final User alicesClient = federation.user(ALICE);
@@ -124,7 +126,7 @@ class InboxTest extends Story {
       }
     }
 
-    assertThat(list(new Inbox.Query("", PAD, "", 10)).conversations())
+    assertThat(list(new InboxQuery("", PAD, "", 10)).conversations())
         .extracting(Summary::id)
         .containsExactly("a.test/ours");
   }
@@ -194,20 +196,20 @@ class InboxTest extends Story {
   }
 
   private Summary first(String words) {
-    return list(new Inbox.Query(words, null, "", 1)).conversations().getFirst();
+    return list(new InboxQuery(words, null, "", 1)).conversations().getFirst();
   }
 
   private List<String> ids(String words) {
     List<String> ids = new ArrayList<>();
     for (String after = ""; after != null; ) {
-      Inbox.Page page = list(new Inbox.Query(words, null, after, 70));
+      InboxPage page = list(new InboxQuery(words, null, after, 70));
       page.conversations().forEach(summary -> ids.add(summary.id()));
       after = page.next();
     }
     return ids;
   }
 
-  private Inbox.Page list(Inbox.Query query) {
+  private InboxPage list(InboxQuery query) {
     federation.runFor(ofSeconds(3)); // What nobody has open is gathered for 2 s.
     return federation.domain(B).call(domain -> new Inbox(domain, BOB).list(query));
   }

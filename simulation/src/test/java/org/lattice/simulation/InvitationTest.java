@@ -18,10 +18,11 @@ import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
-import org.lattice.domain.inbox.Inbox;
+import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.Inbox;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -204,7 +205,7 @@ final class InvitationTest extends Story {
   private List<Summary> list(String address, @Nullable String parent) {
     return federation
         .domain(Names.domainOf(address))
-        .call(domain -> new Inbox(domain, address).list(new Inbox.Query("", parent, "", 50)))
+        .call(domain -> new Inbox(domain, address).list(new InboxQuery("", parent, "", 50)))
         .conversations();
   }
 }

@@ -14,11 +14,13 @@ import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.domain.budget.Budget;
-import org.lattice.domain.inbox.Inbox;
+import org.lattice.domain.inbox.InboxPage;
+import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCache;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Library;
+import org.lattice.domain.program.Inbox;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -103,7 +105,7 @@ class OpenDocumentsTest {
     host.listen(
         new Ledger.Listener() {
           @Override
-          public void appended(Book book, Segment segment) {
+          public void appended(ConversationCopy copy, Segment segment) {
             most[0] = Math.max(most[0], weightInMemory(ids));
           }
         });
@@ -121,10 +123,10 @@ class OpenDocumentsTest {
     assertThat(weightInMemory(ids)).isZero();
     long start = federation.scheduler().nanos();
 
-    Inbox.Page page =
+    InboxPage page =
         federation
             .domain("a.test")
-            .call(domain -> new Inbox(domain, GREEDY).list(new Inbox.Query("", null, "", 100)));
+            .call(domain -> new Inbox(domain, GREEDY).list(new InboxQuery("", null, "", 100)));
 
     assertThat(page.conversations()).extracting(Summary::id).isEqualTo(ids.reversed());
     assertThat(Duration.ofNanos(federation.scheduler().nanos() - start))
@@ -132,7 +134,7 @@ class OpenDocumentsTest {
   }
 
   private Ledger ledgerOf(String domain) {
-    return Objects.requireNonNull(federation.domain(domain).leader().domain().live()).ledger();
+    return Objects.requireNonNull(federation.domain(domain).leader().domain().services()).ledger();
   }
 
   private int follower() {
@@ -163,10 +165,10 @@ class OpenDocumentsTest {
   }
 
   private long weightInMemory(List<String> ids) {
-    Library library = ledgerOf("a.test").library();
+    ConversationCache cache = ledgerOf("a.test").cache();
     return ids.stream()
-        .map(library::get)
-        .mapToLong(book -> book.documentWeight() - book.unloadedWeight())
+        .map(cache::get)
+        .mapToLong(copy -> copy.documentWeight() - copy.unloadedWeight())
         .sum();
   }
 

@@ -120,7 +120,9 @@ class PresenceTest extends Story {
     // A server can pass on whatever it likes, but the host believes it only about its own users.
     Leader leader =
         requireNonNull(
-            requireNonNull(federation.domain(B).leader().domain().live()).leadership().leader());
+            requireNonNull(federation.domain(B).leader().domain().services())
+                .leadership()
+                .leader());
     leader.exchange().fromNode(cursorOf(CAROL));
     leader.exchange().fromNode(cursorOf("eve@b.test"));
     federation.runFor(ofSeconds(2));

@@ -7,9 +7,9 @@ import java.util.function.Predicate;
 import org.lattice.client.ClientListener;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
-import org.lattice.domain.ClientLink;
-import org.lattice.domain.Connection;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.session.ClientInput;
+import org.lattice.domain.session.ClientLink;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Hello;
@@ -17,12 +17,12 @@ import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Submit;
 
-/** A client without the library's good manners. It keeps every answer. */
+/** A client without the cache's good manners. It keeps every answer. */
 final class RawClient implements ClientLink {
   private final List<ServerMessage> received = new ArrayList<>();
   private final List<Integer> promises = new ArrayList<>();
   private final ClientListener watch;
-  private final Connection connection;
+  private final ClientInput connection;
   private boolean closed;
 
   /** Welcomed by its domain's leader. */

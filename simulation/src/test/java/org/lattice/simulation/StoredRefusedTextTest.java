@@ -3,9 +3,9 @@ package org.lattice.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.lattice.domain.inbox.RefusedTexts;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.proto.LedgerProto.KeptRow;
 
 class StoredRefusedTextTest extends Story {

@@ -15,8 +15,9 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Entry;
 import org.lattice.domain.admin.Inspector;
-import org.lattice.domain.inbox.Inbox;
+import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.program.Inbox;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.protocol.export.ExportPages;
 import org.lattice.trust.Signer;
@@ -145,7 +146,7 @@ class WrongClockTest extends Story {
   }
 
   private List<String> bobsInbox() {
-    Inbox.Query all = new Inbox.Query("", null, "", 10);
+    InboxQuery all = new InboxQuery("", null, "", 10);
     return federation
         .domain(B)
         .call(node -> new Inbox(node, BOB).list(all))

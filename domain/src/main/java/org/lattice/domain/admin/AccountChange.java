@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.Live;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
@@ -16,6 +15,7 @@ import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.service.Services;
 import org.lattice.domain.standing.Sweeps;
 
 /**
@@ -28,19 +28,19 @@ final class AccountChange {
   private final Set<String> disabledOrEnabled = new LinkedHashSet<>();
   private boolean endsTokens;
 
-  byte @Nullable [] read(Live live, byte[] key) {
-    byte[] value = live.ledger().store().get(key);
+  byte @Nullable [] read(Services services, byte[] key) {
+    byte[] value = services.ledger().store().get(key);
     command.addExpected(value == null ? Stored.delete(key) : Stored.put(key, Stored.wrap(value)));
     return value;
   }
 
-  boolean hasEnded(Live live, String token) {
-    return Tokens.hasEnded(key -> read(live, key), Tokens.key(token).toByteArray());
+  boolean hasEnded(Services services, String token) {
+    return Tokens.hasEnded(key -> read(services, key), Tokens.key(token).toByteArray());
   }
 
   /** An account that does not exist has an empty row. */
-  AccountRow readAccount(Live live, String name) {
-    byte[] row = read(live, Keys.ACCOUNT.of(name));
+  AccountRow readAccount(Services services, String name) {
+    byte[] row = read(services, Keys.ACCOUNT.of(name));
     if (row == null) {
       missing.add(name);
       return AccountRow.getDefaultInstance();
@@ -63,16 +63,17 @@ final class AccountChange {
   }
 
   /** Says whether the writes took effect. By then no node takes a delta over an ended token. */
-  CompletableFuture<Boolean> commit(Live live) {
+  CompletableFuture<Boolean> commit(Services services) {
     for (String name : disabledOrEnabled) {
-      write(Sweeps.of(name + "@" + live.ledger().domain(), live.ledger().appliedIndex()));
+      write(Sweeps.of(name + "@" + services.ledger().domain(), services.ledger().appliedIndex()));
     }
-    return live.leadership()
+    return services
+        .leadership()
         .attempt(command.build())
         .thenCompose(
             done ->
                 done && endsTokens
-                    ? live.outlastEarlierLeaders().thenApply(_ -> true)
+                    ? services.outlastEarlierLeaders().thenApply(_ -> true)
                     : completedFuture(done));
   }
 }

@@ -19,14 +19,14 @@ import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
-import org.lattice.domain.Domain;
-import org.lattice.domain.Live;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
 
 /** This domain's users and their tokens. Bad arguments throw {@link IllegalArgumentException}. */
 public final class Accounts {
@@ -38,7 +38,7 @@ public final class Accounts {
   private static final int ID_BYTES = 8;
   private static final int MOST_LABEL_LENGTH = 200;
 
-  private final Domain domain;
+  private final DomainAccess domain;
 
   /** A token, if given, is {@code name.secret}, with no dot in the secret. */
   public record NewAccount(String name, @Nullable String passwordHash, @Nullable String token) {}
@@ -63,7 +63,7 @@ public final class Accounts {
    */
   public record LeftAlone(List<String> disabled, List<String> endedTokens) {}
 
-  public Accounts(Domain domain) {
+  public Accounts(DomainAccess domain) {
     this.domain = domain;
   }
 
@@ -82,17 +82,19 @@ public final class Accounts {
     LeftAlone leftAlone = new LeftAlone(new ArrayList<>(), new ArrayList<>());
     return domain
         .call(
-            live ->
-                live.<AccountChange>readInSteps(
+            services ->
+                services
+                    .calls()
+                    .<AccountChange>readInSteps(
                         result -> {
                           Iterators.limit(left, ACCOUNTS_PER_STEP)
                               .forEachRemaining(
-                                  account -> put(live, account, keepTokens, change, leftAlone));
+                                  account -> put(services, account, keepTokens, change, leftAlone));
                           if (!left.hasNext()) {
                             result.complete(change);
                           }
                         })
-                    .thenCompose(_ -> change.commit(live)))
+                    .thenCompose(_ -> change.commit(services)))
         .thenCompose(done -> done ? completedFuture(leftAlone) : put(accounts, keepTokens));
   }
 
@@ -114,16 +116,19 @@ public final class Accounts {
   public CompletableFuture<Boolean> changePassword(Account checked, String hash, String token) {
     byte[] key = Tokens.key(token).toByteArray();
     return domain.call(
-        live ->
-            live.read(AccountChange::new)
+        services ->
+            services
+                .calls()
+                .read(AccountChange::new)
                 .thenCompose(
                     change -> {
                       String name = checked.name();
-                      AccountRow old = change.readAccount(live, name);
-                      byte[] kept = change.read(live, key);
+                      AccountRow old = change.readAccount(services, name);
+                      byte[] kept = change.read(services, key);
                       if (kept == null
                           || !account(name, old).equals(checked)
-                          || !name.equals(Tokens.owner(live.ledger().store(), Stored.wrap(key)))) {
+                          || !name.equals(
+                              Tokens.owner(services.ledger().store(), Stored.wrap(key)))) {
                         return completedFuture(false);
                       }
                       long generation = old.getGeneration() + 1;
@@ -136,12 +141,12 @@ public final class Accounts {
                           Stored.put(
                               key,
                               row.toBuilder().setGeneration(generation).build().toByteString()));
-                      return change.commit(live);
+                      return change.commit(services);
                     }));
   }
 
   public CompletableFuture<Optional<Account>> find(String name) {
-    return domain.call(live -> live.read(() -> account(live, name)));
+    return domain.call(services -> services.calls().read(() -> account(services, name)));
   }
 
   /** In order of name. */
@@ -149,22 +154,26 @@ public final class Accounts {
     int most = Math.min(limit, MOST_PER_CALL);
     List<Account> page = new ArrayList<>();
     return domain.call(
-        live ->
-            live.readInSteps(
-                result -> {
-                  int goal = Math.min(most, page.size() + ACCOUNTS_PER_STEP);
-                  live.ledger()
-                      .store()
-                      .scan(
-                          Keys.next(
-                              Keys.ACCOUNT.of(page.isEmpty() ? after : page.getLast().name())),
-                          Keys.end(Keys.ACCOUNT.of()),
-                          (key, value) ->
-                              page.add(account(Keys.name(key, 1), value)) && page.size() < goal);
-                  if (page.size() != goal || goal == most) {
-                    result.complete(page);
-                  }
-                }));
+        services ->
+            services
+                .calls()
+                .readInSteps(
+                    result -> {
+                      int goal = Math.min(most, page.size() + ACCOUNTS_PER_STEP);
+                      services
+                          .ledger()
+                          .store()
+                          .scan(
+                              Keys.next(
+                                  Keys.ACCOUNT.of(page.isEmpty() ? after : page.getLast().name())),
+                              Keys.end(Keys.ACCOUNT.of()),
+                              (key, value) ->
+                                  page.add(account(Keys.name(key, 1), value))
+                                      && page.size() < goal);
+                      if (page.size() != goal || goal == most) {
+                        result.complete(page);
+                      }
+                    }));
   }
 
   /**
@@ -186,48 +195,54 @@ public final class Accounts {
         "a label has at most %s characters",
         MOST_LABEL_LENGTH);
     return domain.call(
-        live -> {
+        services -> {
           byte[] secret = new byte[SECRET_BYTES];
-          live.loop().random().nextBytes(secret);
+          services.loop().random().nextBytes(secret);
           String token =
               account.name()
                   + "."
                   + (chosen == null ? BaseEncoding.base64Url().encode(secret) : chosen);
-          return grant(live, account, token, label);
+          return grant(services, account, token, label);
         });
   }
 
   private static CompletableFuture<String> grant(
-      Live live, Account account, String token, String label) {
-    return live.read(AccountChange::new)
+      Services services, Account account, String token, String label) {
+    return services
+        .calls()
+        .read(AccountChange::new)
         .thenCompose(
             change -> {
               checkArgument(
-                  !change.hasEnded(live, token), "that secret's token has ended: choose another");
-              sweep(live, account.name()).forEach(change::write);
-              change.write(tokenRow(live, token, label, account.generation()));
-              return change.commit(live);
+                  !change.hasEnded(services, token),
+                  "that secret's token has ended: choose another");
+              sweep(services, account.name()).forEach(change::write);
+              change.write(tokenRow(services, token, label, account.generation()));
+              return change.commit(services);
             })
-        .thenCompose(done -> done ? completedFuture(token) : grant(live, account, token, label));
+        .thenCompose(
+            done -> done ? completedFuture(token) : grant(services, account, token, label));
   }
 
   public CompletableFuture<List<Token>> tokens(String name) {
     return domain.call(
-        live ->
-            live.read(
-                () -> {
-                  List<Token> tokens = new ArrayList<>();
-                  AccountRow account = Tokens.account(live.ledger().store(), name);
-                  eachToken(
-                      live,
-                      name,
-                      (key, row) -> {
-                        if (Tokens.isValid(row, account)) {
-                          tokens.add(new Token(id(key), row.getLabel(), row.getCreatedMs()));
-                        }
-                      });
-                  return tokens;
-                }));
+        services ->
+            services
+                .calls()
+                .read(
+                    () -> {
+                      List<Token> tokens = new ArrayList<>();
+                      AccountRow account = Tokens.account(services.ledger().store(), name);
+                      eachToken(
+                          services,
+                          name,
+                          (key, row) -> {
+                            if (Tokens.isValid(row, account)) {
+                              tokens.add(new Token(id(key), row.getLabel(), row.getCreatedMs()));
+                            }
+                          });
+                      return tokens;
+                    }));
   }
 
   /** The id that {@link #tokens} gives this token. */
@@ -238,13 +253,16 @@ public final class Accounts {
   /** Also ends the token's sessions. Returns whether there was such a token. */
   public CompletableFuture<Boolean> revokeToken(String name, String id) {
     return domain.call(
-        live ->
-            live.read(() -> deletions(live, name, (key, _) -> id.equals(id(key))))
+        services ->
+            services
+                .calls()
+                .read(() -> deletions(services, name, (key, _) -> id.equals(id(key))))
                 .thenCompose(
                     rows ->
-                        live.leadership()
+                        services
+                            .leadership()
                             .request(Stored.write(rows))
-                            .thenCompose(_ -> live.outlastEarlierLeaders())
+                            .thenCompose(_ -> services.outlastEarlierLeaders())
                             .thenApply(_ -> !rows.isEmpty())));
   }
 
@@ -252,11 +270,13 @@ public final class Accounts {
   public CompletableFuture<Optional<Account>> authenticate(String token) {
     ByteString key = Tokens.key(token);
     return domain.call(
-        live ->
-            live.read(
-                () ->
-                    Optional.ofNullable(Tokens.owner(live.ledger().store(), key))
-                        .flatMap(name -> account(live, name))));
+        services ->
+            services
+                .calls()
+                .read(
+                    () ->
+                        Optional.ofNullable(Tokens.owner(services.ledger().store(), key))
+                            .flatMap(name -> account(services, name))));
   }
 
   /** Takes away the password and every token. */
@@ -278,13 +298,15 @@ public final class Accounts {
   private CompletableFuture<Void> update(String name, UnaryOperator<AccountRow.Builder> edit) {
     return domain
         .call(
-            live ->
-                live.read(AccountChange::new)
+            services ->
+                services
+                    .calls()
+                    .read(AccountChange::new)
                     .thenCompose(
                         change -> {
-                          AccountRow old = change.readAccount(live, name);
+                          AccountRow old = change.readAccount(services, name);
                           change.write(name, old, edit.apply(old.toBuilder()).build());
-                          return change.commit(live);
+                          return change.commit(services);
                         }))
         .thenCompose(done -> done ? completedFuture(null) : update(name, edit));
   }
@@ -311,12 +333,12 @@ public final class Accounts {
   }
 
   private static void put(
-      Live live,
+      Services services,
       NewAccount account,
       boolean keepTokens,
       AccountChange change,
       LeftAlone leftAlone) {
-    AccountRow old = change.readAccount(live, account.name());
+    AccountRow old = change.readAccount(services, account.name());
     if (old.getDisabled()) {
       leftAlone.disabled().add(account.name());
       return;
@@ -330,23 +352,24 @@ public final class Accounts {
     }
     change.write(account.name(), old, row.build());
     String token = account.token();
-    if (token != null && change.hasEnded(live, token)) {
+    if (token != null && change.hasEnded(services, token)) {
       leftAlone.endedTokens().add(account.name());
     } else if (token != null) {
-      change.write(tokenRow(live, token, "", row.getGeneration()));
+      change.write(tokenRow(services, token, "", row.getGeneration()));
     }
   }
 
   /** Rows that delete the tokens of earlier generations, which are invalid already. */
-  private static List<Row> sweep(Live live, String name) {
-    long generation = Tokens.account(live.ledger().store(), name).getGeneration();
-    return deletions(live, name, (_, token) -> token.getGeneration() < generation);
+  private static List<Row> sweep(Services services, String name) {
+    long generation = Tokens.account(services.ledger().store(), name).getGeneration();
+    return deletions(services, name, (_, token) -> token.getGeneration() < generation);
   }
 
-  private static List<Row> deletions(Live live, String name, BiPredicate<byte[], TokenRow> which) {
+  private static List<Row> deletions(
+      Services services, String name, BiPredicate<byte[], TokenRow> which) {
     List<Row> rows = new ArrayList<>();
     eachToken(
-        live,
+        services,
         name,
         (key, token) -> {
           if (which.test(key, token)) {
@@ -357,9 +380,11 @@ public final class Accounts {
     return rows;
   }
 
-  private static void eachToken(Live live, String name, BiConsumer<byte[], TokenRow> visitor) {
+  private static void eachToken(
+      Services services, String name, BiConsumer<byte[], TokenRow> visitor) {
     byte[] prefix = Keys.TOKEN.of(name);
-    live.ledger()
+    services
+        .ledger()
         .store()
         .scan(
             prefix,
@@ -370,8 +395,8 @@ public final class Accounts {
             });
   }
 
-  private static Optional<Account> account(Live live, String name) {
-    return Optional.ofNullable(live.ledger().store().get(Keys.ACCOUNT.of(name)))
+  private static Optional<Account> account(Services services, String name) {
+    return Optional.ofNullable(services.ledger().store().get(Keys.ACCOUNT.of(name)))
         .map(row -> account(name, row));
   }
 
@@ -384,11 +409,11 @@ public final class Accounts {
         name, Strings.emptyToNull(row.getPasswordHash()), row.getDisabled(), row.getGeneration());
   }
 
-  private static Row tokenRow(Live live, String token, String label, long generation) {
+  private static Row tokenRow(Services services, String token, String label, long generation) {
     TokenRow row =
         TokenRow.newBuilder()
             .setLabel(label)
-            .setCreatedMs(live.loop().wallMillis())
+            .setCreatedMs(services.loop().wallMillis())
             .setGeneration(generation)
             .build();
     return Stored.put(Tokens.key(token).toByteArray(), row.toByteString());

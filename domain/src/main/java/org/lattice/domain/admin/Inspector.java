@@ -12,16 +12,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
-import org.lattice.domain.Domain;
-import org.lattice.domain.Live;
-import org.lattice.domain.UnavailableException;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.PeerStatus;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.replication.ReplicatedLog;
@@ -40,7 +40,7 @@ public final class Inspector {
   private static final int MOST_UNTRUSTED = 20;
   private static final int PAGE_BYTES = 4 << 20;
 
-  private final Domain domain;
+  private final DomainAccess domain;
 
   /**
    * One node's state. Only the leader knows the peers.
@@ -73,14 +73,14 @@ public final class Inspector {
       long end,
       boolean more) {}
 
-  public Inspector(Domain domain) {
+  public Inspector(DomainAccess domain) {
     this.domain = domain;
   }
 
   /** Answers at once, whatever state the node is in. */
   public Status status() {
-    Live live = domain.live();
-    if (live == null) {
+    Services services = domain.services();
+    if (services == null) {
       return new Status(
           domain.logStatus(),
           new Counters(0, 0, 0, 0, 0),
@@ -89,26 +89,26 @@ public final class Inspector {
           List.of(),
           List.of());
     }
-    Ledger ledger = live.ledger();
+    Ledger ledger = services.ledger();
     List<Stopped> stopped = new ArrayList<>();
     for (String id : Stored.names(ledger.store(), Keys.STOPPED.of())) {
-      var stop = stopped.size() < MOST_STOPPED ? ledger.library().get(id).stop() : null;
+      var stop = stopped.size() < MOST_STOPPED ? ledger.conversation(id).stop() : null;
       if (stop != null) {
         stopped.add(new Stopped(id, stop.getReason(), stop.hasFork()));
       }
     }
-    Leader leader = live.leadership().leader();
+    Leader leader = services.leadership().leader();
     return new Status(
         domain.logStatus(),
         new Counters(
             ledger.appliedIndex(),
             ledger.entries(),
-            live.sessions().count(),
-            live.views().count(),
+            services.sessions().count(),
+            services.views().count(),
             ledger.outboxBytes()),
         leader == null ? List.of() : leader.peers(),
         stopped,
-        live.leadership().health().getUnreportedList(),
+        services.leadership().health().getUnreportedList(),
         untrusted(ledger));
   }
 
@@ -131,7 +131,7 @@ public final class Inspector {
 
   public CompletableFuture<Head> head(String conversation) {
     check(conversation);
-    return domain.call(live -> live.read(() -> head(live, conversation)));
+    return domain.call(services -> services.calls().read(() -> head(services, conversation)));
   }
 
   /** The conversations held, in order of id. Only an empty page means the end. */
@@ -140,23 +140,26 @@ public final class Inspector {
     List<Head> heads = new ArrayList<>();
     String[] last = {after};
     return domain.call(
-        live ->
-            live.readInSteps(
-                result -> {
-                  List<String> ids =
-                      live.ledger()
-                          .library()
-                          .ids("", last[0], Math.min(most - heads.size(), HEADS_PER_STEP));
-                  ids.stream()
-                      .map(id -> head(live, id))
-                      .filter(head -> head.version() > 0)
-                      .forEach(heads::add);
-                  if (ids.isEmpty() || heads.size() == most) {
-                    result.complete(heads);
-                  } else {
-                    last[0] = ids.getLast();
-                  }
-                }));
+        services ->
+            services
+                .calls()
+                .readInSteps(
+                    result -> {
+                      List<String> ids =
+                          services
+                              .ledger()
+                              .cache()
+                              .ids("", last[0], Math.min(most - heads.size(), HEADS_PER_STEP));
+                      ids.stream()
+                          .map(id -> head(services, id))
+                          .filter(head -> head.version() > 0)
+                          .forEach(heads::add);
+                      if (ids.isEmpty() || heads.size() == most) {
+                        result.complete(heads);
+                      } else {
+                        last[0] = ids.getLast();
+                      }
+                    }));
   }
 
   /**
@@ -167,9 +170,9 @@ public final class Inspector {
     return walk(
             conversation,
             after,
-            (ledger, book, at) -> {
-              Segment segment = ledger.histories().after(book, at);
-              long checked = ledger.documents().of(book).version();
+            (ledger, copy, at) -> {
+              Segment segment = ledger.histories().after(copy, at);
+              long checked = ledger.documents().of(copy).version();
               segment.versionsAfter(at).stream()
                   .filter(version -> version.number() <= checked)
                   .limit((long) limit - versions.size())
@@ -187,13 +190,13 @@ public final class Inspector {
     return walk(
             conversation,
             after,
-            (ledger, book, at) -> {
-              Segment block = Stored.segment(ledger.histories().blockAfter(book, at).bytes());
+            (ledger, copy, at) -> {
+              Segment block = Stored.segment(ledger.histories().blockAfter(copy, at).bytes());
               segments.add(block.bytes());
               for (ByteString id : block.signers()) {
                 Signer signer = ledger.signers().find(id);
                 if (signer != null && signers.put(id, signer.info()) == null) {
-                  vouchings.computeIfAbsent(id, _ -> ledger.vouchings().reliedOn(book, signer));
+                  vouchings.computeIfAbsent(id, _ -> ledger.vouchings().reliedOn(copy, signer));
                 }
               }
               return block;
@@ -212,27 +215,33 @@ public final class Inspector {
   public <T> CompletableFuture<T> read(String conversation, Function<Conversation, T> reader) {
     return head(conversation)
         .thenCompose(
-            head -> domain.call(live -> live.inSteps(result -> check(live, head, reader, result))));
+            head ->
+                domain.call(
+                    services ->
+                        services.calls().inSteps(result -> check(services, head, reader, result))));
   }
 
   private static <T> void check(
-      Live live, Head needed, Function<Conversation, T> reader, CompletableFuture<T> result) {
-    Book book = live.ledger().library().get(needed.conversation());
-    Documents documents = live.ledger().documents();
+      Services services,
+      Head needed,
+      Function<Conversation, T> reader,
+      CompletableFuture<T> result) {
+    ConversationCopy copy = services.ledger().conversation(needed.conversation());
+    Documents documents = services.ledger().documents();
     try {
-      if (!documents.advance(book) || documents.of(book).version() >= needed.version()) {
-        result.complete(reader.apply(documents.of(book)));
+      if (!documents.advance(copy) || documents.of(copy).version() >= needed.version()) {
+        result.complete(reader.apply(documents.of(copy)));
       }
     } catch (Documents.FailedCheck failure) {
-      live.leadership().send(failure.remedy());
+      services.leadership().send(failure.remedy());
       result.completeExceptionally(
-          new UnavailableException(book.id() + ": " + failure.getMessage()));
+          new UnavailableException(copy.id() + ": " + failure.getMessage()));
     }
   }
 
   /** Takes the segment after a version, and returns it, or null to stop. */
   private interface Visitor {
-    @Nullable Segment visit(Ledger ledger, Book book, long after);
+    @Nullable Segment visit(Ledger ledger, ConversationCopy copy, long after);
   }
 
   private record End(long version, boolean more) {}
@@ -246,9 +255,9 @@ public final class Inspector {
           long bytes;
 
           void step(Ledger ledger, long checked, CompletableFuture<End> result) {
-            Book book = ledger.library().get(conversation);
-            boolean more = at < Math.min(checked, book.version());
-            Segment segment = more && bytes < PAGE_BYTES ? visitor.visit(ledger, book, at) : null;
+            ConversationCopy copy = ledger.conversation(conversation);
+            boolean more = at < Math.min(checked, copy.version());
+            Segment segment = more && bytes < PAGE_BYTES ? visitor.visit(ledger, copy, at) : null;
             if (segment == null) {
               result.complete(new End(at, more));
             } else {
@@ -261,12 +270,15 @@ public final class Inspector {
         .thenCompose(
             checked ->
                 domain.call(
-                    live -> live.inSteps(result -> walk.step(live.ledger(), checked, result))));
+                    services ->
+                        services
+                            .calls()
+                            .inSteps(result -> walk.step(services.ledger(), checked, result))));
   }
 
-  private static Head head(Live live, String conversation) {
-    Book book = live.ledger().library().get(conversation);
-    return new Head(conversation, book.version(), book.hash());
+  private static Head head(Services services, String conversation) {
+    ConversationCopy copy = services.ledger().conversation(conversation);
+    return new Head(conversation, copy.version(), copy.hash());
   }
 
   private static void check(String conversation) {

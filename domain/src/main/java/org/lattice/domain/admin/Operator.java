@@ -7,37 +7,41 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Names;
-import org.lattice.domain.Domain;
+import org.lattice.domain.ledger.ConversationCache;
 import org.lattice.domain.ledger.Keys;
-import org.lattice.domain.ledger.Library;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.service.DomainAccess;
 
 /** The decisions that only an operator may take. */
 public final class Operator {
-  private final Domain domain;
+  private final DomainAccess domain;
 
-  public Operator(Domain domain) {
+  public Operator(DomainAccess domain) {
     this.domain = domain;
   }
 
   /** Completes once this node's store holds everything committed before the call, for a backup. */
   public CompletableFuture<Void> flush() {
     return domain.call(
-        live -> {
-          Library library = live.ledger().library();
-          return live.read(live.ledger()::appliedIndex)
+        services -> {
+          ConversationCache cache = services.ledger().cache();
+          return services
+              .calls()
+              .read(services.ledger()::appliedIndex)
               .thenCompose(
                   index ->
-                      live.inSteps(
-                          result -> {
-                            if (library.settledIndex() >= index) {
-                              result.complete(null);
-                            } else {
-                              library.flushOldest();
-                            }
-                          }));
+                      services
+                          .calls()
+                          .inSteps(
+                              result -> {
+                                if (cache.settledIndex() >= index) {
+                                  result.complete(null);
+                                } else {
+                                  cache.flushOldest();
+                                }
+                              }));
         });
   }
 
@@ -48,12 +52,12 @@ public final class Operator {
    */
   public CompletableFuture<Void> overrideRecovery() {
     return domain.call(
-        live -> {
+        services -> {
           List<Row> rows = new ArrayList<>(List.of(Stored.delete(Keys.RECOVERY.of())));
-          for (String silent : live.ledger().unreported()) {
+          for (String silent : services.ledger().unreported()) {
             rows.add(Stored.put(Keys.PEER.of(silent), ByteString.EMPTY));
           }
-          return live.leadership().request(Stored.write(rows));
+          return services.leadership().request(Stored.write(rows));
         });
   }
 
@@ -61,6 +65,6 @@ public final class Operator {
   public CompletableFuture<Void> resume(String conversation) {
     checkArgument(Names.isConversation(conversation), "a conversation's id is host-domain/name");
     Command resume = Command.newBuilder().setConversation(conversation).setResume(true).build();
-    return domain.call(live -> live.leadership().request(resume));
+    return domain.call(services -> services.leadership().request(resume));
   }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.lattice.document.WriterId;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 
 /**
@@ -38,14 +38,14 @@ public final class SaveWaits {
       thisPeriod = new HashMap<>();
     }
     Map<String, Followed> still = new HashMap<>();
-    for (Book book : ledger.booksWithOutbox()) {
-      Followed edit = followed.get(book.id());
-      if (edit == null || book.outbox().find(edit.writer(), edit.number()) == null) {
-        WriterId longestWaiting = book.outbox().writers().iterator().next();
-        edit = new Followed(longestWaiting, book.outbox().lastNumber(longestWaiting), nowNanos);
+    for (ConversationCopy copy : ledger.copiesWithOutbox()) {
+      Followed edit = followed.get(copy.id());
+      if (edit == null || copy.outbox().find(edit.writer(), edit.number()) == null) {
+        WriterId longestWaiting = copy.outbox().writers().iterator().next();
+        edit = new Followed(longestWaiting, copy.outbox().lastNumber(longestWaiting), nowNanos);
       }
-      still.put(book.id(), edit);
-      note(book.host(), nowNanos - edit.sinceNanos());
+      still.put(copy.id(), edit);
+      note(copy.host(), nowNanos - edit.sinceNanos());
     }
     followed = still;
   }

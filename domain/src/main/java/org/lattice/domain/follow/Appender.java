@@ -5,11 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.lattice.domain.ledger.Appends;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Allowance;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -19,8 +22,10 @@ import org.lattice.protocol.proto.FederationProto.Head;
 final class Appender {
   private static final int LOOK_BACKS_PER_SECOND = 32;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final Timekeeper time;
   private final Link link;
+  private final Screening screening;
   private final Forks forks;
 
   /** By conversation, the last segment that is on its way into the log. */
@@ -46,34 +51,41 @@ final class Appender {
     record NeedsSigners(List<Signatures.Claim> claims) implements Outcome {}
   }
 
-  Appender(Office office, Link link) {
-    this.office = office;
+  Appender(
+      LeaderTerm term,
+      SignerGate signerGate,
+      Timekeeper time,
+      BackgroundWork background,
+      Link link) {
+    this.term = term;
+    this.time = time;
     this.link = link;
-    this.forks = new Forks(office);
+    this.screening = new Screening(term.loop(), term.ledger(), signerGate);
+    this.forks = new Forks(term, signerGate, background);
     this.lookBacks =
-        new Allowance(LOOK_BACKS_PER_SECOND, LOOK_BACKS_PER_SECOND, office.loop().nanos());
+        new Allowance(LOOK_BACKS_PER_SECOND, LOOK_BACKS_PER_SECOND, term.loop().nanos());
   }
 
   /** The version that the conversation has once the log has taken what it was given. */
-  long proposed(Book book) {
-    Segment last = unapplied.get(book.id());
-    return last == null ? book.version() : last.end();
+  long proposed(ConversationCopy copy) {
+    Segment last = unapplied.get(copy.id());
+    return last == null ? copy.version() : last.end();
   }
 
   boolean isIdle() {
     return unapplied.isEmpty();
   }
 
-  void appended(Book book) {
-    Segment last = unapplied.get(book.id());
-    if (last != null && last.end() <= book.version()) {
-      unapplied.remove(book.id());
+  void appended(ConversationCopy copy) {
+    Segment last = unapplied.get(copy.id());
+    if (last != null && last.end() <= copy.version()) {
+      unapplied.remove(copy.id());
     }
   }
 
   /** What is on its way will not apply. Returns whether anything was. */
-  boolean forget(Book book) {
-    return unapplied.remove(book.id()) != null;
+  boolean forget(ConversationCopy copy) {
+    return unapplied.remove(copy.id()) != null;
   }
 
   /**
@@ -83,55 +95,58 @@ final class Appender {
    * @param hurried starts a round for it
    */
   Outcome append(
-      Book book, ReceivedSegment received, boolean inStep, boolean suspect, boolean hurried)
+      ConversationCopy copy,
+      ReceivedSegment received,
+      boolean inStep,
+      boolean suspect,
+      boolean hurried)
       throws BadHistoryException {
     Segment segment = received.segment();
-    Segment last = unapplied.get(book.id());
-    long proposed = last == null ? book.version() : last.end();
-    ByteString proposedHash = last == null ? book.hash() : last.endHash();
+    Segment last = unapplied.get(copy.id());
+    long proposed = last == null ? copy.version() : last.end();
+    ByteString proposedHash = last == null ? copy.hash() : last.endHash();
     boolean fresh = segment.end() > proposed;
     boolean agrees =
-        fresh ? segment.hashAt(proposed).equals(proposedHash) : agreesWithHeld(book, segment);
+        fresh ? segment.hashAt(proposed).equals(proposedHash) : agreesWithHeld(copy, segment);
     if (agrees && !fresh) {
       return Outcome.KNOWN;
     }
-    List<Signatures.Claim> unknown = Screening.keys(office, segment, inStep);
+    List<Signatures.Claim> unknown = screening.keys(segment, inStep);
     if (!unknown.isEmpty()) {
       return new Outcome.NeedsSigners(unknown);
     }
     if (!agrees) {
       long at = Math.min(proposed, segment.end());
       var conflict = new Forks.Conflict(Screening.head(segment), at, segment.hashAt(at));
-      if (!forks.examine(book, conflict, _ -> link.blame("signed two histories of " + book.id()))) {
+      if (!forks.examine(copy, conflict, _ -> link.blame("signed two histories of " + copy.id()))) {
         throw new BadHistoryException(
             "version " + segment.end() + " does not continue the history");
       }
       return Outcome.CONFLICTS;
     }
     // Checking here spares the siblings, when this node would have to check anyway.
-    boolean verified = received.verified() || book.pinned() || book.hosted() || suspect;
+    boolean verified = received.verified() || copy.pinned() || copy.hosted() || suspect;
     if (verified && !received.verified()) {
-      office.ledger().signers().signatures().verify(segment);
+      term.ledger().signers().signatures().verify(segment);
     }
-    Command command =
-        Appends.command(book, segment, verified, office.time().recency(book, segment));
+    Command command = Appends.command(copy, segment, verified, time.recency(copy, segment));
     if (hurried) {
-      office.rounds().add(command);
+      term.rounds().add(command);
     } else {
-      office.rounds().addUnhurried(command, null);
+      term.rounds().addUnhurried(command, null);
     }
-    unapplied.put(book.id(), segment);
+    unapplied.put(copy.id(), segment);
     return Outcome.LOGGED;
   }
 
   /** Whether the head names a version that we hold, with another hash. */
-  boolean contradicts(Book book, Head head) {
-    return forks.contradicts(book, head);
+  boolean contradicts(ConversationCopy copy, Head head) {
+    return forks.contradicts(copy, head);
   }
 
-  private boolean agreesWithHeld(Book book, Segment segment) {
-    return segment.end() > book.version()
-        || (segment.end() < book.version() && !lookBacks.take(1, office.loop().nanos()))
-        || segment.endHash().equals(office.ledger().histories().hashAt(book, segment.end()));
+  private boolean agreesWithHeld(ConversationCopy copy, Segment segment) {
+    return segment.end() > copy.version()
+        || (segment.end() < copy.version() && !lookBacks.take(1, term.loop().nanos()))
+        || segment.endHash().equals(term.ledger().histories().hashAt(copy, segment.end()));
   }
 }

@@ -6,13 +6,15 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.lattice.document.Names;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.Alarm;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.SignedHead;
 
@@ -28,23 +30,28 @@ public final class Comparisons implements Ledger.Listener {
   private static final int MOST_HEAD_BYTES = 2048;
   private static final int FAVOURS_PER_HEAD = 8;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final SignerGate signerGate;
+  private final BackgroundWork background;
   private final Links links;
   private final Forks forks;
   private final Alarm alarm;
   private final LinkedHashSet<String> changed = new LinkedHashSet<>();
   private boolean checking;
 
-  public Comparisons(Office office, Links links) {
-    this.office = office;
+  public Comparisons(
+      LeaderTerm term, SignerGate signerGate, BackgroundWork background, Links links) {
+    this.term = term;
+    this.signerGate = signerGate;
+    this.background = background;
     this.links = links;
-    this.forks = new Forks(office);
-    this.alarm = new Alarm(office.loop(), this::next);
+    this.forks = new Forks(term, signerGate, background);
+    this.alarm = new Alarm(term.loop(), this::next);
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
-    if (!book.hosted() && changed.size() < MOST_WAITING && changed.add(book.id()) && !checking) {
+  public void appended(ConversationCopy copy, Segment segment) {
+    if (!copy.hosted() && changed.size() < MOST_WAITING && changed.add(copy.id()) && !checking) {
       alarm.within(GAP_NANOS);
     }
   }
@@ -56,25 +63,25 @@ public final class Comparisons implements Ledger.Listener {
       return;
     }
     ByteString signer = theirs.getProof().getSigner();
-    if (office.admissions().find(signer) != null) {
+    if (signerGate.find(signer) != null) {
       compare(link, theirs);
     } else {
       // A host could otherwise hide a fork by signing each branch with a key of its own.
       link.out().addSignerRequests(signer);
-      office.loop().schedule(2 * link.timeoutNanos(), () -> compare(link, theirs));
+      term.loop().schedule(2 * link.timeoutNanos(), () -> compare(link, theirs));
     }
   }
 
   private void compare(Link link, SignedHead theirs) {
-    Book book = office.book(theirs.getConversation());
+    ConversationCopy copy = term.ledger().conversation(theirs.getConversation());
     long version = theirs.getVersion();
-    if (!book.hosted()
-        && !book.forked()
+    if (!copy.hosted()
+        && !copy.forked()
         && version > 0
-        && version <= book.version()
-        && !office.ledger().histories().hashAt(book, version).equals(theirs.getHash())) {
+        && version <= copy.version()
+        && !term.ledger().histories().hashAt(copy, version).equals(theirs.getHash())) {
       forks.examine(
-          book,
+          copy,
           new Forks.Conflict(theirs, version, theirs.getHash()),
           forked -> link.out().addComparisons(headAfter(forked, version - 1)));
     }
@@ -83,17 +90,17 @@ public final class Comparisons implements Ledger.Listener {
   private void next() {
     String conversation = changed.removeFirst();
     checking = true;
-    office.chores().add(() -> check(office.book(conversation)));
+    background.add(() -> check(term.ledger().conversation(conversation)));
   }
 
-  private boolean check(Book book) {
+  private boolean check(ConversationCopy copy) {
     try {
-      if (office.ledger().documents().advance(book)) {
+      if (term.ledger().documents().advance(copy)) {
         return true;
       }
-      show(book);
+      show(copy);
     } catch (Documents.FailedCheck failure) {
-      office.rounds().add(failure.remedy());
+      term.rounds().add(failure.remedy());
     }
     checking = false;
     if (!changed.isEmpty()) {
@@ -102,29 +109,28 @@ public final class Comparisons implements Ledger.Listener {
     return false;
   }
 
-  private void show(Book book) {
+  private void show(ConversationCopy copy) {
     List<String> others =
-        office.ledger().documents().of(book).domains().stream()
-            .filter(
-                domain -> !domain.equals(book.host()) && !domain.equals(office.ledger().domain()))
-            .filter(office.ledger()::trusts)
+        term.ledger().documents().of(copy).domains().stream()
+            .filter(domain -> !domain.equals(copy.host()) && !domain.equals(term.ledger().domain()))
+            .filter(term.ledger()::trusts)
             .sorted()
             .toList();
     if (others.isEmpty()) {
       return;
     }
-    int start = office.loop().random().nextInt(others.size());
+    int start = term.loop().random().nextInt(others.size());
     for (int i = 0; i < Math.min(MEMBERS_ASKED, others.size()); i++) {
       Link link = links.to(others.get((start + i) % others.size()));
       if (link.isConnected()) {
-        link.out().addComparisons(headAfter(book, book.version() - 1));
+        link.out().addComparisons(headAfter(copy, copy.version() - 1));
       } else if (!link.isLost()) {
-        changed.add(book.id()); // The link is still being opened.
+        changed.add(copy.id()); // The link is still being opened.
       }
     }
   }
 
-  private SignedHead headAfter(Book book, long version) {
-    return Screening.head(office.ledger().histories().after(book, version));
+  private SignedHead headAfter(ConversationCopy copy, long version) {
+    return Screening.head(term.ledger().histories().after(copy, version));
   }
 }

@@ -12,8 +12,8 @@ import org.lattice.domain.follow.Appender.Outcome;
 import org.lattice.domain.follow.Fetch.Arrival;
 import org.lattice.domain.follow.Fetch.Question;
 import org.lattice.domain.follow.Fetch.State;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
@@ -36,7 +36,7 @@ final class Fetcher {
   /** For this long after an outage, what arrives may have been written during it. */
   private static final long SETTLING_NANOS = 10 * SECOND;
 
-  private final Office office;
+  private final LeaderTerm term;
   private final Link link;
   private final String host;
   private final WaitingHistory waiting;
@@ -54,7 +54,7 @@ final class Fetcher {
   /** Whoever the history is fetched for. */
   interface Owner {
     /** Whether someone in this domain waits for the conversation. */
-    boolean isWatched(Book book);
+    boolean isWatched(ConversationCopy copy);
 
     /** The index of the host's log that a new fetch must hold the stored position at. */
     long sinceIndex();
@@ -69,15 +69,17 @@ final class Fetcher {
     void overflowed();
   }
 
-  Fetcher(Office office, Link link, String host, WaitingHistory waiting, Owner owner) {
-    this.office = office;
+  Fetcher(LeaderTerm term, FetchParts fetching, Link link, String host, Owner owner) {
+    this.term = term;
     this.link = link;
     this.host = host;
-    this.waiting = waiting;
+    this.waiting = fetching.waiting();
     this.owner = owner;
-    this.appender = new Appender(office, link);
-    this.wants = new Wants(office.loop(), Wants.Peer.over(link), this::reached);
-    this.signerWait = new SignerWait(office, link, this::drain, this::dropNext);
+    this.appender =
+        new Appender(term, fetching.signerGate(), fetching.time(), fetching.background(), link);
+    this.wants = new Wants(term.loop(), Wants.Peer.over(link), this::reached);
+    this.signerWait =
+        new SignerWait(term.loop(), fetching.signerGate(), link, this::drain, this::dropNext);
   }
 
   Collection<Fetch> fetches() {
@@ -115,19 +117,20 @@ final class Fetcher {
   /** Nobody waits for a {@code bulk} one. */
   void segment(ReceivedSegment received, boolean bulk) {
     Segment segment = received.segment();
-    Book book = belongs(segment.conversation()) ? office.book(segment.conversation()) : null;
-    if (book == null || book.forked()) {
+    ConversationCopy copy =
+        belongs(segment.conversation()) ? term.ledger().conversation(segment.conversation()) : null;
+    if (copy == null || copy.forked()) {
       return;
     }
-    Fetch fetch = fetches.get(book.id());
+    Fetch fetch = fetches.get(copy.id());
     boolean inStep = fetch == null && link.connectedNanos() > SETTLING_NANOS;
-    long proposed = appender.proposed(book);
+    long proposed = appender.proposed(copy);
     if (fetch == null
         && segment.after() <= proposed
-        && appendAtOnce(book, received, inStep, bulk)) {
+        && appendAtOnce(copy, received, inStep, bulk)) {
       return;
     }
-    fetch = fetchOf(book);
+    fetch = fetchOf(copy);
     if (fetch == null) {
       return;
     }
@@ -149,8 +152,8 @@ final class Fetcher {
     if (!belongs(head.getConversation())) {
       return false;
     }
-    Book book = office.book(head.getConversation());
-    Fetch fetch = head.getVersion() > appender.proposed(book) ? fetchOf(book) : null;
+    ConversationCopy copy = term.ledger().conversation(head.getConversation());
+    Fetch fetch = head.getVersion() > appender.proposed(copy) ? fetchOf(copy) : null;
     if (fetch != null) {
       fetch.target = Math.max(fetch.target, head.getVersion());
       if (!coming) {
@@ -162,8 +165,8 @@ final class Fetcher {
   }
 
   /** Has the peer's head compared with ours, and what is missing sent. Null if that cannot be. */
-  @Nullable Fetch check(Book book, boolean urgent) {
-    Fetch fetch = fetchOf(book);
+  @Nullable Fetch check(ConversationCopy copy, boolean urgent) {
+    Fetch fetch = fetchOf(copy);
     if (fetch != null) {
       fetch.check = true;
       fetch.urgent |= urgent;
@@ -173,11 +176,11 @@ final class Fetcher {
   }
 
   /** As {@link #check}, and tells the owner the head, from a want that is sent after this call. */
-  void inquire(Book book) {
-    Fetch fetch = fetchOf(book);
+  void inquire(ConversationCopy copy) {
+    Fetch fetch = fetchOf(copy);
     if (fetch != null) {
       fetch.inquiry = true;
-      var _ = check(book, true);
+      var _ = check(copy, true);
     }
   }
 
@@ -189,15 +192,15 @@ final class Fetcher {
     if (fetch == null || question == null) {
       return;
     }
-    Book book = office.book(fetch.conversation);
+    ConversationCopy copy = term.ledger().conversation(fetch.conversation);
     if (fetch.target == question.target() && head.getVersion() < fetch.target) {
       // Only a leader in office answers, so the peer's earlier claim was false or has been lost.
-      fetch.target = Math.max(appender.proposed(book), head.getVersion());
+      fetch.target = Math.max(appender.proposed(copy), head.getVersion());
       dropBeyond(fetch, fetch.target);
     }
     fetch.target = Math.max(fetch.target, head.getVersion());
     if (question.check()) {
-      fetch.check = !agrees(fetch, book, question, answer);
+      fetch.check = !agrees(fetch, copy, question, answer);
       if (question.inquiry()) {
         fetch.inquiry = false;
         owner.reached(head);
@@ -208,32 +211,32 @@ final class Fetcher {
       wants.rest(fetch);
     } else if (reached < fetch.target || fetch.check) {
       wants.ask(fetch);
-    } else if (book.stop() != null && book.version() >= fetch.target) {
+    } else if (copy.stop() != null && copy.version() >= fetch.target) {
       // The host no longer claims what was wrong.
-      office.rounds().add(Command.newBuilder().setConversation(book.id()).setResume(false).build());
+      term.rounds().add(Command.newBuilder().setConversation(copy.id()).setResume(false).build());
     }
-    endIfComplete(fetch, book);
+    endIfComplete(fetch, copy);
   }
 
-  void appended(Book book) {
-    appender.appended(book);
-    Fetch fetch = fetches.isEmpty() ? null : fetches.get(book.id());
+  void appended(ConversationCopy copy) {
+    appender.appended(copy);
+    Fetch fetch = fetches.isEmpty() ? null : fetches.get(copy.id());
     if (fetch != null) {
       drain(fetch);
     }
   }
 
   /** The log dropped history of this conversation, or stopped it. Returns its fetch. */
-  @Nullable Fetch dropped(Book book, @Nullable String problem, boolean again) {
-    appender.forget(book);
-    Fetch fetch = book.forked() ? fetches.get(book.id()) : fetchOf(book);
-    if (fetch != null && book.forked()) {
+  @Nullable Fetch dropped(ConversationCopy copy, @Nullable String problem, boolean again) {
+    appender.forget(copy);
+    Fetch fetch = copy.forked() ? fetches.get(copy.id()) : fetchOf(copy);
+    if (fetch != null && copy.forked()) {
       end(fetch);
     } else if (fetch != null) {
-      fetch.check |= !book.hosted();
+      fetch.check |= !copy.hosted();
       fetch.problem = problem != null ? problem : fetch.problem;
       if (again) {
-        fetch.failures = Math.max(fetch.failures, drops.merge(book.id(), 1, Integer::sum));
+        fetch.failures = Math.max(fetch.failures, drops.merge(copy.id(), 1, Integer::sum));
       }
       wants.rest(fetch);
     }
@@ -241,17 +244,18 @@ final class Fetcher {
   }
 
   /** Whether history of the conversation from this peer is on its way into the log. */
-  boolean hasProposed(Book book) {
-    return appender.proposed(book) > book.version();
+  boolean hasProposed(ConversationCopy copy) {
+    return appender.proposed(copy) > copy.version();
   }
 
   void signersArrived() {
     signerWait.retryAll();
   }
 
-  private boolean appendAtOnce(Book book, ReceivedSegment received, boolean inStep, boolean bulk) {
+  private boolean appendAtOnce(
+      ConversationCopy copy, ReceivedSegment received, boolean inStep, boolean bulk) {
     try {
-      Outcome outcome = appender.append(book, received, inStep, false, !bulk);
+      Outcome outcome = appender.append(copy, received, inStep, false, !bulk);
       return outcome instanceof Outcome.Logged || outcome instanceof Outcome.Known;
     } catch (BadHistoryException _) {
       return false; // Its fetch finds the same, and acts on it.
@@ -270,12 +274,12 @@ final class Fetcher {
 
   /** Logs the segments that continue what is already proposed. */
   private void drain(Fetch fetch) {
-    Book book = office.book(fetch.conversation);
-    while (!fetch.arrived.isEmpty() && fetch.arrived.firstKey() <= appender.proposed(book)) {
+    ConversationCopy copy = term.ledger().conversation(fetch.conversation);
+    while (!fetch.arrived.isEmpty() && fetch.arrived.firstKey() <= appender.proposed(copy)) {
       Arrival next = fetch.arrived.firstEntry().getValue();
       try {
         switch (appender.append(
-            book, next.received(), next.inStep(), fetch.problem != null, fetch.urgent)) {
+            copy, next.received(), next.inStep(), fetch.problem != null, fetch.urgent)) {
           case Outcome.NeedsSigners needs -> {
             signerWait.add(fetch, needs.claims());
             return;
@@ -288,12 +292,12 @@ final class Fetcher {
           case Outcome.Known _ -> {}
         }
       } catch (BadHistoryException e) {
-        fail(fetch, book, e.getMessage());
+        fail(fetch, copy, e.getMessage());
       }
       signerWait.remove(fetch);
       waiting.release(link.peer(), fetch.arrived.pollFirstEntry().getValue());
     }
-    endIfComplete(fetch, book);
+    endIfComplete(fetch, copy);
   }
 
   private void dropNext(Fetch fetch) {
@@ -308,61 +312,61 @@ final class Fetcher {
   }
 
   /** Whether the host still has what we held when we asked. If not, it is asked again later. */
-  private boolean agrees(Fetch fetch, Book book, Question question, Answer answer) {
+  private boolean agrees(Fetch fetch, ConversationCopy copy, Question question, Answer answer) {
     long version = answer.getHead().getVersion();
-    fetch.disputed = appender.contradicts(book, answer.getHead()) ? version : 0;
+    fetch.disputed = appender.contradicts(copy, answer.getHead()) ? version : 0;
     if (fetch.disputed > 0) {
-      fail(fetch, book, host + " has another history up to version " + version);
-    } else if (version >= Math.min(question.after(), book.version())) {
+      fail(fetch, copy, host + " has another history up to version " + version);
+    } else if (version >= Math.min(question.after(), copy.version())) {
       return true;
     } else if (answer.getRecovering()) {
       fetch.failures++;
       wants.rest(fetch);
     } else {
-      fail(fetch, book, host + " has lost the versions after " + version);
+      fail(fetch, copy, host + " has lost the versions after " + version);
     }
     return false;
   }
 
-  private void fail(Fetch fetch, Book book, String problem) {
-    link.blame(book.id() + ": " + problem);
+  private void fail(Fetch fetch, ConversationCopy copy, String problem) {
+    link.blame(copy.id() + ": " + problem);
     fetch.failures++;
     fetch.problem = problem;
-    if (!book.hosted() && book.stop() == null) {
+    if (!copy.hosted() && copy.stop() == null) {
       Stop.Builder stop = Stop.newBuilder().setReason(problem);
-      office.rounds().add(Command.newBuilder().setConversation(book.id()).setStop(stop).build());
+      term.rounds().add(Command.newBuilder().setConversation(copy.id()).setStop(stop).build());
     }
     wants.rest(fetch);
   }
 
   private long reached(Fetch fetch) {
-    return fetch.reachedFrom(appender.proposed(office.book(fetch.conversation)));
+    return fetch.reachedFrom(appender.proposed(term.ledger().conversation(fetch.conversation)));
   }
 
-  private @Nullable Fetch fetchOf(Book book) {
-    Fetch fetch = fetches.get(book.id());
-    if (fetch != null || book.forked()) {
+  private @Nullable Fetch fetchOf(ConversationCopy copy) {
+    Fetch fetch = fetches.get(copy.id());
+    if (fetch != null || copy.forked()) {
       return fetch;
     }
     if (fetches.size() >= MOST_FETCHES) {
       owner.overflowed();
       return null;
     }
-    fetch = new Fetch(book.id(), owner.sinceIndex(), office.loop().nanos());
-    fetch.target = appender.proposed(book);
-    fetch.urgent = owner.isWatched(book);
-    fetches.put(book.id(), fetch);
+    fetch = new Fetch(copy.id(), owner.sinceIndex(), term.loop().nanos());
+    fetch.target = appender.proposed(copy);
+    fetch.urgent = owner.isWatched(copy);
+    fetches.put(copy.id(), fetch);
     return fetch;
   }
 
-  private void endIfComplete(Fetch fetch, Book book) {
+  private void endIfComplete(Fetch fetch, ConversationCopy copy) {
     boolean settled =
         fetch.state != State.ASKED && !(fetch.state == State.RESTING && fetch.failures > 0);
     if (fetch.state != State.DONE
         && settled
         && !fetch.check
         && fetch.arrived.isEmpty()
-        && appender.proposed(book) >= fetch.target) {
+        && appender.proposed(copy) >= fetch.target) {
       end(fetch);
       if (fetch.noted) {
         owner.completed(fetch.conversation);

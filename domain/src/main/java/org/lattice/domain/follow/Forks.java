@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Head;
@@ -22,65 +24,71 @@ import org.lattice.trust.Signer;
 final class Forks {
   private static final int MOST_EXAMINED = 256;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final SignerGate signerGate;
+  private final BackgroundWork background;
   private final Set<String> examined = new HashSet<>();
 
   /** A signed head, and the hash that its history has at a version where ours has another. */
   record Conflict(SignedHead head, long version, ByteString hash) {}
 
-  Forks(Office office) {
-    this.office = office;
+  Forks(LeaderTerm term, SignerGate signerGate, BackgroundWork background) {
+    this.term = term;
+    this.signerGate = signerGate;
+    this.background = background;
   }
 
   /** Whether the head names a version that we hold, with another hash. */
-  boolean contradicts(Book book, Head head) {
+  boolean contradicts(ConversationCopy copy, Head head) {
     return !head.getHash().isEmpty()
         && head.getVersion() > 0
-        && head.getVersion() <= book.version()
-        && !office.ledger().histories().hashAt(book, head.getVersion()).equals(head.getHash());
+        && head.getVersion() <= copy.version()
+        && !term.ledger().histories().hashAt(copy, head.getVersion()).equals(head.getHash());
   }
 
   /** Returns false if the host did not sign the head. {@code proven} may run later. */
-  boolean examine(Book book, Conflict conflict, Consumer<Book> proven) {
+  boolean examine(ConversationCopy copy, Conflict conflict, Consumer<ConversationCopy> proven) {
     SignedHead head = conflict.head();
-    Signer signer = office.admissions().find(head.getProof().getSigner());
-    long atMillis = office.loop().wallMillis() - Signatures.GRACE_MILLIS;
-    ByteString leaf = Leaves.head(book.id(), head.getVersion(), head.getHash());
-    if (book.hosted()
+    Signer signer = signerGate.find(head.getProof().getSigner());
+    long atMillis = term.loop().wallMillis() - Signatures.GRACE_MILLIS;
+    ByteString leaf = Leaves.head(copy.id(), head.getVersion(), head.getHash());
+    if (copy.hosted()
         || conflict.version() == 0
         || signer == null
-        || !office.admissions().vouches(signer, atMillis)
-        || !office.ledger().signers().signatures().signed(book.host(), leaf, head.getProof())) {
+        || !signerGate.vouches(signer, atMillis)
+        || !term.ledger().signers().signatures().signed(copy.host(), leaf, head.getProof())) {
       return false;
     }
-    String id = book.id();
+    String id = copy.id();
     if (examined.size() < MOST_EXAMINED && examined.add(id)) {
-      office.chores().add(() -> step(office.book(id), conflict, proven) || !examined.remove(id));
+      background.add(
+          () -> step(term.ledger().conversation(id), conflict, proven) || !examined.remove(id));
     }
     return true;
   }
 
   /** Returns whether more of our own history must be checked. */
-  private boolean step(Book book, Conflict conflict, Consumer<Book> proven) {
-    Documents documents = office.ledger().documents();
-    if (conflict.version() > book.version()) {
+  private boolean step(
+      ConversationCopy copy, Conflict conflict, Consumer<ConversationCopy> proven) {
+    Documents documents = term.ledger().documents();
+    if (conflict.version() > copy.version()) {
       return false;
     }
-    if (documents.of(book).version() < conflict.version()) {
+    if (documents.of(copy).version() < conflict.version()) {
       try {
-        documents.advance(book);
+        documents.advance(copy);
         return true;
       } catch (Documents.FailedCheck failure) {
-        office.rounds().add(failure.remedy());
+        term.rounds().add(failure.remedy());
         return false;
       }
     }
-    if (!office.ledger().histories().hashAt(book, conflict.version()).equals(conflict.hash())) {
+    if (!term.ledger().histories().hashAt(copy, conflict.version()).equals(conflict.hash())) {
       String reason =
-          book.host() + " signed two different histories, up to version " + conflict.version();
+          copy.host() + " signed two different histories, up to version " + conflict.version();
       Stop.Builder stop = Stop.newBuilder().setReason(reason).setFork(conflict.head());
-      office.rounds().add(Command.newBuilder().setConversation(book.id()).setStop(stop).build());
-      proven.accept(book);
+      term.rounds().add(Command.newBuilder().setConversation(copy.id()).setStop(stop).build());
+      proven.accept(copy);
     }
     return false;
   }

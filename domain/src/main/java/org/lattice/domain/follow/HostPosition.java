@@ -5,10 +5,10 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.lattice.domain.ledger.Keys;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.protocol.proto.FederationProto.Confirmation;
 import org.lattice.protocol.proto.FederationProto.Position;
 
@@ -21,7 +21,7 @@ import org.lattice.protocol.proto.FederationProto.Position;
 final class HostPosition {
   private static final long STORE_NANOS = SECOND;
 
-  private final Office office;
+  private final LeaderTerm term;
   private final Link link;
   private final LongSupplier storableIndex;
   private final IntSupplier stopped;
@@ -34,13 +34,13 @@ final class HostPosition {
   private Confirmation confirmed = Confirmation.getDefaultInstance();
 
   /** {@code storableIndex} gives the index that fetches hold the stored position at. */
-  HostPosition(Office office, Link link, LongSupplier storableIndex, IntSupplier stopped) {
-    this.office = office;
+  HostPosition(LeaderTerm term, Link link, LongSupplier storableIndex, IntSupplier stopped) {
+    this.term = term;
     this.link = link;
     this.storableIndex = storableIndex;
     this.stopped = stopped;
-    this.store = new Alarm(office.loop(), this::store);
-    byte[] row = office.ledger().store().get(key());
+    this.store = new Alarm(term.loop(), this::store);
+    byte[] row = term.ledger().store().get(key());
     this.stored =
         row == null ? Position.getDefaultInstance() : Stored.parse(Position.parser(), row);
     this.epoch = stored.getEpoch();
@@ -99,8 +99,7 @@ final class HostPosition {
     long reachedEpoch = epoch;
     long reached = Math.min(heard, storableIndex.getAsLong());
     // A segment on its way may not apply. It has then become a fetch.
-    office
-        .rounds()
+    term.rounds()
         .afterApplied(
             () -> write(reachedEpoch == epoch ? Math.min(reached, storableIndex.getAsLong()) : -1));
   }
@@ -111,8 +110,7 @@ final class HostPosition {
       stored();
       return;
     }
-    office
-        .rounds()
+    term.rounds()
         .addUnhurried(
             Stored.write(Stored.put(key(), next.toByteString())),
             () -> {

@@ -6,15 +6,15 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -28,9 +28,9 @@ public final class Recovery implements Ledger.Listener {
   private static final long LOOK_NANOS = 100 * MILLI;
   private static final int LIST_WHILE_FETCHES_BELOW = 4096;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final FetchParts fetching;
   private final Links links;
-  private final WaitingHistory waiting;
   private final Alarm look;
   private final Map<String, Witness> witnesses = new LinkedHashMap<>();
   private boolean active;
@@ -46,7 +46,7 @@ public final class Recovery implements Ledger.Listener {
 
     Witness(Link link) {
       this.link = link;
-      this.fetcher = new Fetcher(office, link, office.ledger().domain(), waiting, this);
+      this.fetcher = new Fetcher(term, fetching, link, term.ledger().domain(), this);
     }
 
     void askForMore() {
@@ -59,7 +59,7 @@ public final class Recovery implements Ledger.Listener {
     }
 
     @Override
-    public boolean isWatched(Book book) {
+    public boolean isWatched(ConversationCopy copy) {
       return true; // No conversation takes edits until this is over.
     }
 
@@ -80,12 +80,12 @@ public final class Recovery implements Ledger.Listener {
     }
   }
 
-  public Recovery(Office office, Links links, WaitingHistory waiting) {
-    this.office = office;
+  public Recovery(LeaderTerm term, FetchParts fetching, Links links) {
+    this.term = term;
+    this.fetching = fetching;
     this.links = links;
-    this.waiting = waiting;
-    this.look = new Alarm(office.loop(), this::look);
-    this.active = office.ledger().isRecovering();
+    this.look = new Alarm(term.loop(), this::look);
+    this.active = term.ledger().isRecovering();
     if (active) {
       look.after(0);
     }
@@ -97,7 +97,7 @@ public final class Recovery implements Ledger.Listener {
   }
 
   public List<String> unreported() {
-    return active ? office.ledger().unreported() : List.of();
+    return active ? term.ledger().unreported() : List.of();
   }
 
   /** Takes a segment of one of our own conversations. Returns false if none is expected. */
@@ -154,19 +154,19 @@ public final class Recovery implements Ledger.Listener {
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
-    if (active && book.hosted()) {
-      witnesses.values().forEach(witness -> witness.fetcher.appended(book));
+  public void appended(ConversationCopy copy, Segment segment) {
+    if (active && copy.hosted()) {
+      witnesses.values().forEach(witness -> witness.fetcher.appended(copy));
     }
   }
 
   @Override
-  public void misfit(Book book) {
+  public void misfit(ConversationCopy copy) {
     for (Witness witness : witnesses.values()) {
-      if (book.hosted() && witness.fetcher.hasProposed(book)) {
+      if (copy.hosted() && witness.fetcher.hasProposed(copy)) {
         witness.link.blame(
-            book.id() + ": the history after version " + book.version() + " does not apply");
-        var _ = witness.fetcher.dropped(book, null, true);
+            copy.id() + ": the history after version " + copy.version() + " does not apply");
+        var _ = witness.fetcher.dropped(copy, null, true);
       }
     }
   }
@@ -174,7 +174,7 @@ public final class Recovery implements Ledger.Listener {
   /** The recovery ends when its row goes, whether we or an operator deleted it. */
   @Override
   public void applied(Command command) {
-    if (active && !office.ledger().isRecovering()) {
+    if (active && !term.ledger().isRecovering()) {
       active = false;
       witnesses.values().forEach(witness -> witness.fetcher.close());
       witnesses.clear();
@@ -191,11 +191,11 @@ public final class Recovery implements Ledger.Listener {
       witness.askForMore();
       if (witness.listed && witness.fetcher.isIdle() && !witness.logged) {
         witness.logged = true;
-        office.rounds().add(Stored.write(Stored.put(Keys.RECOVERY.of(peer), ByteString.EMPTY)));
+        term.rounds().add(Stored.write(Stored.put(Keys.RECOVERY.of(peer), ByteString.EMPTY)));
       }
     }
     if (unreported.isEmpty()) {
-      office.rounds().add(Stored.write(Stored.delete(Keys.RECOVERY.of())));
+      term.rounds().add(Stored.write(Stored.delete(Keys.RECOVERY.of())));
     } else {
       look.after(LOOK_NANOS);
     }

@@ -11,11 +11,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Keys;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Vouchings;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
 import org.lattice.trust.pki.Roots;
@@ -27,37 +29,38 @@ import org.lattice.trust.pki.Roots;
 public final class RootConflicts {
   private static final int ROWS_PER_STEP = 128;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final BackgroundWork background;
   private final Trust trust;
   private final Set<String> conflicting = new HashSet<>();
   private @Nullable Roots examined;
   private byte[] next = Keys.VOUCHED.of();
 
-  public RootConflicts(Office office) {
-    this.office = office;
-    this.trust = office.admissions().trust();
+  public RootConflicts(LeaderTerm term, SignerGate signerGate, BackgroundWork background) {
+    this.term = term;
+    this.background = background;
+    this.trust = signerGate.trust();
   }
 
   /** Looks now, and whenever the operator's roots change. */
   public void start() {
     if (trust.roots().isSame(examined)) {
-      office.loop().schedule(SECOND, this::start);
+      term.loop().schedule(SECOND, this::start);
       return;
     }
     boolean first = examined == null;
     examined = trust.roots();
     if (first) {
-      office.chores().add(this::step);
+      background.add(this::step);
     } else {
       // After an empty write, the rows of the rounds that are under way are there to be read.
-      office.rounds().add(Stored.write(List.of()), () -> office.chores().add(this::step));
+      term.rounds().add(Stored.write(List.of()), () -> background.add(this::step));
     }
   }
 
   private boolean step() {
     List<byte[]> keys = new ArrayList<>();
-    office
-        .ledger()
+    term.ledger()
         .store()
         .scan(
             next,
@@ -68,10 +71,10 @@ public final class RootConflicts {
       next = Keys.next(keys.getLast());
       return true;
     }
-    for (String id : Stored.names(office.ledger().store(), Keys.STOPPED.of())) {
-      Stop stop = conflicting.contains(id) ? null : office.book(id).stop();
+    for (String id : Stored.names(term.ledger().store(), Keys.STOPPED.of())) {
+      Stop stop = conflicting.contains(id) ? null : term.ledger().conversation(id).stop();
       if (stop != null && stop.getRootConflict()) {
-        office.rounds().add(Command.newBuilder().setConversation(id).setRootsAgree(true).build());
+        term.rounds().add(Command.newBuilder().setConversation(id).setRootsAgree(true).build());
       }
     }
     conflicting.clear();
@@ -89,13 +92,13 @@ public final class RootConflicts {
           "%s vouched for a root of %s other than the one that is now trusted here"
               .formatted(Names.hostOf(id), reliance.domain());
       Stop.Builder stop = Stop.newBuilder().setReason(reason).setRootConflict(true);
-      office.rounds().add(Command.newBuilder().setConversation(id).setStop(stop).build());
+      term.rounds().add(Command.newBuilder().setConversation(id).setStop(stop).build());
     }
   }
 
   private boolean isTrusted(ByteString id) {
     try {
-      var _ = trust.rootOf(requireNonNull(office.ledger().signers().find(id)));
+      var _ = trust.rootOf(requireNonNull(term.ledger().signers().find(id)));
       return true;
     } catch (UntrustedException e) {
       return false;

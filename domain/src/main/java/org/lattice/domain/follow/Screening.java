@@ -3,9 +3,10 @@ package org.lattice.domain.follow;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.lattice.domain.ledger.Admissions;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.platform.Loop;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -21,34 +22,41 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * wait until a node shows the history.
  */
 final class Screening {
-  private Screening() {}
+  private final Loop loop;
+  private final Ledger ledger;
+  private final SignerGate signerGate;
+
+  Screening(Loop loop, Ledger ledger, SignerGate signerGate) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.signerGate = signerGate;
+  }
 
   /**
    * Returns the claims whose signers must be asked of the host before the segment can be judged.
    *
    * @param inStep whether this domain knew of nothing missing when the segment came
    */
-  static List<Signatures.Claim> keys(Office office, Segment segment, boolean inStep)
-      throws BadHistoryException {
+  List<Signatures.Claim> keys(Segment segment, boolean inStep) throws BadHistoryException {
     List<Signatures.Claim> unknown = new ArrayList<>(0);
     List<Signer> vouched = new ArrayList<>(0);
-    Admissions admissions = office.admissions();
-    Trust trust = admissions.trust();
-    Book book = office.book(segment.conversation());
+
+    Trust trust = signerGate.trust();
+    ConversationCopy copy = ledger.conversation(segment.conversation());
     // What a newcomer is sent is old, however promptly it comes.
-    boolean continues = inStep && !book.locals().isEmpty() && book.stop() == null;
+    boolean continues = inStep && !copy.locals().isEmpty() && copy.stop() == null;
     for (Signatures.Claim claim : Signatures.claims(segment)) {
       ByteString id = claim.proof().getSigner();
-      long at = judgedMillis(office, claim, continues);
-      if (claim.head() || book.hosted() || trust.domains().contains(claim.domain())) {
-        Signer signer = admissions.find(id);
+      long at = judgedMillis(claim, continues);
+      if (claim.head() || copy.hosted() || trust.domains().contains(claim.domain())) {
+        Signer signer = signerGate.find(id);
         if (signer == null) {
           unknown.add(claim);
         } else {
           claim.checkKey(signer, trust, at);
         }
       } else {
-        VouchedKey key = admissions.findVouched(book.host(), id);
+        VouchedKey key = signerGate.findVouched(copy.host(), id);
         if (key == null || !key.holdsAt(trust, at - Signatures.GRACE_MILLIS)) {
           unknown.add(claim);
         } else {
@@ -58,15 +66,15 @@ final class Screening {
       }
     }
     if (unknown.isEmpty()) {
-      vouched.forEach(signer -> admissions.rely(book.id(), signer));
+      vouched.forEach(signer -> signerGate.rely(copy.id(), signer));
     }
     return unknown;
   }
 
   /** An entry is live if it came to a copy that was complete, or is dated about now. */
-  private static long judgedMillis(Office office, Signatures.Claim claim, boolean continues) {
-    long now = office.loop().wallMillis();
-    long steady = office.ledger().keyClock().steadyMillis();
+  private long judgedMillis(Signatures.Claim claim, boolean continues) {
+    long now = loop.wallMillis();
+    long steady = ledger.keyClock().steadyMillis();
     long written = claim.writtenMillis(Math.max(now, steady));
     boolean live =
         continues

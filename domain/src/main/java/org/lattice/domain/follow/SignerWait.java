@@ -10,9 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.link.Link;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Loop;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Signatures;
 
@@ -21,7 +22,8 @@ final class SignerWait {
   private static final long PATIENCE_NANOS = 15 * SECOND;
   private static final int ASKS_PER_SEGMENT = 4;
 
-  private final Office office;
+  private final Loop loop;
+  private final SignerGate signerGate;
   private final Link link;
   private final Consumer<Fetch> retry;
   private final Consumer<Fetch> wantAgain;
@@ -34,21 +36,27 @@ final class SignerWait {
   private final Set<ByteString> asked = new HashSet<>();
   private int asks;
 
-  SignerWait(Office office, Link link, Consumer<Fetch> retry, Consumer<Fetch> wantAgain) {
-    this.office = office;
+  SignerWait(
+      Loop loop,
+      SignerGate signerGate,
+      Link link,
+      Consumer<Fetch> retry,
+      Consumer<Fetch> wantAgain) {
+    this.loop = loop;
+    this.signerGate = signerGate;
     this.link = link;
     this.retry = retry;
     this.wantAgain = wantAgain;
-    this.again = new Alarm(office.loop(), this::overdue);
+    this.again = new Alarm(loop, this::overdue);
   }
 
   /** Asks for the claims' signers, unless one has been turned down or never comes. */
   void add(Fetch fetch, List<Signatures.Claim> claims) throws BadHistoryException {
-    long now = office.loop().nanos();
+    long now = loop.nanos();
     long since = sinceNanos.computeIfAbsent(fetch, _ -> now);
     for (Signatures.Claim claim : claims) {
       ByteString id = claim.proof().getSigner();
-      String fault = office.admissions().turnedDown(link.peer(), id);
+      String fault = signerGate.turnedDown(link.peer(), id);
       if (fault == null && now - since > PATIENCE_NANOS) {
         fault = "a key that " + link.peer() + " does not supply";
       }

@@ -13,16 +13,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Outbox;
 import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
@@ -52,7 +53,9 @@ public final class Submitter {
   private static final long PATIENCE_NANOS = 2 * SECOND;
   private static final long LONGEST_PATIENCE_NANOS = 10 * SECOND;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final SignerGate signerGate;
+  private final Signing signing;
   private final Link link;
   private final Map<Key, Progress> writers = new LinkedHashMap<>();
 
@@ -125,47 +128,49 @@ public final class Submitter {
     }
   }
 
-  public Submitter(Office office, Link link) {
-    this.office = office;
+  public Submitter(LeaderTerm term, SignerGate signerGate, Signing signing, Link link) {
+    this.term = term;
+    this.signerGate = signerGate;
+    this.signing = signing;
     this.link = link;
-    this.waits = office.loop().meters().stage("wait_to_submit");
-    this.retry = new Alarm(office.loop(), this::retry);
+    this.waits = term.loop().meters().stage("wait_to_submit");
+    this.retry = new Alarm(term.loop(), this::retry);
   }
 
   /** A delta that is about to enter the outbox. */
-  public void hurry(Book book, Delta delta) {
-    Progress writer = progress(book.id(), delta.writer());
+  public void hurry(ConversationCopy copy, Delta delta) {
+    Progress writer = progress(copy.id(), delta.writer());
     waits.begin(delta.writer().id() + delta.number());
     boolean next =
         writer.sent == 0
-            ? book.outbox().lastNumber(delta.writer()) == 0
+            ? copy.outbox().lastNumber(delta.writer()) == 0
             : delta.number() == writer.sent + 1;
     if (next && delta.bytes().size() <= LIVE_RUN_BYTES && awaitingCredit.isEmpty() && hasCredit()) {
       sendLive(writer, delta);
     }
   }
 
-  public void held(Book book, WriterId id) {
-    Progress writer = progress(book.id(), id);
-    if (book.outbox().lastNumber(id) > writer.sent) {
+  public void held(ConversationCopy copy, WriterId id) {
+    Progress writer = progress(copy.id(), id);
+    if (copy.outbox().lastNumber(id) > writer.sent) {
       send(writer);
     }
   }
 
-  public void appended(Book book, Segment segment) {
-    if (!conversations.contains(book.id())) {
+  public void appended(ConversationCopy copy, Segment segment) {
+    if (!conversations.contains(copy.id())) {
       return; // Most history answers nobody here, and need not be decoded.
     }
     for (Version version : segment.versions()) {
-      Progress writer = writers.get(new Key(book.id(), version.writer()));
+      Progress writer = writers.get(new Key(copy.id(), version.writer()));
       if (writer == null) {
         continue;
       }
       long number = version.entry().delta().number();
-      long last = book.outbox().lastNumber(version.writer());
+      long last = copy.outbox().lastNumber(version.writer());
       writer.sent = Math.max(writer.sent, number);
       writer.attempts = 0;
-      writer.waitingSinceNanos = office.loop().nanos();
+      writer.waitingSinceNanos = term.loop().nanos();
       if (last == 0 && writer.sent == number) {
         remove(writer);
       } else if (last > writer.sent) {
@@ -185,20 +190,19 @@ public final class Submitter {
       return false;
     }
     Proof proof = refusal.getProof();
-    var signer = office.admissions().find(proof.getSigner());
+    var signer = signerGate.find(proof.getSigner());
     if (signer == null) {
       link.out().addSignerRequests(proof.getSigner());
       return false;
     }
-    Signatures signatures = office.ledger().signers().signatures();
-    if (!office.admissions().vouches(signer, office.loop().wallMillis())
+    Signatures signatures = term.ledger().signers().signatures();
+    if (!signerGate.vouches(signer, term.loop().wallMillis())
         || !signatures.signed(link.peer(), Leaves.refusal(refusal), proof)) {
       link.blame("sent a refusal without a valid signature");
       return false;
     }
     writer.refusalLogged = true;
-    office
-        .rounds()
+    term.rounds()
         .add(
             Command.newBuilder()
                 .setConversation(refusal.getConversation())
@@ -239,7 +243,7 @@ public final class Submitter {
         new Key(conversation, writer),
         key -> {
           conversations.add(conversation);
-          return new Progress(key, office.loop().nanos());
+          return new Progress(key, term.loop().nanos());
         });
   }
 
@@ -292,7 +296,7 @@ public final class Submitter {
   private void sendLive(Progress writer, Delta delta) {
     if (live == null || live.bytes >= LIVE_PACKET_BYTES) {
       live = new Batch();
-      office.signing().soon(live);
+      signing.soon(live);
     }
     unsignedBytes += delta.bytes().size();
     live.add(writer, delta);
@@ -309,10 +313,10 @@ public final class Submitter {
         }
         slice.add(writer, delta);
       }
-      writer.waitingSinceNanos = office.loop().nanos();
+      writer.waitingSinceNanos = term.loop().nanos();
     }
     if (!slice.leaves.isEmpty()) {
-      Proof stem = office.ledger().signers().signAlone(new MerkleTree(slice.leaves));
+      Proof stem = term.ledger().signers().signAlone(new MerkleTree(slice.leaves));
       link.sendPaced(
           Packet.newBuilder().setSubmission(slice.submission(stem)),
           Traffic.URGENT,
@@ -325,7 +329,7 @@ public final class Submitter {
     if (!link.isConnected() || writers.isEmpty()) {
       return;
     }
-    long now = office.loop().nanos();
+    long now = term.loop().nanos();
     long first = PATIENCE_NANOS + 4 * Nanos.MILLI * link.gatherMillis() + link.roundTripNanos();
     for (Progress writer : List.copyOf(writers.values())) {
       long patience = Nanos.backoff(first, writer.attempts, LONGEST_PATIENCE_NANOS);
@@ -345,12 +349,12 @@ public final class Submitter {
       return;
     }
     writer.sent = 0;
-    writer.waitingSinceNanos = office.loop().nanos();
+    writer.waitingSinceNanos = term.loop().nanos();
     retry.roughlyWithin(PATIENCE_NANOS);
     send(writer);
   }
 
   private Outbox outbox(Progress writer) {
-    return office.book(writer.key.conversation()).outbox();
+    return term.ledger().conversation(writer.key.conversation()).outbox();
   }
 }

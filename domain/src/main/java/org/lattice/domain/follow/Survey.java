@@ -5,10 +5,11 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.link.Link;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Loop;
 
 /**
  * Asks a host that has a new epoch about each of its conversations that we hold. It may have lost
@@ -18,7 +19,7 @@ final class Survey {
   private static final int MOST_ASKED = 256;
   private static final long LOOK_NANOS = 50 * MILLI;
 
-  private final Office office;
+  private final Ledger ledger;
   private final Link link;
   private final Fetcher fetcher;
   private final Alarm look;
@@ -27,11 +28,11 @@ final class Survey {
   /** The last conversation asked about, or null once there are no more. */
   private @Nullable String after;
 
-  Survey(Office office, Link link, Fetcher fetcher) {
-    this.office = office;
+  Survey(Loop loop, Ledger ledger, Link link, Fetcher fetcher) {
+    this.ledger = ledger;
     this.link = link;
     this.fetcher = fetcher;
-    this.look = new Alarm(office.loop(), this::resume);
+    this.look = new Alarm(loop, this::resume);
   }
 
   void start() {
@@ -48,10 +49,10 @@ final class Survey {
     asked.removeIf(fetch -> fetch.state == Fetch.State.DONE || fetch.noted || !fetch.check);
     int room = MOST_ASKED - asked.size();
     if (after != null && room > 0 && fetcher.fetches().size() + room <= Fetcher.MOST_FETCHES) {
-      List<String> ids = office.ledger().library().ids(link.peer() + "/", after, room);
+      List<String> ids = ledger.cache().ids(link.peer() + "/", after, room);
       for (String id : ids) {
-        Book book = office.book(id);
-        Fetch fetch = book.version() > 0 ? fetcher.check(book, false) : null;
+        ConversationCopy copy = ledger.conversation(id);
+        Fetch fetch = copy.version() > 0 ? fetcher.check(copy, false) : null;
         if (fetch != null) {
           asked.add(fetch);
         }

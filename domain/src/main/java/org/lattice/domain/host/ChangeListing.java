@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.protocol.proto.FederationProto.Head;
@@ -52,7 +52,7 @@ final class ChangeListing {
   List<Head> next() {
     List<Head> heads = new ArrayList<>();
     for (String conversation : nextChanged()) {
-      long readable = Feed.readable(ledger.library().get(conversation), peer);
+      long readable = HistoryFeed.readable(ledger.conversation(conversation), peer);
       if (readable > 0) {
         heads.add(Head.newBuilder().setConversation(conversation).setVersion(readable).build());
       }
@@ -82,9 +82,9 @@ final class ChangeListing {
               }
               return true;
             });
-    for (Book book : ledger.library().dirty()) {
-      if (book.changedIndex() > from && book.changedIndex() <= index) {
-        changed.add(book.id());
+    for (ConversationCopy copy : ledger.cache().dirty()) {
+      if (copy.changedIndex() > from && copy.changedIndex() <= index) {
+        changed.add(copy.id());
       }
     }
     return changed;

@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.meter.Stage;
 import org.lattice.trust.proto.TrustProto.Proof;
@@ -55,21 +56,23 @@ final class Intake implements Rounds.Source {
   private static final int DELTA_OVERHEAD_BYTES = 400;
   private static final long IDLE_NANOS = 10 * SECOND;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final Timekeeper time;
   private final PacedSender paced;
   private final BooleanSupplier takesEdits;
   private final Map<String, Sender> senders = new LinkedHashMap<>();
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
   private final Alarm sweep;
-  private final Rests rests;
+  private final RoundSpacing spacing;
   private final Stage waits;
 
   /** When each account last had a paste logged, as a count of pastes. */
   private final Map<String, Long> pasteTurns = new LruMap<>(MOST_PASTERS);
 
-  private final Comparator<Lane> pasteOrder =
-      Comparator.<Lane>comparingLong(lane -> pasteTurns.getOrDefault(lane.writer.author(), 0L))
-          .thenComparingLong(lane -> lane.progressNanos);
+  private final Comparator<WriterQueue> pasteOrder =
+      Comparator.<WriterQueue>comparingLong(
+              queue -> pasteTurns.getOrDefault(queue.writer.author(), 0L))
+          .thenComparingLong(queue -> queue.progressNanos);
 
   /** The conversations with deltas in the round that is being made. */
   private final Set<String> inRound = new LinkedHashSet<>();
@@ -82,14 +85,14 @@ final class Intake implements Rounds.Source {
   /** One domain's writers. Domains take turns, however many writers each has. */
   private static final class Sender {
     /** Least recently used first. */
-    final LinkedHashMap<Key, Lane> lanes = new LinkedHashMap<>(16, 0.75f, true);
+    final LinkedHashMap<Key, WriterQueue> queues = new LinkedHashMap<>(16, 0.75f, true);
 
-    final LinkedHashSet<Lane> ready = new LinkedHashSet<>();
+    final LinkedHashSet<WriterQueue> ready = new LinkedHashSet<>();
     long bytes;
   }
 
   /** One writer's deltas on their way into the log. */
-  static final class Lane {
+  static final class WriterQueue {
     final String conversation;
     final WriterId writer;
     private final Sender sender;
@@ -101,7 +104,7 @@ final class Intake implements Rounds.Source {
     /** How many deltas of a backlog may go in the next round, whatever the pace. */
     private int earned;
 
-    private Lane(Key key, Sender sender) {
+    private WriterQueue(Key key, Sender sender) {
       this.conversation = key.conversation();
       this.writer = key.writer();
       this.sender = sender;
@@ -126,14 +129,15 @@ final class Intake implements Rounds.Source {
     }
   }
 
-  Intake(Office office, PacedSender paced, BooleanSupplier takesEdits) {
+  Intake(LeaderTerm term, Timekeeper time, PacedSender paced, BooleanSupplier takesEdits) {
     this.paced = paced;
-    this.office = office;
-    this.waits = office.loop().meters().stage("wait_to_be_ordered");
+    this.term = term;
+    this.time = time;
+    this.waits = term.loop().meters().stage("wait_to_be_ordered");
     this.takesEdits = takesEdits;
-    this.sweep = new Alarm(office.loop(), this::sweep);
-    this.rests = new Rests(office.loop(), this::restEnded);
-    office.rounds().register(this);
+    this.sweep = new Alarm(term.loop(), this::sweep);
+    this.spacing = new RoundSpacing(term.loop(), this::spacingEnded);
+    term.rounds().register(this);
   }
 
   /** It is not while a restored host recovers its history. */
@@ -141,81 +145,82 @@ final class Intake implements Rounds.Source {
     return takesEdits.getAsBoolean();
   }
 
-  /** Returns the writer's lane, or null if the delta must wait for now. */
-  @Nullable Lane offer(Book book, Delta delta, @Nullable Proof proof, boolean backlog) {
-    boolean now = isOpen() && office.ledger().library().mayLoad(book, delta.writer().author());
-    Lane lane = now ? lane(new Key(book.id(), delta.writer())) : null;
-    if (lane == null) {
+  /** Returns the writer's queue, or null if the delta must wait for now. */
+  @Nullable WriterQueue offer(
+      ConversationCopy copy, Delta delta, @Nullable Proof proof, boolean backlog) {
+    boolean now = isOpen() && term.ledger().cache().mayLoad(copy, delta.writer().author());
+    WriterQueue queue = now ? queue(new Key(copy.id(), delta.writer())) : null;
+    if (queue == null) {
       return null;
     }
-    long saved = office.ledger().documents().of(book).lastNumber(delta.writer());
-    while (!lane.waiting.isEmpty() && lane.waiting.firstKey() <= saved) {
-      take(lane);
+    long saved = term.ledger().documents().of(copy).lastNumber(delta.writer());
+    while (!queue.waiting.isEmpty() && queue.waiting.firstKey() <= saved) {
+      take(queue);
     }
-    lane.proposed = Math.max(lane.proposed, saved);
-    lane.received = Math.max(lane.received, saved);
+    queue.proposed = Math.max(queue.proposed, saved);
+    queue.received = Math.max(queue.received, saved);
     long number = delta.number();
-    if (number > lane.received
-        && number <= lane.proposed + MOST_AHEAD
-        && !lane.waiting.containsKey(number)
-        && hasRoom(lane, number)) {
+    if (number > queue.received
+        && number <= queue.proposed + MOST_AHEAD
+        && !queue.waiting.containsKey(number)
+        && hasRoom(queue, number)) {
       Order.Builder order = order(delta);
       if (proof != null) {
         order.setProof(proof);
       }
-      lane.waiting.put(number, order.build());
+      queue.waiting.put(number, order.build());
       waits.begin(delta.writer().id() + number);
-      count(lane, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
+      count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
       if (!backlog && delta.bytes().size() <= KEYSTROKE_BYTES) {
         // A backlog must shrink faster than its writer types, however low the pace falls.
-        lane.earned = Math.min(LIVE_DELTAS, lane.earned + 2);
+        queue.earned = Math.min(LIVE_DELTAS, queue.earned + 2);
       }
     }
-    while (lane.waiting.containsKey(lane.received + 1)) {
-      lane.received++;
+    while (queue.waiting.containsKey(queue.received + 1)) {
+      queue.received++;
     }
-    if (lane.received > lane.proposed) {
-      lane.sender.ready.add(lane);
-      ready.add(lane.sender);
-      if (!rests.isResting(lane.conversation)) {
-        office.rounds().request();
+    if (queue.received > queue.proposed) {
+      queue.sender.ready.add(queue);
+      ready.add(queue.sender);
+      if (!spacing.mustWait(queue.conversation)) {
+        term.rounds().request();
       }
     }
-    return lane;
+    return queue;
   }
 
-  /** The lane of a writer of this domain, if it has been active lately. */
-  @Nullable Lane find(String domain, String conversation, WriterId writer) {
+  /** The queue of a writer of this domain, if it has been active lately. */
+  @Nullable WriterQueue find(String domain, String conversation, WriterId writer) {
     Sender sender = senders.get(domain);
-    return sender == null ? null : sender.lanes.get(new Key(conversation, writer));
+    return sender == null ? null : sender.queues.get(new Key(conversation, writer));
   }
 
   /** Logs a delta that its writer's refusal covers, so that its text is kept. */
-  void keep(Book book, Delta delta) {
-    office.rounds().add(command(book.id(), order(delta).build()));
+  void keep(ConversationCopy copy, Delta delta) {
+    term.rounds().add(command(copy.id(), order(delta).build()));
   }
 
   /** The writer's later deltas will never be applied. */
-  void refused(Book book, WriterId writer) {
+  void refused(ConversationCopy copy, WriterId writer) {
     Sender sender = senders.get(Names.domainOf(writer.author()));
-    Lane lane = sender == null ? null : sender.lanes.remove(new Key(book.id(), writer));
-    if (lane == null) {
+    WriterQueue queue = sender == null ? null : sender.queues.remove(new Key(copy.id(), writer));
+    if (queue == null) {
       return;
     }
-    while (!lane.waiting.isEmpty()) {
-      Order order = take(lane);
+    while (!queue.waiting.isEmpty()) {
+      Order order = take(queue);
       if (!order.hasProof()) {
-        office.rounds().add(command(book.id(), order));
+        term.rounds().add(command(copy.id(), order));
       }
     }
-    lane.sender.ready.remove(lane);
+    queue.sender.ready.remove(queue);
   }
 
   @Override
   public boolean addSlice() {
-    long budget = office.rounds().overloaded() ? 0 : ROUND_BYTES;
-    List<Lane> backlogs = new ArrayList<>(0);
-    List<Lane> pastes = new ArrayList<>(0);
+    long budget = term.rounds().overloaded() ? 0 : ROUND_BYTES;
+    List<WriterQueue> backlogs = new ArrayList<>(0);
+    List<WriterQueue> pastes = new ArrayList<>(0);
     for (int turns = ready.size(); turns > 0 && budget > 0; turns--) {
       Sender sender = ready.removeFirst();
       budget -= addLive(sender, budget, backlogs, pastes);
@@ -224,159 +229,160 @@ final class Intake implements Rounds.Source {
     budget -= addPastes(pastes);
     addBacklogs(backlogs, budget);
     ready.removeIf(sender -> sender.ready.isEmpty());
-    inRound.forEach(id -> rests.start(office.book(id), office.rounds().gapNanos()));
+    inRound.forEach(id -> spacing.start(term.ledger().conversation(id), term.rounds().gapNanos()));
     inRound.clear();
     return ready.stream()
         .flatMap(sender -> sender.ready.stream())
-        .anyMatch(lane -> !rests.isResting(lane.conversation));
+        .anyMatch(queue -> !spacing.mustWait(queue.conversation));
   }
 
-  private void restEnded() {
+  private void spacingEnded() {
     if (!ready.isEmpty()) {
-      office.rounds().request();
+      term.rounds().request();
     }
   }
 
   /** Gives each of a domain's writers a turn, or sets it aside. Returns the bytes added. */
-  private long addLive(Sender sender, long budget, List<Lane> backlogs, List<Lane> pastes) {
+  private long addLive(
+      Sender sender, long budget, List<WriterQueue> backlogs, List<WriterQueue> pastes) {
     long added = 0;
     long left = DOMAIN_ROUND_DELTAS;
     for (int turns = sender.ready.size(); turns > 0 && added < budget && left > 0; turns--) {
-      Lane lane = sender.ready.removeFirst();
-      sender.ready.add(lane);
-      if (rests.isResting(lane.conversation)) {
+      WriterQueue queue = sender.ready.removeFirst();
+      sender.ready.add(queue);
+      if (spacing.mustWait(queue.conversation)) {
         continue;
       }
-      long waiting = lane.received - lane.proposed;
-      int most = waiting > LIVE_DELTAS ? lane.earned : LIVE_DELTAS;
-      lane.earned = 0;
-      for (int i = 0; i < most && added < budget && lane.isAtKeystroke(); i++) {
-        added += propose(lane, 1, budget - added);
+      long waiting = queue.received - queue.proposed;
+      int most = waiting > LIVE_DELTAS ? queue.earned : LIVE_DELTAS;
+      queue.earned = 0;
+      for (int i = 0; i < most && added < budget && queue.isAtKeystroke(); i++) {
+        added += propose(queue, 1, budget - added);
       }
-      left -= lane.isAtPaste() ? 0 : Math.min(waiting, LIVE_DELTAS);
+      left -= queue.isAtPaste() ? 0 : Math.min(waiting, LIVE_DELTAS);
       if (waiting > LIVE_DELTAS) {
-        backlogs.add(lane);
-      } else if (lane.isAtPaste()) {
-        pastes.add(lane);
+        backlogs.add(queue);
+      } else if (queue.isAtPaste()) {
+        pastes.add(queue);
       }
     }
     return added;
   }
 
   /** Accounts take turns, however many writers each has. Returns the bytes added. */
-  private long addPastes(List<Lane> pastes) {
+  private long addPastes(List<WriterQueue> pastes) {
     long added = 0;
     while (added < ROUND_PASTE_BYTES && !pastes.isEmpty()) {
-      Lane lane = Collections.min(pastes, pasteOrder);
-      pasteTurns.put(lane.writer.author(), ++lastPasteTurn);
-      added += propose(lane, 1, ROUND_PASTE_BYTES);
-      if (!lane.isAtPaste()) {
-        pastes.remove(lane);
+      WriterQueue queue = Collections.min(pastes, pasteOrder);
+      pasteTurns.put(queue.writer.author(), ++lastPasteTurn);
+      added += propose(queue, 1, ROUND_PASTE_BYTES);
+      if (!queue.isAtPaste()) {
+        pastes.remove(queue);
       }
     }
     return added;
   }
 
   /** Keystrokes in the same conversation queue behind a backlog, so it goes only as it is sent. */
-  private void addBacklogs(List<Lane> backlogs, long budget) {
+  private void addBacklogs(List<WriterQueue> backlogs, long budget) {
     backlogs.sort((a, b) -> Long.signum(a.dueNanos() - b.dueNanos()));
     // However many are behind, they must gain on what is being typed.
     long left = Math.max(SLICE_DELTAS, 3L * backlogs.size() / 2);
-    for (Lane lane : backlogs) {
+    for (WriterQueue queue : backlogs) {
       if (left <= 0 || budget <= 0 || !paced.hasRoom()) {
         return;
       }
-      long before = lane.proposed;
-      long added = propose(lane, SLICE_DELTAS, budget);
-      left -= lane.proposed - before;
+      long before = queue.proposed;
+      long added = propose(queue, SLICE_DELTAS, budget);
+      left -= queue.proposed - before;
       budget -= added;
     }
   }
 
   /** Returns the bytes added. */
-  private long propose(Lane lane, int most, long budget) {
+  private long propose(WriterQueue queue, int most, long budget) {
     long added = 0;
-    for (int i = 0; i < most && added < budget && lane.proposed < lane.received; i++) {
-      Order order = take(lane);
-      lane.proposed++;
-      waits.end(lane.writer.id() + lane.proposed);
+    for (int i = 0; i < most && added < budget && queue.proposed < queue.received; i++) {
+      Order order = take(queue);
+      queue.proposed++;
+      waits.end(queue.writer.id() + queue.proposed);
       added += order.getDelta().size();
-      office.rounds().add(command(lane.conversation, order));
+      term.rounds().add(command(queue.conversation, order));
     }
     if (added > 0) {
-      lane.progressNanos = office.loop().nanos();
-      inRound.add(lane.conversation);
+      queue.progressNanos = term.loop().nanos();
+      inRound.add(queue.conversation);
     }
-    if (lane.proposed >= lane.received) {
-      lane.sender.ready.remove(lane);
+    if (queue.proposed >= queue.received) {
+      queue.sender.ready.remove(queue);
     }
     return added;
   }
 
   /** A writer's next delta has room of its own, so a backlog stops no live typing. */
-  private boolean hasRoom(Lane lane, long number) {
-    long own = lane.sender.bytes;
+  private boolean hasRoom(WriterQueue queue, long number) {
+    long own = queue.sender.bytes;
     return (bytes < TOTAL_BYTES || own < ASSURED_BYTES)
-        && own < (number == lane.proposed + 1 ? 2 * DOMAIN_BYTES : DOMAIN_BYTES);
+        && own < (number == queue.proposed + 1 ? 2 * DOMAIN_BYTES : DOMAIN_BYTES);
   }
 
   /** Null if the writer's domain has too many others waiting. */
-  private @Nullable Lane lane(Key key) {
+  private @Nullable WriterQueue queue(Key key) {
     Sender sender =
         senders.computeIfAbsent(Names.domainOf(key.writer().author()), _ -> new Sender());
-    Lane lane = sender.lanes.get(key);
-    if (lane == null) {
-      if (sender.lanes.size() >= DOMAIN_WRITERS) {
-        Lane oldest = sender.lanes.firstEntry().getValue();
+    WriterQueue queue = sender.queues.get(key);
+    if (queue == null) {
+      if (sender.queues.size() >= DOMAIN_WRITERS) {
+        WriterQueue oldest = sender.queues.firstEntry().getValue();
         if (sender.ready.contains(oldest)) {
           return null;
         }
-        empty(sender.lanes.pollFirstEntry().getValue());
+        empty(sender.queues.pollFirstEntry().getValue());
       }
-      lane = new Lane(key, sender);
-      lane.progressNanos = office.loop().nanos();
-      sender.lanes.put(key, lane);
+      queue = new WriterQueue(key, sender);
+      queue.progressNanos = term.loop().nanos();
+      sender.queues.put(key, queue);
       sweep.within(IDLE_NANOS);
     }
-    return lane;
+    return queue;
   }
 
-  private void empty(Lane lane) {
-    while (!lane.waiting.isEmpty()) {
-      take(lane);
+  private void empty(WriterQueue queue) {
+    while (!queue.waiting.isEmpty()) {
+      take(queue);
     }
   }
 
-  private Order take(Lane lane) {
-    Order order = lane.waiting.pollFirstEntry().getValue();
-    count(lane, -order.getDelta().size() - DELTA_OVERHEAD_BYTES);
+  private Order take(WriterQueue queue) {
+    Order order = queue.waiting.pollFirstEntry().getValue();
+    count(queue, -order.getDelta().size() - DELTA_OVERHEAD_BYTES);
     return order;
   }
 
-  private void count(Lane lane, long change) {
+  private void count(WriterQueue queue, long change) {
     bytes += change;
-    lane.sender.bytes += change;
+    queue.sender.bytes += change;
   }
 
   private void sweep() {
-    long now = office.loop().nanos();
+    long now = term.loop().nanos();
     for (Sender sender : senders.values()) {
-      for (var all = sender.lanes.values().iterator(); all.hasNext(); ) {
-        Lane lane = all.next();
-        if (now - lane.progressNanos >= IDLE_NANOS && !sender.ready.contains(lane)) {
-          empty(lane);
+      for (var all = sender.queues.values().iterator(); all.hasNext(); ) {
+        WriterQueue queue = all.next();
+        if (now - queue.progressNanos >= IDLE_NANOS && !sender.ready.contains(queue)) {
+          empty(queue);
           all.remove();
         }
       }
     }
-    senders.values().removeIf(sender -> sender.lanes.isEmpty());
+    senders.values().removeIf(sender -> sender.queues.isEmpty());
     if (!senders.isEmpty()) {
       sweep.within(IDLE_NANOS);
     }
   }
 
   private Order.Builder order(Delta delta) {
-    return office.time().stamp(Order.newBuilder().setDelta(delta.bytes()));
+    return time.stamp(Order.newBuilder().setDelta(delta.bytes()));
   }
 
   private static Command command(String conversation, Order order) {

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import org.lattice.document.Names;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
 import org.lattice.domain.ledger.Signing;
@@ -31,7 +31,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Gives this domain's history to its peers: has each round's new heads signed together, tells each
- * member's {@link Feed} of them, and passes the feeds what their peers ask.
+ * member's {@link HistoryFeed} of them, and passes the feeds what their peers ask.
  */
 public final class Publisher implements Ledger.Listener, Signing.Batch {
   private static final int HEADS_PER_REPORT = 128;
@@ -42,7 +42,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   private final Signing signing;
   private final Term term;
   private final RecentChanges recent;
-  private final Map<String, Feed> feeds = new HashMap<>();
+  private final Map<String, HistoryFeed> feeds = new HashMap<>();
   private final Map<String, Interest> interests = new HashMap<>();
   private final List<Change> unsigned = new ArrayList<>();
   private final Counter watchedEntries;
@@ -76,27 +76,27 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   public void connected(Link link) {
     Interest interest = interests.computeIfAbsent(link.peer(), _ -> Interest.atHost(loop));
-    Feed feed = new Feed(loop, ledger, link, this, recent, interest);
+    HistoryFeed feed = new HistoryFeed(loop, ledger, link, this, recent, interest);
     feeds.put(link.peer(), feed);
     feed.resendRecent();
   }
 
   public void disconnected(Link link) {
-    Feed feed = feeds.remove(link.peer());
+    HistoryFeed feed = feeds.remove(link.peer());
     if (feed != null) {
       feed.close();
     }
   }
 
   public void granted(Link link) {
-    Feed feed = feeds.get(link.peer());
+    HistoryFeed feed = feeds.get(link.peer());
     if (feed != null) {
       feed.sendLive();
     }
   }
 
   public void receive(Link link, Packet packet) {
-    Feed feed = feeds.get(link.peer());
+    HistoryFeed feed = feeds.get(link.peer());
     if (feed == null) {
       return;
     }
@@ -129,10 +129,10 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   /** Tells a recovering host which of its conversations this domain holds, in order of id. */
   public void report(Link link, String after) {
-    List<String> ids = ledger.library().ids(link.peer() + "/", after, HEADS_PER_REPORT);
+    List<String> ids = ledger.cache().ids(link.peer() + "/", after, HEADS_PER_REPORT);
     Listing.Builder report = Listing.newBuilder().setMore(ids.size() == HEADS_PER_REPORT);
     for (String id : ids) {
-      report.addHeadsBuilder().setConversation(id).setVersion(ledger.library().get(id).version());
+      report.addHeadsBuilder().setConversation(id).setVersion(ledger.conversation(id).version());
     }
     link.flush();
     link.out().setReport(report);
@@ -140,26 +140,26 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   /** Whether the peer watches a hosted conversation. */
   public boolean isWatched(String peer, String conversation) {
-    Feed feed = feeds.get(peer);
+    HistoryFeed feed = feeds.get(peer);
     return feed != null && feed.interest().contains(conversation);
   }
 
   public Progress progress(String peer) {
-    Feed feed = feeds.get(peer);
+    HistoryFeed feed = feeds.get(peer);
     return feed == null
         ? new Progress(false, 0, 0)
         : new Progress(feed.isCaughtUp(), feed.unsent(), feed.stopped());
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
+  public void appended(ConversationCopy copy, Segment segment) {
     // The host itself need not be a member: a creator may leave in the very first delta.
-    Set<String> members = book.members().domains();
-    if (book.hosted() && members.size() > (members.contains(book.host()) ? 1 : 0)) {
+    Set<String> members = copy.members().domains();
+    if (copy.hosted() && members.size() > (members.contains(copy.host()) ? 1 : 0)) {
       if (unsigned.isEmpty()) {
         signing.now(this);
       }
-      unsigned.add(new Change(segment, book.members(), ledger.appliedIndex()));
+      unsigned.add(new Change(segment, copy.members(), ledger.appliedIndex()));
     }
   }
 
@@ -171,7 +171,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   @Override
   public void signed(MerkleTree tree, Proof stem) {
     List<Proof> proofs = tree.proofs(stem);
-    List<Feed> due = new ArrayList<>();
+    List<HistoryFeed> due = new ArrayList<>();
     for (int i = 0; i < unsigned.size(); i++) {
       Change change = unsigned.get(i);
       Segment segment = change.segment().signed(proofs.get(i));
@@ -181,7 +181,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
           .forEachReader(
               segment.end(),
               member -> {
-                Feed feed = feeds.get(member);
+                HistoryFeed feed = feeds.get(member);
                 if (feed == null) {
                   call(member);
                 } else if (feed.changed(segment, kind, change.index())) {
@@ -190,7 +190,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
               });
     }
     unsigned.clear();
-    due.forEach(Feed::sendLive);
+    due.forEach(HistoryFeed::sendLive);
   }
 
   /** The feeds have been told of every change up to this index of the log. */
@@ -212,7 +212,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     }
   }
 
-  private void subscribe(Link link, Feed feed, Position since) {
+  private void subscribe(Link link, HistoryFeed feed, Position since) {
     if (since.getEpoch() == term.epoch()
         && since.getIndex() >= 0
         && since.getIndex() <= ledger.appliedIndex()) {
@@ -223,7 +223,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     }
   }
 
-  private void answer(Link link, Feed feed, List<Want> wants) {
+  private void answer(Link link, HistoryFeed feed, List<Want> wants) {
     for (Want want : wants) {
       if (Names.isConversation(want.getConversation()) && want.getAfter() >= 0) {
         feed.want(want);

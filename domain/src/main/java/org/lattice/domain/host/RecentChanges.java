@@ -8,9 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Protocols;
 import org.lattice.protocol.Segment;
@@ -111,11 +111,11 @@ final class RecentChanges {
   }
 
   /** The segment that holds the entry after a version. It never runs past a removal. */
-  Histories.Block after(Book book, long version) {
-    Segment recent = recentAfter(book.id(), version);
+  Histories.Block after(ConversationCopy copy, long version) {
+    Segment recent = recentAfter(copy.id(), version);
     return recent != null
         ? new Histories.Block(recent.end(), recent.bytes())
-        : histories.blockAfter(book, version);
+        : histories.blockAfter(copy, version);
   }
 
   /** As {@link #after}, or null if that is no longer in memory. */

@@ -8,10 +8,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.schedule.Allowance;
@@ -32,7 +34,8 @@ public final class Reception implements Ledger.Listener {
   private static final int OUTSIDER_FAVOURS = 4;
   private static final int DOMAIN_DELTAS_PER_SECOND = 100_000;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final SignerGate signerGate;
   private final Links links;
   private final Intake intake;
   private final Creations creations;
@@ -40,22 +43,28 @@ public final class Reception implements Ledger.Listener {
   private final Set<Refusal> unsent = new LinkedHashSet<>();
   private final Batcher refusalSender;
 
-  public Reception(Office office, Links links, BooleanSupplier takesEdits) {
-    this.office = office;
+  public Reception(
+      LeaderTerm term,
+      SignerGate signerGate,
+      Timekeeper time,
+      Links links,
+      BooleanSupplier takesEdits) {
+    this.term = term;
+    this.signerGate = signerGate;
     this.links = links;
-    this.intake = new Intake(office, links.paced(), takesEdits);
-    this.creations = new Creations(office, intake);
-    this.refusalSender = new Batcher(office.loop(), 0, this::sendRefusals);
+    this.intake = new Intake(term, time, links.paced(), takesEdits);
+    this.creations = new Creations(term.ledger(), term.rounds(), intake);
+    this.refusalSender = new Batcher(term.loop(), 0, this::sendRefusals);
   }
 
   /** A delta from one of this domain's users, whom their node has authenticated. */
-  public void submit(Book book, Delta delta) {
-    if (office.ledger().refusals().covering(book, delta) != null) {
-      intake.keep(book, delta);
+  public void submit(ConversationCopy copy, Delta delta) {
+    if (term.ledger().refusals().covering(copy, delta) != null) {
+      intake.keep(copy, delta);
     } else if (delta.creates()) {
-      creations.submit(book, delta);
+      creations.submit(copy, delta);
     } else {
-      intake.offer(book, delta, null, false);
+      intake.offer(copy, delta, null, false);
     }
   }
 
@@ -67,7 +76,7 @@ public final class Reception implements Ledger.Listener {
       link.blame(received.problem);
       return;
     }
-    if (!allowance(link).take(count, office.loop().nanos())) {
+    if (!allowance(link).take(count, term.loop().nanos())) {
       link.blame("submits more than " + DOMAIN_DELTAS_PER_SECOND + " deltas a second");
       return;
     }
@@ -78,35 +87,35 @@ public final class Reception implements Ledger.Listener {
     List<Proof> proofs = authenticate(link, received);
 
     for (int i = 0; i < proofs.size(); i++) {
-      Book book = office.book(submission.getDeltas(i).getConversation());
+      ConversationCopy copy = term.ledger().conversation(submission.getDeltas(i).getConversation());
       Delta delta = deltas.get(i);
       // Each refusal is stored for good, so a domain that never took part gets few.
-      if (!book.members().domains().contains(link.peer()) && !link.grants(OUTSIDER_FAVOURS)) {
+      if (!copy.members().domains().contains(link.peer()) && !link.grants(OUTSIDER_FAVOURS)) {
         link.blame("keeps submitting to conversations in which it has no part");
         continue;
       }
-      Refusal refusal = office.ledger().refusals().covering(book, delta);
+      Refusal refusal = term.ledger().refusals().covering(copy, delta);
       if (refusal != null) {
         send(refusal);
         continue;
       }
       boolean backlog = i + 1 < count && deltas.get(i + 1).writer().equals(delta.writer());
-      intake.offer(book, delta, proofs.get(i), backlog);
+      intake.offer(copy, delta, proofs.get(i), backlog);
     }
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
+  public void appended(ConversationCopy copy, Segment segment) {
     if (segment.after() == 0) {
-      creations.created(book);
+      creations.created(copy);
     }
   }
 
   @Override
-  public void refused(Book book, Refusal refusal) {
-    if (book.hosted()) {
-      intake.refused(book, Refusals.writer(refusal));
-      creations.refused(book, Refusals.writer(refusal));
+  public void refused(ConversationCopy copy, Refusal refusal) {
+    if (copy.hosted()) {
+      intake.refused(copy, Refusals.writer(refusal));
+      creations.refused(copy, Refusals.writer(refusal));
       send(refusal);
     }
   }
@@ -120,9 +129,9 @@ public final class Reception implements Ledger.Listener {
 
     for (int i = deltas.size() - 1; i >= 0; i--) {
       Delta delta = deltas.get(i);
-      Intake.Lane lane =
+      Intake.WriterQueue queue =
           intake.find(link.peer(), submission.getDeltas(i).getConversation(), delta.writer());
-      if (lane == null || delta.number() > lane.received()) {
+      if (queue == null || delta.number() > queue.received()) {
         return false;
       }
     }
@@ -133,20 +142,20 @@ public final class Reception implements Ledger.Listener {
   /** A proof for each delta, or none if the peer's signature does not hold. */
   private List<Proof> authenticate(Link link, ReceivedSubmission received) {
     Submission submission = received.submission;
-    Signer signer = office.admissions().find(submission.getSigner());
+    Signer signer = signerGate.find(submission.getSigner());
     if (signer == null) {
       link.out().addSignerRequests(submission.getSigner());
       return List.of();
     }
-    if (!office.admissions().takesDeltas(signer, submission)) {
+    if (!signerGate.takesDeltas(signer, submission)) {
       return reject(link, "signed deltas with an expired or revoked key");
     }
-    List<Proof> proofs = received.proofs(office.ledger().signers().signatures());
+    List<Proof> proofs = received.proofs(term.ledger().signers().signatures());
     return proofs.isEmpty() ? reject(link, "submitted deltas that it had not signed") : proofs;
   }
 
   private void send(Refusal refusal) {
-    if (!Names.domainOf(refusal.getAuthor()).equals(office.ledger().domain())) {
+    if (!Names.domainOf(refusal.getAuthor()).equals(term.ledger().domain())) {
       unsent.add(refusal);
       refusalSender.request();
     }
@@ -156,7 +165,7 @@ public final class Reception implements Ledger.Listener {
     List<Refusal> refusals = List.copyOf(unsent);
     unsent.clear();
     List<Proof> proofs =
-        office.ledger().signers().sign(refusals.stream().map(Leaves::refusal).toList());
+        term.ledger().signers().sign(refusals.stream().map(Leaves::refusal).toList());
     for (int i = 0; i < refusals.size(); i++) {
       Refusal refusal = refusals.get(i);
       links
@@ -170,8 +179,7 @@ public final class Reception implements Ledger.Listener {
     return allowances.computeIfAbsent(
         link.peer(),
         _ ->
-            new Allowance(
-                DOMAIN_DELTAS_PER_SECOND, DOMAIN_DELTAS_PER_SECOND, office.loop().nanos()));
+            new Allowance(DOMAIN_DELTAS_PER_SECOND, DOMAIN_DELTAS_PER_SECOND, term.loop().nanos()));
   }
 
   private static <T> List<T> reject(Link link, String error) {

@@ -7,18 +7,20 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Loads;
+import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.ledger.Access;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.Batcher;
-import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Refusal;
@@ -32,14 +34,15 @@ public final class Inboxes implements Ledger.Listener {
   private static final int ACCOUNTS_PER_STEP = 512;
   private static final byte READ_TABLE = Keys.READ.of()[0];
 
-  private final Chores chores;
+  private final Listing.Parts listingParts;
+  private final BackgroundWork background;
   private final Access access;
   private final Orders orders;
-  private final Primer primer;
+  private final TrigramBuilder trigramBuilder;
   private final Loads scans;
   private final Batcher batcher;
   private final Map<String, Set<Watcher>> watchers = new HashMap<>();
-  private final LinkedHashMap<String, Book> changed = new LinkedHashMap<>();
+  private final LinkedHashMap<String, ConversationCopy> changed = new LinkedHashMap<>();
 
   /** For each watched account, the conversations that it has not been told of. */
   private final LinkedHashMap<String, Set<String>> untold = new LinkedHashMap<>();
@@ -51,13 +54,23 @@ public final class Inboxes implements Ledger.Listener {
     void inboxChanged(String conversation);
   }
 
-  public Inboxes(Loop loop, Chores chores, Ledger ledger, Consumer<Command> leader) {
-    this.chores = chores;
+  public Inboxes(
+      Loop loop,
+      BackgroundWork background,
+      PendingCalls calls,
+      Ledger ledger,
+      Consumer<Command> leader) {
+    this.listingParts = new Listing.Parts(loop, background, calls, ledger, leader);
+    this.background = background;
     this.access = ledger.access();
     this.orders = new Orders(loop);
-    this.primer = new Primer(loop, ledger, orders, leader);
+    this.trigramBuilder = new TrigramBuilder(loop, ledger, orders, leader);
     this.scans = new Loads(loop);
     this.batcher = new Batcher(loop, GAP_NANOS, this::startTelling);
+  }
+
+  public CompletableFuture<InboxPage> list(String address, InboxQuery query) {
+    return new Listing(listingParts, this, address, query).start();
   }
 
   public void watch(String address, Watcher watcher) {
@@ -72,36 +85,36 @@ public final class Inboxes implements Ledger.Listener {
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
+  public void appended(ConversationCopy copy, Segment segment) {
     if (watchers.isEmpty() && orders.isEmpty()) {
       return;
     }
-    changed.put(book.id(), book);
+    changed.put(copy.id(), copy);
     batcher.request();
     if (!segment.endsAtRemoval()) {
       return;
     }
     for (Op op : segment.versions().getLast().entry().ops()) {
       if (op instanceof Op.RemoveParticipant removal) {
-        update(removal.address(), book);
+        update(removal.address(), copy);
       }
     }
   }
 
   /** A departure takes the conversation off the list before the host has heard of it, */
   @Override
-  public void held(Book book, WriterId writer) {
+  public void held(ConversationCopy copy, WriterId writer) {
     if (watchers.containsKey(writer.author())
-        && Access.isLeaving(book, writer)
-        && mark(writer.author(), book.id())) {
+        && Access.isLeaving(copy, writer)
+        && mark(writer.author(), copy.id())) {
       batcher.request();
     }
   }
 
   /** and the host's refusal brings it back. */
   @Override
-  public void refused(Book book, Refusal refusal) {
-    if (!book.hosted() && mark(refusal.getAuthor(), book.id())) {
+  public void refused(ConversationCopy copy, Refusal refusal) {
+    if (!copy.hosted() && mark(refusal.getAuthor(), copy.id())) {
       batcher.request();
     }
   }
@@ -129,27 +142,27 @@ public final class Inboxes implements Ledger.Listener {
     return scans;
   }
 
-  Primer primer() {
-    return primer;
+  TrigramBuilder trigramBuilder() {
+    return trigramBuilder;
   }
 
   /** Passes some changed conversations to their accounts. Returns whether more remain. */
   boolean spread() {
     for (int accounts = 0; accounts < ACCOUNTS_PER_STEP && !changed.isEmpty(); accounts++) {
-      Book book = changed.pollFirstEntry().getValue();
-      book.locals().forEach(address -> update(address, book));
-      accounts += book.locals().size();
+      ConversationCopy copy = changed.pollFirstEntry().getValue();
+      copy.locals().forEach(address -> update(address, copy));
+      accounts += copy.locals().size();
     }
     return !changed.isEmpty();
   }
 
-  private void update(String address, Book book) {
+  private void update(String address, ConversationCopy copy) {
     Order order = orders.find(address);
     if (order != null) {
-      order.move(book.id(), Place.of(book, address));
+      order.move(copy.id(), Place.of(copy, address));
     }
-    if (watchers.containsKey(address) && !access.isBarred(book, address)) {
-      mark(address, book.id());
+    if (watchers.containsKey(address) && !access.isBarred(copy, address)) {
+      mark(address, copy.id());
     }
   }
 
@@ -161,7 +174,7 @@ public final class Inboxes implements Ledger.Listener {
   private void startTelling() {
     if (!telling) {
       telling = true;
-      chores.add(this::spreadThenTell);
+      background.add(this::spreadThenTell);
     } else {
       batcher.request();
     }
@@ -170,7 +183,7 @@ public final class Inboxes implements Ledger.Listener {
   private boolean spreadThenTell() {
     boolean more = spread();
     if (!more) {
-      chores.add(this::tell);
+      background.add(this::tell);
     }
     return more;
   }

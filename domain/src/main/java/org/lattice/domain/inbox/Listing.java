@@ -6,14 +6,18 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.PrivateReplies;
-import org.lattice.domain.Live;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.Loop;
 
 /** The making of one page of an inbox, in steps. */
 final class Listing {
@@ -28,7 +32,8 @@ final class Listing {
   /** A conversation that is further behind is shown as far as checked, and holds up no page. */
   static final int MOST_UNCHECKED = 8192;
 
-  private final Live live;
+  private final Parts parts;
+  private final Inboxes inboxes;
   private final Ledger ledger;
   private final String address;
   private final List<String> words;
@@ -51,62 +56,72 @@ final class Listing {
   private @Nullable Search search;
   private @Nullable String repliesTo;
 
-  Listing(Live live, String address, Inbox.Query query) {
-    this.live = live;
-    this.ledger = live.ledger();
+  record Parts(
+      Loop loop,
+      BackgroundWork background,
+      PendingCalls calls,
+      Ledger ledger,
+      Consumer<Command> leader) {}
+
+  Listing(Parts parts, Inboxes inboxes, String address, InboxQuery query) {
+    this.parts = parts;
+    this.inboxes = inboxes;
+    this.ledger = parts.ledger();
     this.address = address;
     this.words = Search.words(query.text());
     this.onlyUnread = query.unread();
     this.limit = query.limit();
     this.parent = query.parent();
     this.done = Place.parse(query.after());
-    this.startNanos = live.loop().nanos();
+    this.startNanos = parts.loop().nanos();
   }
 
-  CompletableFuture<Inbox.Page> start() {
-    return live.read(() -> true)
+  CompletableFuture<InboxPage> start() {
+    return parts
+        .calls()
+        .read(() -> true)
         .thenCompose(
             _ -> {
-              CompletableFuture<Inbox.Page> result = live.call();
+              CompletableFuture<InboxPage> result = parts.calls().start();
               work(result);
               return result;
             });
   }
 
-  private void work(CompletableFuture<Inbox.Page> result) {
-    live.views()
-        .chores()
+  private void work(CompletableFuture<InboxPage> result) {
+    parts
+        .background()
         .add(
             () -> {
               paused = false;
               step(result);
-              if (paused && live.loop().nanos() - startNanos > DEADLINE_NANOS) {
-                result.complete(new Inbox.Page(found, done.cursor()));
+              if (paused && parts.loop().nanos() - startNanos > DEADLINE_NANOS) {
+                result.complete(new InboxPage(found, done.cursor()));
               } else if (paused) {
-                live.loop().schedule(LOAD_PAUSE_NANOS, () -> work(result));
+                parts.loop().schedule(LOAD_PAUSE_NANOS, () -> work(result));
               }
               return !paused && !result.isDone();
             });
   }
 
-  private void step(CompletableFuture<Inbox.Page> result) {
+  private void step(CompletableFuture<InboxPage> result) {
     if (order == null) {
       order =
           parent == null
-              ? live.inboxes().orders().use(address)
+              ? inboxes.orders().use(address)
               : new Order(address, Keys.REPLY.of(parent));
     }
     if (!ordered) {
-      ordered = !order.fill(ledger) && !live.inboxes().spread();
+      ordered = !order.fill(ledger) && !inboxes.spread();
       if (ordered && parent == null) {
-        live.inboxes().primer().offer(address, live.inboxes().orders().use(address));
+        inboxes.trigramBuilder().offer(address, inboxes.orders().use(address));
       }
       return;
     }
     if (current == null) {
       current = order.after(done);
       if (current == null || isFull()) {
-        result.complete(new Inbox.Page(found, current == null ? null : done.cursor()));
+        result.complete(new InboxPage(found, current == null ? null : done.cursor()));
         return;
       }
       if (Trigrams.exclude(ledger.store(), current, words) || (onlyUnread && isRead(current))) {
@@ -115,12 +130,12 @@ final class Listing {
         return;
       }
     }
-    Book book = ledger.library().get(current.conversation());
+    ConversationCopy copy = ledger.conversation(current.conversation());
     if (!mayScan) {
-      mayScan = live.inboxes().scans().take(address, book.documentWeight()) || isRead(current);
+      mayScan = inboxes.scans().take(address, copy.documentWeight()) || isRead(current);
       paused = !mayScan;
     }
-    if (mayScan && !visit(book)) {
+    if (mayScan && !visit(copy)) {
       mayScan = false;
       done = current;
       current = null;
@@ -129,28 +144,28 @@ final class Listing {
   }
 
   private boolean isFull() {
-    long took = live.loop().nanos() - startNanos;
+    long took = parts.loop().nanos() - startNanos;
     return found.size() == limit
         || took > (found.isEmpty() || words.isEmpty() ? DEADLINE_NANOS : PATIENCE_NANOS);
   }
 
   /** Returns whether the conversation needs another step. */
-  private boolean visit(Book book) {
-    if (search == null && check(book)) {
+  private boolean visit(ConversationCopy copy) {
+    if (search == null && check(copy)) {
       return true;
     }
-    Conversation document = ledger.documents().of(book);
-    if (!ledger.access().admits(book, document, address)) {
+    Conversation document = ledger.documents().of(copy);
+    if (!ledger.access().admits(copy, document, address)) {
       return false;
     }
     if (search == null) {
       String named =
           PrivateReplies.conversationIn(document.attributes().get(PrivateReplies.PARENT));
-      Book parentBook = named == null ? null : ledger.library().get(named);
-      if (parentBook != null && check(parentBook)) {
+      ConversationCopy parentCopy = named == null ? null : ledger.conversation(named);
+      if (parentCopy != null && check(parentCopy)) {
         return true;
       }
-      boolean isReply = parentBook != null && isReplyTo(parentBook, document);
+      boolean isReply = parentCopy != null && isReplyTo(parentCopy, document);
       if (parent != null && !(isReply && parent.equals(named))) {
         return false;
       }
@@ -161,42 +176,42 @@ final class Listing {
       return true;
     }
     if (search.matches()) {
-      long read = Inbox.readVersion(ledger.store(), address, book.id());
+      long read = ReadMarks.version(ledger.store(), address, copy.id());
       Summary summary =
-          Summary.of(document, book.timeMillis(), address, read, search.match(), repliesTo);
+          Summary.of(document, copy.timeMillis(), address, read, search.match(), repliesTo);
       if (!onlyUnread || summary.isUnread()) {
         found.add(summary);
       }
     } else {
       search.leaveFilter(ledger.store(), document);
     }
-    ledger.library().keepDocument(book);
+    ledger.cache().keepDocument(copy);
     return false;
   }
 
   /** Returns whether it must be loaded, or more history checked, first. */
-  private boolean check(Book book) {
-    paused = !ledger.library().mayLoad(book, address);
+  private boolean check(ConversationCopy copy) {
+    paused = !ledger.cache().mayLoad(copy, address);
     if (paused) {
       return true;
     }
     Documents documents = ledger.documents();
     try {
-      return documents.advance(book)
-          && (book.unchecked() <= MOST_UNCHECKED || documents.of(book).role(address) == null);
+      return documents.advance(copy)
+          && (copy.unchecked() <= MOST_UNCHECKED || documents.of(copy).role(address) == null);
     } catch (Documents.FailedCheck failure) {
-      live.leadership().send(failure.remedy());
+      parts.leader().accept(failure.remedy());
       return false;
     }
   }
 
   private boolean isRead(Place place) {
-    return Inbox.readVersion(ledger.store(), address, place.conversation()) >= place.version();
+    return ReadMarks.version(ledger.store(), address, place.conversation()) >= place.version();
   }
 
-  private boolean isReplyTo(Book parentBook, Conversation reply) {
-    Conversation document = ledger.documents().of(parentBook);
-    return ledger.access().admits(parentBook, document, address)
+  private boolean isReplyTo(ConversationCopy parentCopy, Conversation reply) {
+    Conversation document = ledger.documents().of(parentCopy);
+    return ledger.access().admits(parentCopy, document, address)
         && PrivateReplies.belongs(reply, document);
   }
 }

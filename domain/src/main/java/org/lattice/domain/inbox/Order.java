@@ -22,7 +22,7 @@ final class Order {
   private final TreeSet<Place> sorted = new TreeSet<>();
   private byte @Nullable [] nextKey;
 
-  /** Whether the {@link Primer} has been given it. */
+  /** Whether the {@link TrigramBuilder} has been given it. */
   boolean primed;
 
   /** The conversations are those whose ids follow the prefix in a key. */

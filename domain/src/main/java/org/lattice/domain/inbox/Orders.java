@@ -5,7 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 
 /**

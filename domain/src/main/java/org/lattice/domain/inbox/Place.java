@@ -6,11 +6,11 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Limits;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
-import org.lattice.domain.proto.LedgerProto.BookRow;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
 
 /**
  * Where a conversation stands in an inbox. The most recently changed comes first.
@@ -23,21 +23,22 @@ record Place(long rank, String conversation, long stamp, long version)
   static final Place TOP = new Place(Long.MAX_VALUE, "", 0, 0);
 
   /** Null if the account seems not to take part. Only the checked document can say that it does. */
-  static @Nullable Place of(Book book, String address) {
-    return book.locals().contains(address)
+  static @Nullable Place of(ConversationCopy copy, String address) {
+    return copy.locals().contains(address)
         ? new Place(
-            rank(book.recency(), book.timeMillis()), book.id(), stamp(book.hash()), book.version())
+            rank(copy.recency(), copy.timeMillis()), copy.id(), stamp(copy.hash()), copy.version())
         : null;
   }
 
   /** The same, without drawing an idle conversation into memory. */
   static @Nullable Place find(Ledger ledger, String conversation, String address) {
-    Book book = ledger.library().cached(conversation);
-    if (book != null) {
-      return of(book, address);
+    ConversationCopy copy = ledger.cache().cached(conversation);
+    if (copy != null) {
+      return of(copy, address);
     }
-    byte[] stored = ledger.store().get(Keys.BOOK.of(conversation));
-    BookRow row = Stored.parse(BookRow.parser(), stored == null ? Keys.NOTHING : stored);
+    byte[] stored = ledger.store().get(Keys.CONVERSATION.of(conversation));
+    ConversationRow row =
+        Stored.parse(ConversationRow.parser(), stored == null ? Keys.NOTHING : stored);
     return row.getLocalsList().contains(address)
         ? new Place(
             rank(row.getRecency(), row.getTimeMs()),

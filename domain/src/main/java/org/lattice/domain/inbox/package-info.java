@@ -1,2 +1,2 @@
-/** What belongs to one account: its conversations by recency, search, and its refused text. */
+/** What belongs to one account: its conversations by recency, search, and read marks. */
 package org.lattice.domain.inbox;

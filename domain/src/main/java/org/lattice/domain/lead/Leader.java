@@ -6,17 +6,15 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
-import org.lattice.domain.Domain;
-import org.lattice.domain.Settings;
+import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.RootConflicts;
-import org.lattice.domain.follow.Subscription;
 import org.lattice.domain.host.Publisher;
-import org.lattice.domain.ledger.Admissions;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Office;
 import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Timekeeper;
@@ -25,8 +23,10 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Watched;
-import org.lattice.domain.schedule.Chores;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.RelayPort;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Head;
@@ -38,15 +38,16 @@ import org.lattice.protocol.proto.FederationProto.Position;
  * This class only routes; the decisions are in the host and follow packages.
  */
 public final class Leader implements Ledger.Listener {
-  private static final double CHORE_SHARE = 0.5;
+  private static final double BACKGROUND_SHARE = 0.5;
 
-  private final Scope scope;
+  private final ScopedLoop scope;
   private final RelayPort relay;
   private final Ledger ledger;
   private final Consumer<Note.Builder> nodes;
-  private final Office office;
+  private final LeaderTerm term;
+  private final RootConflicts rootConflicts;
   private final Peers peers;
-  private final Doorman doorman;
+  private final AccountCheck accountCheck;
   private final Lease lease;
 
   /**
@@ -55,51 +56,56 @@ public final class Leader implements Ledger.Listener {
    */
   public Leader(
       Settings settings,
-      Domain.Parts parts,
+      Environment environment,
       Ledger ledger,
       Consumer<Note.Builder> nodes,
       IntSupplier gatherMillis) {
-    this.scope = new Scope(parts.loop());
-    this.relay = parts.relay();
+    this.scope = new ScopedLoop(environment.loop());
+    this.relay = environment.relay();
     this.ledger = ledger;
     this.nodes = nodes;
-    Rounds rounds = new Rounds(scope, parts.log(), settings.roundNanos());
-    Admissions admissions = new Admissions(scope, ledger, parts.keyring(), rounds);
+    Rounds rounds = new Rounds(scope, environment.log(), settings.roundNanos());
+    SignerGate signerGate = new SignerGate(scope, ledger, environment.keyring(), rounds);
     Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
     Timekeeper time = new Timekeeper(scope, ledger, rounds);
-    this.office =
-        new Office(
-            scope, ledger, rounds, signing, admissions, time, new Chores(scope, CHORE_SHARE));
-    this.doorman = new Doorman(ledger.store(), rounds);
-    this.lease = new Lease(scope, parts.log());
+    BackgroundWork background = new BackgroundWork(scope, BACKGROUND_SHARE);
+    this.term = new LeaderTerm(scope, ledger, rounds);
+    this.rootConflicts = new RootConflicts(term, signerGate, background);
+    this.accountCheck = new AccountCheck(ledger.store(), rounds);
+    this.lease = new Lease(scope, environment.log());
     // An operator's override may lose history as a restore does, and followers must hear of it.
-    long epoch = epoch(rounds) + parts.log().status().era();
+    long epoch = epoch(rounds) + environment.log().status().era();
     this.peers =
         new Peers(
-            office,
+            term,
+            signerGate,
+            signing,
+            time,
+            background,
             relay,
-            parts.keyring(),
+            environment.keyring(),
             new Publisher.Term(epoch, lease::confirm, gatherMillis),
-            parts.spareCores().stream().map(worker -> scope.guard(worker)).toList(),
+            environment.spareCores().stream().map(worker -> scope.guard(worker)).toList(),
             nodes);
   }
 
   /** {@code before} is the last that an earlier leader told this node. */
-  public void start(long term, Health before) {
+  public void start(long termNumber, Health before) {
     peers.links().paced().inherit((double) before.getPace());
     listeners().forEach(ledger::listen);
     peers.start();
-    relay.claim(term, peers.links());
+    relay.claim(termNumber, peers.links());
     lease.keepRenewing();
-    new RootConflicts(office).start();
-    for (Book book : ledger.booksWithOutbox()) {
-      book.outbox().writers().forEach(writer -> held(book, writer));
+    rootConflicts.start();
+    for (ConversationCopy copy : ledger.copiesWithOutbox()) {
+      copy.outbox().writers().forEach(writer -> held(copy, writer));
     }
     for (String id : Stored.names(ledger.store(), Keys.LACKING.of())) {
-      Book book = office.book(id);
-      subscription(book).resumeNoted(book);
+      ConversationCopy copy = ledger.conversation(id);
+      subscription(copy).resumeNoted(copy);
     }
-    Stored.names(ledger.store(), Keys.STOPPED.of()).forEach(id -> stopChanged(office.book(id)));
+    Stored.names(ledger.store(), Keys.STOPPED.of())
+        .forEach(id -> stopChanged(ledger.conversation(id)));
   }
 
   public void close() {
@@ -114,18 +120,18 @@ public final class Leader implements Ledger.Listener {
 
   /** How long the oldest live work has waited for the loop or the log. */
   long queueNanos() {
-    return Math.max(peers.links().inbound().waitNanos(), office.rounds().waitNanos());
+    return Math.max(peers.links().inbound().waitNanos(), term.rounds().waitNanos());
   }
 
   /** The ledger has applied this leader's oldest round. */
   public void roundApplied() {
-    office.rounds().applied();
+    term.rounds().applied();
   }
 
   /** A command from one of this domain's nodes. */
   public void command(Command command) {
-    if (office.rounds().overloaded()
-        || (!command.getToken().isEmpty() && !doorman.admits(command.getToken()))) {
+    if (term.rounds().overloaded()
+        || (!command.getToken().isEmpty() && !accountCheck.admits(command.getToken()))) {
       return;
     }
     switch (command.getKindCase()) {
@@ -133,34 +139,34 @@ public final class Leader implements Ledger.Listener {
           peers
               .reception()
               .submit(
-                  office.book(command.getConversation()),
+                  ledger.conversation(command.getConversation()),
                   Stored.delta(command.getOrder().getDelta()));
       case HOLD -> hold(command.toBuilder().clearToken().build());
-      case CHECKED -> office.rounds().addUnhurried(command, null);
-      case ROWS -> doorman.write(command);
-      default -> office.rounds().add(command);
+      case CHECKED -> term.rounds().addUnhurried(command, null);
+      case ROWS -> accountCheck.write(command);
+      default -> term.rounds().add(command);
     }
   }
 
   private void hold(Command command) {
     if (!lease.holds()) {
       // A later leader may have ended the token, so the delta leaves only once it is committed.
-      office.rounds().add(command);
+      term.rounds().add(command);
       return;
     }
-    office.rounds().addUnhurried(command, null);
-    Book book = office.book(command.getConversation());
+    term.rounds().addUnhurried(command, null);
+    ConversationCopy copy = ledger.conversation(command.getConversation());
     Delta delta = Stored.delta(command.getHold().getDelta());
-    if (ledger.refusals().covering(book, delta) == null) {
-      peers.host(book.host()).submitter().hurry(book, delta);
+    if (ledger.refusals().covering(copy, delta) == null) {
+      peers.host(copy.host()).submitter().hurry(copy, delta);
     }
   }
 
   /** Someone on one of this domain's nodes waits to hear how far a conversation's host has it. */
   void wanted(String conversation) {
-    Book book = office.book(conversation);
-    if (mayCall(book.host())) {
-      subscription(book).inquire(book);
+    ConversationCopy copy = ledger.conversation(conversation);
+    if (mayCall(copy.host())) {
+      subscription(copy).inquire(copy);
     } else {
       nodes.accept(Note.newBuilder().addReached(Head.newBuilder().setConversation(conversation)));
     }
@@ -168,9 +174,9 @@ public final class Leader implements Ledger.Listener {
 
   /** Someone on one of this domain's nodes has opened or read a followed conversation. */
   void opened(String conversation) {
-    Book book = office.book(conversation);
-    if (mayCall(book.host())) {
-      subscription(book).watch(book);
+    ConversationCopy copy = ledger.conversation(conversation);
+    if (mayCall(copy.host())) {
+      subscription(copy).watch(copy);
     }
   }
 
@@ -181,30 +187,30 @@ public final class Leader implements Ledger.Listener {
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
-    if (!book.hosted()) {
-      Peers.Host host = peers.host(book.host());
-      host.subscription().appended(book);
-      host.submitter().appended(book, segment);
+  public void appended(ConversationCopy copy, Segment segment) {
+    if (!copy.hosted()) {
+      Peers.Host host = peers.host(copy.host());
+      host.subscription().appended(copy);
+      host.submitter().appended(copy, segment);
     }
   }
 
   @Override
-  public void misfit(Book book) {
-    if (!book.hosted()) {
-      subscription(book).misfit(book);
+  public void misfit(ConversationCopy copy) {
+    if (!copy.hosted()) {
+      subscription(copy).misfit(copy);
     }
   }
 
   @Override
-  public void held(Book book, WriterId writer) {
-    peers.host(book.host()).submitter().held(book, writer);
+  public void held(ConversationCopy copy, WriterId writer) {
+    peers.host(copy.host()).submitter().held(copy, writer);
   }
 
   @Override
-  public void stopChanged(Book book) {
-    if (!book.hosted()) {
-      subscription(book).stopChanged(book);
+  public void stopChanged(ConversationCopy copy) {
+    if (!copy.hosted()) {
+      subscription(copy).stopChanged(copy);
     }
   }
 
@@ -223,8 +229,8 @@ public final class Leader implements Ledger.Listener {
     return peers.statuses();
   }
 
-  private Subscription subscription(Book book) {
-    return peers.host(book.host()).subscription();
+  private HostSubscription subscription(ConversationCopy copy) {
+    return peers.host(copy.host()).subscription();
   }
 
   private boolean mayCall(String host) {

@@ -11,17 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.Domain;
-import org.lattice.domain.Settings;
-import org.lattice.domain.UnavailableException;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Watched;
-import org.lattice.domain.schedule.Alarm;
 import org.lattice.domain.schedule.Batcher;
+import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.FederationProto.Head;
@@ -39,7 +39,7 @@ public final class Leadership implements Ledger.Listener {
   private static final long HEALTH_REPEAT_NANOS = 2 * SECOND;
 
   private final Settings settings;
-  private final Domain.Parts parts;
+  private final Environment environment;
   private final Loop loop;
   private final Ledger ledger;
   private final Batcher sender;
@@ -75,10 +75,10 @@ public final class Leadership implements Ledger.Listener {
     void cursors(Cursors cursors);
   }
 
-  public Leadership(Settings settings, Domain.Parts parts, Ledger ledger) {
+  public Leadership(Settings settings, Environment environment, Ledger ledger) {
     this.settings = settings;
-    this.parts = parts;
-    this.loop = parts.loop();
+    this.environment = environment;
+    this.loop = environment.loop();
     this.ledger = ledger;
     this.sender = new Batcher(loop, settings.roundNanos() / 2, this::flush);
     this.healthCheck = new Alarm(loop, this::checkHealth);
@@ -86,7 +86,7 @@ public final class Leadership implements Ledger.Listener {
     this.pressure =
         new DomainPressure(
             loop,
-            parts.log(),
+            environment.log(),
             () -> leader == null ? 0 : leader.queueNanos(),
             millis -> tellSiblings(Note.newBuilder().setGatherMs(millis)));
     ledger.listen(this);
@@ -193,7 +193,7 @@ public final class Leadership implements Ledger.Listener {
     byte[] bytes = note.toByteArray();
     for (int node = 0; node < settings.nodeUrls().size(); node++) {
       if (node != settings.node()) {
-        parts.siblings().send(node, bytes);
+        environment.siblings().send(node, bytes);
       }
     }
     return note;
@@ -301,7 +301,7 @@ public final class Leadership implements Ledger.Listener {
   }
 
   private void lead() {
-    leader = new Leader(settings, parts, ledger, this::broadcast, pressure::gatherMillis);
+    leader = new Leader(settings, environment, ledger, this::broadcast, pressure::gatherMillis);
     leader.start(term, health);
     List<Note> notes = List.copyOf(early);
     early.clear();
@@ -345,7 +345,7 @@ public final class Leadership implements Ledger.Listener {
     if (leaderNode == settings.node()) {
       receive(note);
     } else if (leaderNode != ReplicatedLog.NO_LEADER) {
-      parts.siblings().send(leaderNode, note.toByteArray());
+      environment.siblings().send(leaderNode, note.toByteArray());
     }
   }
 }

@@ -2,7 +2,7 @@ package org.lattice.domain.lead;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.replication.ReplicatedLog;
 
 /**
@@ -15,12 +15,12 @@ final class Lease {
 
   private static final long RENEW_NANOS = NANOS / 3;
 
-  private final Scope scope;
+  private final ScopedLoop scope;
   private final ReplicatedLog log;
   private final long term;
   private long endNanos;
 
-  Lease(Scope scope, ReplicatedLog log) {
+  Lease(ScopedLoop scope, ReplicatedLog log) {
     this.scope = scope;
     this.log = log;
     this.term = log.status().term();

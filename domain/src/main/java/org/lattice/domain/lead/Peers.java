@@ -13,23 +13,27 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.follow.Comparisons;
+import org.lattice.domain.follow.FetchParts;
+import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Recovery;
 import org.lattice.domain.follow.Submitter;
-import org.lattice.domain.follow.Subscription;
 import org.lattice.domain.follow.WaitingHistory;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.host.Reception;
-import org.lattice.domain.ledger.Admissions;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.presence.Exchange;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.RelayPort;
 import org.lattice.platform.Worker;
 import org.lattice.protocol.BadHistoryException;
@@ -44,10 +48,13 @@ import org.lattice.trust.Signer;
 final class Peers implements Links.Handler {
   private static final long SWEEP_NANOS = 60 * SECOND;
 
-  private final Office office;
+  private final LeaderTerm term;
+  private final SignerGate signerGate;
+  private final Signing signing;
+  private final Timekeeper time;
   private final Ledger ledger;
   private final Links links;
-  private final WaitingHistory waiting;
+  private final FetchParts fetching;
   private final Recovery recovery;
   private final Reception reception;
   private final Publisher publisher;
@@ -59,30 +66,39 @@ final class Peers implements Links.Handler {
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
   /** Our side of the conversations that one peer hosts. */
-  record Host(Link link, Submitter submitter, Subscription subscription) {}
+  record Host(Link link, Submitter submitter, HostSubscription subscription) {}
 
   /** {@code nodes} takes a note for every node, this one included. */
   Peers(
-      Office office,
+      LeaderTerm term,
+      SignerGate signerGate,
+      Signing signing,
+      Timekeeper time,
+      BackgroundWork background,
       RelayPort relay,
       Keyring keyring,
-      Publisher.Term term,
+      Publisher.Term publishing,
       List<Worker> spareCores,
       Consumer<Note.Builder> nodes) {
-    this.office = office;
-    this.ledger = office.ledger();
+    this.term = term;
+    this.signerGate = signerGate;
+    this.signing = signing;
+    this.time = time;
+    this.ledger = term.ledger();
     this.signaturesForAnyThread = ledger.signers().signaturesForAnyThread();
-    this.waiting = new WaitingHistory(office.loop().meters());
-    this.gatherMillis = term.gatherMillis();
+    this.fetching =
+        new FetchParts(new WaitingHistory(term.loop().meters()), signerGate, time, background);
+    this.gatherMillis = publishing.gatherMillis();
     this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
-    this.links = new Links(office.loop(), relay, keyring, office.chores(), spareCores, this);
-    this.recovery = new Recovery(office, links, waiting);
-    this.reception = new Reception(office, links, recovery::takesEdits);
-    this.publisher = new Publisher(office.loop(), ledger, links, office.signing(), term);
-    this.comparisons = new Comparisons(office, links);
+    this.links = new Links(term.loop(), relay, keyring, background, spareCores, this);
+    this.recovery = new Recovery(term, fetching, links);
+    this.reception = new Reception(term, signerGate, time, links, recovery::takesEdits);
+    this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
+    this.comparisons = new Comparisons(term, signerGate, background, links);
     this.exchange =
         new Exchange(
-            office,
+            term.loop(),
+            ledger,
             links,
             publisher::isWatched,
             shown -> nodes.accept(Note.newBuilder().addAllShown(shown)));
@@ -115,7 +131,9 @@ final class Peers implements Links.Handler {
       Link link = links.to(peer);
       host =
           new Host(
-              link, new Submitter(office, link), new Subscription(office, link, waiting, reached));
+              link,
+              new Submitter(term, signerGate, signing, link),
+              new HostSubscription(term, fetching, link, reached));
       hosts.put(peer, host);
     }
     return host;
@@ -145,7 +163,7 @@ final class Peers implements Links.Handler {
 
   @Override
   public void clock(Link link, long wallMillis) {
-    office.time().heard(link.peer(), wallMillis);
+    time.heard(link.peer(), wallMillis);
   }
 
   @Override
@@ -203,8 +221,7 @@ final class Peers implements Links.Handler {
     if (packet.hasReportAfter()) {
       // All that earlier connections brought is committed first, so the report leaves nothing out.
       String after = packet.getReportAfter();
-      office
-          .rounds()
+      term.rounds()
           .add(Stored.write(List.of()), link.whileConnected(() -> publisher.report(link, after)));
     }
     recovery.receive(link, packet);
@@ -215,7 +232,7 @@ final class Peers implements Links.Handler {
 
   @Override
   public void met(Signer signer) {
-    office.admissions().log(signer);
+    signerGate.log(signer);
   }
 
   @Override
@@ -225,7 +242,7 @@ final class Peers implements Links.Handler {
 
   @Override
   public boolean hasRoom(boolean bulk) {
-    return office.rounds().hasRoom(bulk);
+    return term.rounds().hasRoom(bulk);
   }
 
   /** What users should be told. */
@@ -284,14 +301,14 @@ final class Peers implements Links.Handler {
   private void exchangeSigners(Host host, Packet packet) {
     Link link = host.link();
     int offered = Math.max(packet.getSignerInfosCount(), packet.getVouchingsCount());
-    if (offered > 0 && link.grants(Math.min(offered, Admissions.MOST_PER_PACKET))) {
-      office.admissions().receive(link.peer(), packet);
+    if (offered > 0 && link.grants(Math.min(offered, SignerGate.MOST_PER_PACKET))) {
+      signerGate.receive(link.peer(), packet);
       host.subscription().signersArrived();
       recovery.signersArrived(link);
     }
     int asked = packet.getSignerRequestsCount();
-    if (asked > 0 && link.grants(Math.min(asked, Admissions.MOST_PER_PACKET))) {
-      office.admissions().answer(packet.getSignerRequestsList(), link.out());
+    if (asked > 0 && link.grants(Math.min(asked, SignerGate.MOST_PER_PACKET))) {
+      signerGate.answer(packet.getSignerRequestsList(), link.out());
     }
   }
 
@@ -308,6 +325,6 @@ final class Peers implements Links.Handler {
         }
       }
     }
-    office.loop().schedule(SWEEP_NANOS, this::sweep);
+    term.loop().schedule(SWEEP_NANOS, this::sweep);
   }
 }

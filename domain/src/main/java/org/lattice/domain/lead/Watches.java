@@ -3,10 +3,10 @@ package org.lattice.domain.lead;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.link.Interest;
 import org.lattice.domain.proto.LedgerProto.Watched;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 
 /** The followed conversations that are open on this node. It keeps reminding their hosts. */
@@ -25,30 +25,30 @@ public final class Watches {
     this.repeat = new Alarm(loop, this::repeat);
   }
 
-  public void add(Book book) {
-    if (!book.hosted()) {
+  public void add(ConversationCopy copy) {
+    if (!copy.hosted()) {
       hosts
-          .computeIfAbsent(book.host(), _ -> new LinkedHashMap<>())
-          .merge(Interest.hash(book.id()), 1, Integer::sum);
-      glance(book);
+          .computeIfAbsent(copy.host(), _ -> new LinkedHashMap<>())
+          .merge(Interest.hash(copy.id()), 1, Integer::sum);
+      glance(copy);
       repeat.roughlyWithin(Interest.REPEAT_NANOS);
     }
   }
 
-  public void remove(Book book) {
-    Map<Integer, Integer> hashes = hosts.get(book.host());
+  public void remove(ConversationCopy copy) {
+    Map<Integer, Integer> hashes = hosts.get(copy.host());
     if (hashes != null) {
-      hashes.computeIfPresent(Interest.hash(book.id()), (_, n) -> n == 1 ? null : n - 1);
+      hashes.computeIfPresent(Interest.hash(copy.id()), (_, n) -> n == 1 ? null : n - 1);
       if (hashes.isEmpty()) {
-        hosts.remove(book.host());
+        hosts.remove(copy.host());
       }
     }
   }
 
   /** It was read once, so it is brought up to date, and watched for about half a minute. */
-  public void glance(Book book) {
-    if (!book.hosted() && book.version() > 0) {
-      opened.accept(book.id());
+  public void glance(ConversationCopy copy) {
+    if (!copy.hosted() && copy.version() > 0) {
+      opened.accept(copy.id());
     }
   }
 

@@ -14,26 +14,26 @@ public final class Access {
   }
 
   /** Whether the account may read the conversation, and have it in its inbox. */
-  public boolean admits(Book book, Conversation document, String address) {
-    return document.role(address) != null && !isLeaving(book, address) && !isBarred(book, address);
+  public boolean admits(ConversationCopy copy, Conversation document, String address) {
+    return document.role(address) != null && !isLeaving(copy, address) && !isBarred(copy, address);
   }
 
   /** Whether the invitation was meant for someone else: it is older than the account. */
-  public boolean isBarred(Book book, String address) {
-    if (book.unbarred.contains(address)) {
+  public boolean isBarred(ConversationCopy copy, String address) {
+    if (copy.unbarred.contains(address)) {
       return false;
     }
-    boolean barred = invitations.predatesAccount(address, book.id());
-    if (!barred && book.locals.contains(address)) {
-      book.unbarred.add(address);
+    boolean barred = invitations.predatesAccount(address, copy.id());
+    if (!barred && copy.locals.contains(address)) {
+      copy.unbarred.add(address);
     }
     return barred;
   }
 
   /** Whether the account's departure is in the outbox. */
-  public static boolean isLeaving(Book book, String address) {
-    for (WriterId writer : book.outbox.writers()) {
-      if (writer.author().equals(address) && isLeaving(book, writer)) {
+  public static boolean isLeaving(ConversationCopy copy, String address) {
+    for (WriterId writer : copy.outbox.writers()) {
+      if (writer.author().equals(address) && isLeaving(copy, writer)) {
         return true;
       }
     }
@@ -41,8 +41,8 @@ public final class Access {
   }
 
   /** Whether the last that the outbox holds of a writer is its author's departure. */
-  public static boolean isLeaving(Book book, WriterId writer) {
-    Delta last = book.outbox.find(writer, book.outbox.lastNumber(writer));
+  public static boolean isLeaving(ConversationCopy copy, WriterId writer) {
+    Delta last = copy.outbox.find(writer, copy.outbox.lastNumber(writer));
     return last != null
         && last.ops().getLast() instanceof Op.RemoveParticipant removal
         && removal.address().equals(writer.author());

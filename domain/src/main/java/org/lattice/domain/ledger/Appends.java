@@ -12,12 +12,13 @@ public final class Appends {
 
   private Appends() {}
 
-  public static Command command(Book book, Segment segment, boolean verified, long recency) {
-    if (book.pinned()) {
-      if (book.proposed.size() == MOST_KEPT_DECODED) {
-        book.proposed.removeFirst();
+  public static Command command(
+      ConversationCopy copy, Segment segment, boolean verified, long recency) {
+    if (copy.pinned()) {
+      if (copy.proposed.size() == MOST_KEPT_DECODED) {
+        copy.proposed.removeFirst();
       }
-      book.proposed.add(segment);
+      copy.proposed.add(segment);
     }
     Outline outline = segment.outline();
     Append append =
@@ -32,23 +33,23 @@ public final class Appends {
             .setRecency(recency)
             .setEntryBytes(outline.entryBytes())
             .setMessagesOnly(outline.messagesOnly())
-            .setOthersOnly(!hasLocalAuthor(book, segment))
+            .setOthersOnly(!hasLocalAuthor(copy, segment))
             .build();
     return Command.newBuilder().setConversation(segment.conversation()).setAppend(append).build();
   }
 
-  private static boolean hasLocalAuthor(Book book, Segment segment) {
+  private static boolean hasLocalAuthor(ConversationCopy copy, Segment segment) {
     for (Version version : segment.versions()) {
-      if (book.isLocal(version.writer().author())) {
+      if (copy.isLocal(version.writer().author())) {
         return true;
       }
     }
     return false;
   }
 
-  static Segment segment(Book book, Append append) {
-    while (!book.proposed.isEmpty() && book.proposed.getFirst().end() <= append.getEnd()) {
-      Segment decoded = book.proposed.removeFirst();
+  static Segment segment(ConversationCopy copy, Append append) {
+    while (!copy.proposed.isEmpty() && copy.proposed.getFirst().end() <= append.getEnd()) {
+      Segment decoded = copy.proposed.removeFirst();
       if (decoded.bytes().equals(append.getSegment())) {
         return decoded;
       }
@@ -62,6 +63,6 @@ public final class Appends {
             append.getTimeMs(),
             append.getEntryBytes(),
             append.getMessagesOnly());
-    return new Segment(book.id(), outline, append.getSegment());
+    return new Segment(copy.id(), outline, append.getSegment());
   }
 }

@@ -33,29 +33,29 @@ import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto;
 
 /**
- * One log entry's commands for one book. The outcome depends on nothing but that book and those
- * commands, so every node reaches the same one, whenever it last flushed.
+ * One log entry's commands for one conversation. The outcome depends on nothing but its copy and
+ * those commands, so every node reaches the same one, whenever it last flushed.
  */
 final class Application {
   private static final String DISPLACED =
       "The host's history has another edit in this one's place.";
 
   private final Ledger ledger;
-  private final Book book;
+  private final ConversationCopy copy;
   private final long index;
   private final long startVersion;
 
-  /** Newly ordered versions that are not yet a segment of the book. */
+  /** Newly ordered versions that are not yet a segment of the copy. */
   private List<Version> ordered = new ArrayList<>(0);
 
   private long orderedBytes;
   private @Nullable Cut cut;
 
-  Application(Ledger ledger, Book book, long index) {
+  Application(Ledger ledger, ConversationCopy copy, long index) {
     this.ledger = ledger;
-    this.book = book;
+    this.copy = copy;
     this.index = index;
-    this.startVersion = book.version;
+    this.startVersion = copy.version;
   }
 
   long startVersion() {
@@ -79,10 +79,10 @@ final class Application {
   void finish() {
     closeSegment();
     if (cut != null) {
-      long version = Math.max(cut.getGoodVersion(), book.checked);
-      if (version < book.version) {
-        putBack(OwnDeltas.lostByCut(ledger, book, version));
-        ledger.library().cut(book, version);
+      long version = Math.max(cut.getGoodVersion(), copy.checked);
+      if (version < copy.version) {
+        putBack(OwnDeltas.lostByCut(ledger, copy, version));
+        ledger.cache().cut(copy, version);
       }
     }
   }
@@ -91,12 +91,12 @@ final class Application {
   private void putBack(List<Delta> newestFirst) {
     Set<WriterId> writers = new LinkedHashSet<>();
     for (Delta delta : newestFirst) {
-      if (!alreadyRefused(delta, book.timeMillis)) {
-        book.outbox.putBack(delta);
+      if (!alreadyRefused(delta, copy.timeMillis)) {
+        copy.outbox.putBack(delta);
         writers.add(delta.writer());
       }
     }
-    writers.forEach(writer -> announce(listener -> listener.held(book, writer)));
+    writers.forEach(writer -> announce(listener -> listener.held(copy, writer)));
   }
 
   private void order(Order order) {
@@ -104,7 +104,7 @@ final class Application {
     if (alreadyRefused(delta, order.getTimeMs())) {
       return;
     }
-    Conversation document = ledger.documents().of(book);
+    Conversation document = ledger.documents().of(copy);
     if (delta.number() != document.lastNumber(delta.writer()) + 1) {
       return; // A repeat, or early: its sender tries again until the history shows it.
     }
@@ -126,7 +126,7 @@ final class Application {
         new Version(
             document.version(), entry, document.hash(), order.hasProof() ? order.getProof() : null);
     ordered.add(version);
-    book.lastHashes.add(version.number(), version.hash());
+    copy.lastHashes.add(version.number(), version.hash());
     noteRecency(order.getRecency());
     orderedBytes += entry.bytes().size();
     if (!document.domains().equals(domainsBefore)) {
@@ -139,7 +139,7 @@ final class Application {
 
   private void checkBase(Conversation document, Delta delta) throws Refusal {
     long base = delta.baseVersion();
-    if (book.lastHashes.has(base, delta.baseHash())) {
+    if (copy.lastHashes.has(base, delta.baseHash())) {
       return;
     }
     boolean outsider = document.version() > 0 && document.role(delta.writer().author()) == null;
@@ -147,9 +147,9 @@ final class Application {
       return; // The document refuses both, and an outsider learns nothing about its hashes.
     }
     ByteString hash =
-        base > book.version
-            ? ordered.get((int) (base - book.version - 1)).hash()
-            : ledger.histories().hashAt(book, base);
+        base > copy.version
+            ? ordered.get((int) (base - copy.version - 1)).hash()
+            : ledger.histories().hashAt(copy, base);
     if (!hash.equals(delta.baseHash())) {
       throw new Refusal(Refusal.BAD_BASE, "the base hash is not that of version " + base);
     }
@@ -176,36 +176,35 @@ final class Application {
 
   private void refuse(Delta delta, Refusal cause, long timeMillis) {
     touch();
-    ledger.refusals().record(book, Refusals.refusal(book, delta, cause.code(), cause.getMessage()));
+    ledger.refusals().record(copy, Refusals.refusal(copy, delta, cause.code(), cause.getMessage()));
     alreadyRefused(delta, timeMillis);
   }
 
   private boolean alreadyRefused(Delta delta, long timeMillis) {
-    FederationProto.Refusal refusal = ledger.refusals().covering(book, delta);
+    FederationProto.Refusal refusal = ledger.refusals().covering(copy, delta);
     if (refusal == null) {
       return false;
     }
     if (isLocal(refusal.getAuthor())) {
-      ledger.refusals().keepText(book, delta, refusal.getReason(), timeMillis);
+      ledger.refusals().keepText(copy, delta, refusal.getReason(), timeMillis);
     }
-    announce(listener -> listener.refused(book, refusal));
+    announce(listener -> listener.refused(copy, refusal));
     return true;
   }
 
   private void updateMembers(Conversation document) {
-    Set<String> known = book.members.domains();
+    Set<String> known = copy.members.domains();
     for (String domain : document.domains()) {
       if (!known.contains(domain)) {
         ledger.meet(domain);
       }
     }
-    book.members =
-        ledger.library().share(book.members.with(document.domains(), document.version()));
+    copy.members = ledger.cache().share(copy.members.with(document.domains(), document.version()));
   }
 
   private void closeSegment() {
     if (!ordered.isEmpty()) {
-      extend(new Segment(book.id(), book.hash(), ordered, null));
+      extend(new Segment(copy.id(), copy.hash(), ordered, null));
       ordered = new ArrayList<>(0);
       orderedBytes = 0;
     }
@@ -213,66 +212,66 @@ final class Application {
 
   private void hold(Hold hold) {
     Delta delta = Stored.delta(hold.getDelta());
-    if (alreadyRefused(delta, hold.getTimeMs()) || hold.getSeenVersion() > book.version) {
+    if (alreadyRefused(delta, hold.getTimeMs()) || hold.getSeenVersion() > copy.version) {
       return;
     }
     WriterId writer = delta.writer();
-    long last = book.outbox.lastNumber(writer);
-    if (last == 0 ? OwnDeltas.continues(ledger, book, hold, delta) : delta.number() == last + 1) {
+    long last = copy.outbox.lastNumber(writer);
+    if (last == 0 ? OwnDeltas.continues(ledger, copy, hold, delta) : delta.number() == last + 1) {
       touch();
-      book.outbox.add(delta);
-      ledger.meet(book.host());
-      announce(listener -> listener.held(book, writer));
+      copy.outbox.add(delta);
+      ledger.meet(copy.host());
+      announce(listener -> listener.held(copy, writer));
     }
   }
 
   private void append(Append append) {
     closeSegment();
-    Segment whole = Appends.segment(book, append);
-    if (whole.end() <= book.version) {
+    Segment whole = Appends.segment(copy, append);
+    if (whole.end() <= copy.version) {
       return;
     }
-    if (book.forked()
+    if (copy.forked()
         || cut != null
-        || whole.after() > book.version
-        || !whole.hashAt(book.version).equals(book.hash())) {
-      announce(listener -> listener.misfit(book));
+        || whole.after() > copy.version
+        || !whole.hashAt(copy.version).equals(copy.hash())) {
+      announce(listener -> listener.misfit(copy));
       return;
     }
-    Segment segment = whole.suffix(book.version);
-    if (book.hosted() && !recover(segment)) {
-      announce(listener -> listener.misfit(book));
+    Segment segment = whole.suffix(copy.version);
+    if (copy.hosted() && !recover(segment)) {
+      announce(listener -> listener.misfit(copy));
       return;
     }
     if (!append.getVerified()) {
-      book.verifiedAfter = segment.end();
+      copy.verifiedAfter = segment.end();
     }
     noteRecency(append.getRecency());
     extend(segment);
     if (!append.getOthersOnly()) {
       answerHeld(segment);
     }
-    if (book.stop != null) {
+    if (copy.stop != null) {
       setStop(null);
     }
   }
 
   /** Takes out of the outbox what the segment brings. */
   private void answerHeld(Segment segment) {
-    if (book.outbox.isEmpty()) {
-      book.lastOwnDeltas.startAfter(segment.end());
+    if (copy.outbox.isEmpty()) {
+      copy.lastOwnDeltas.startAfter(segment.end());
       return;
     }
     long version = segment.after();
     // A reader needs it all decoded, and keeps that.
     for (Entry entry :
-        book.pinned() ? Lists.transform(segment.versions(), Version::entry) : segment.entries()) {
+        copy.pinned() ? Lists.transform(segment.versions(), Version::entry) : segment.entries()) {
       version++;
       Delta delta = entry.delta();
       if (isLocal(delta.writer().author())) {
-        book.lastOwnDeltas.add(version, delta);
-        for (Delta displaced : book.outbox.saved(delta)) {
-          ledger.refusals().keepText(book, displaced, DISPLACED, book.timeMillis);
+        copy.lastOwnDeltas.add(version, delta);
+        for (Delta displaced : copy.outbox.saved(delta)) {
+          ledger.refusals().keepText(copy, displaced, DISPLACED, copy.timeMillis);
         }
       }
     }
@@ -280,39 +279,39 @@ final class Application {
 
   /** Our key signed this segment. If it does not replay, that key was in other hands. */
   private boolean recover(Segment segment) {
-    Members members = book.members;
-    Conversation document = ledger.documents().of(book);
+    Members members = copy.members;
+    Conversation document = ledger.documents().of(copy);
     try {
       for (Version version : segment.versions()) {
         Set<String> domainsBefore = document.domains();
-        ledger.documents().replay(book, document, segment.prefix(version.number()));
+        ledger.documents().replay(copy, document, segment.prefix(version.number()));
         if (!document.domains().equals(domainsBefore)) {
           updateMembers(document);
         }
       }
       return true;
     } catch (BadHistoryException e) {
-      book.members = members;
-      book.lastHashes.clear();
-      book.document = null;
+      copy.members = members;
+      copy.lastHashes.clear();
+      copy.document = null;
       return false;
     }
   }
 
   private void noteRecency(long recency) {
-    book.recency = Math.max(book.recency, recency);
+    copy.recency = Math.max(copy.recency, recency);
   }
 
   private void extend(Segment segment) {
     touch();
-    ledger.library().append(book, segment);
-    if (book.hosted()) {
-      book.changedIndex = index;
+    ledger.cache().append(copy, segment);
+    if (copy.hosted()) {
+      copy.changedIndex = index;
     }
     if (!segment.outline().messagesOnly()) {
       updateLocals(segment);
     }
-    announce(listener -> listener.appended(book, segment));
+    announce(listener -> listener.appended(copy, segment));
   }
 
   private void updateLocals(Segment segment) {
@@ -322,21 +321,21 @@ final class Application {
     for (Version version : segment.versions()) {
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set && isLocal(set.address())) {
-          locals = locals != null ? locals : new TreeSet<>(book.locals);
+          locals = locals != null ? locals : new TreeSet<>(copy.locals);
           // Only history that will fail its check can pass the limit.
           if (locals.size() < Limits.PARTICIPANTS) {
             locals.add(set.address());
-            ledger.invitations().invite(rows, set.address(), book.id(), index);
+            ledger.invitations().invite(rows, set.address(), copy.id(), index);
           }
         } else if (op instanceof Op.RemoveParticipant remove && isLocal(remove.address())) {
-          locals = locals != null ? locals : new TreeSet<>(book.locals);
+          locals = locals != null ? locals : new TreeSet<>(copy.locals);
           locals.remove(remove.address());
         } else if (op instanceof Op.SetParticipant set && isUndeliverable(set.address())) {
-          Invitations.review(rows, set.address(), book.id(), index);
+          Invitations.review(rows, set.address(), copy.id(), index);
           reviews = true;
         } else if (op instanceof Op.SetStanding set && isLocal(set.address())) {
           // It may have been out of date by the time that the host took it.
-          Invitations.review(rows, set.address(), book.id(), index);
+          Invitations.review(rows, set.address(), copy.id(), index);
           reviews = true;
         } else if (op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT)) {
           noteReply(set.value());
@@ -347,85 +346,85 @@ final class Application {
       ledger.store().write(rows);
     }
     if (locals != null) {
-      book.locals = ImmutableSortedSet.copyOf(locals);
-      ledger.meet(book.host());
+      copy.locals = ImmutableSortedSet.copyOf(locals);
+      ledger.meet(copy.host());
     }
   }
 
   private boolean isUndeliverable(String address) {
-    return book.hosted() && !ledger.trusts(Names.domainOf(address));
+    return copy.hosted() && !ledger.trusts(Names.domainOf(address));
   }
 
   private void noteReply(String parent) {
     String conversation = PrivateReplies.conversationIn(parent);
     if (conversation != null) {
-      byte[] key = Keys.REPLY.of(conversation, book.id());
+      byte[] key = Keys.REPLY.of(conversation, copy.id());
       ledger.store().write(new Store.Batch().put(key, Keys.NOTHING));
     }
   }
 
   private void refusedByHost(FederationProto.Refusal refusal) {
     WriterId writer = Refusals.writer(refusal);
-    if (book.hosted() && ledger.documents().of(book).lastNumber(writer) >= refusal.getNumber()) {
+    if (copy.hosted() && ledger.documents().of(copy).lastNumber(writer) >= refusal.getNumber()) {
       return; // The leader decided on it while another delta of that number was on its way.
     }
-    List<Delta> refused = book.outbox.refused(writer, refusal.getNumber());
+    List<Delta> refused = copy.outbox.refused(writer, refusal.getNumber());
     touch();
-    ledger.refusals().record(book, refusal);
+    ledger.refusals().record(copy, refusal);
     refused.forEach(
-        delta -> ledger.refusals().keepText(book, delta, refusal.getReason(), book.timeMillis));
-    announce(listener -> listener.refused(book, refusal));
+        delta -> ledger.refusals().keepText(copy, delta, refusal.getReason(), copy.timeMillis));
+    announce(listener -> listener.refused(copy, refusal));
   }
 
   private void stop(Stop stop) {
     if (stop.hasCut()) {
       Cut asked = stop.getCut();
-      if (asked.getBadVersion() > book.version
-          || !ledger.histories().hashAt(book, asked.getBadVersion()).equals(asked.getBadHash())) {
+      if (asked.getBadVersion() > copy.version
+          || !ledger.histories().hashAt(copy, asked.getBadVersion()).equals(asked.getBadHash())) {
         return;
       }
       touch();
       cut = asked;
     }
-    if (!book.forked()) {
+    if (!copy.forked()) {
       setStop(stop);
     }
   }
 
   private void resume(boolean evenForked) {
-    if (book.stop != null && !book.stop.getRootConflict() && (evenForked || !book.forked())) {
+    if (copy.stop != null && !copy.stop.getRootConflict() && (evenForked || !copy.forked())) {
       setStop(null);
     }
   }
 
   private void rootsAgree() {
-    if (book.stop != null && book.stop.getRootConflict()) {
+    if (copy.stop != null && copy.stop.getRootConflict()) {
       setStop(null);
     }
   }
 
   private void setStop(@Nullable Stop stop) {
     touch();
-    book.stop = stop;
-    byte[] key = Keys.STOPPED.of(book.id());
+    copy.stop = stop;
+    byte[] key = Keys.STOPPED.of(copy.id());
     Store.Batch batch = new Store.Batch();
     ledger.store().write(stop == null ? batch.delete(key) : batch.put(key, Keys.NOTHING));
-    announce(listener -> listener.stopChanged(book));
+    announce(listener -> listener.stopChanged(copy));
   }
 
   private void checked(long version) {
-    if (version > book.checked && version <= book.version && book.stop == null) {
+    if (version > copy.checked && version <= copy.version && copy.stop == null) {
       touch();
-      book.checked = version;
+      copy.checked = version;
     }
   }
 
   private boolean isLocal(String address) {
-    return book.isLocal(address);
+    return copy.isLocal(address);
   }
 
   private void touch() {
-    ledger.library().touch(book, index);
+    ledger.cache().touch(copy, index);
   }
 
   private void announce(Consumer<Ledger.Listener> event) {

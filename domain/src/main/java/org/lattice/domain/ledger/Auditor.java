@@ -3,7 +3,7 @@ package org.lattice.domain.ledger;
 import java.util.LinkedHashSet;
 import java.util.function.Consumer;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 
@@ -16,34 +16,34 @@ public final class Auditor implements Ledger.Listener {
   private static final double SHARE = 0.2;
 
   private final Ledger ledger;
-  private final Chores chores;
+  private final BackgroundWork background;
   private final Consumer<Command> leader;
   private final LinkedHashSet<String> due = new LinkedHashSet<>();
 
   public Auditor(Loop loop, Ledger ledger, Consumer<Command> leader) {
     this.ledger = ledger;
-    this.chores = new Chores(loop, SHARE);
+    this.background = new BackgroundWork(loop, SHARE);
     this.leader = leader;
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
-    if (!book.hosted() && !book.pinned() && book.unchecked() >= UNCHECKED_VERSIONS) {
-      if (due.add(book.id()) && due.size() == 1) {
-        chores.add(this::step);
+  public void appended(ConversationCopy copy, Segment segment) {
+    if (!copy.hosted() && !copy.pinned() && copy.unchecked() >= UNCHECKED_VERSIONS) {
+      if (due.add(copy.id()) && due.size() == 1) {
+        background.add(this::step);
       }
     }
   }
 
   private boolean step() {
-    Book book = ledger.library().get(due.getFirst());
+    ConversationCopy copy = ledger.conversation(due.getFirst());
     try {
       // The tail is left to become a block, which is cheaper to check.
-      if (ledger.documents().of(book).version() < book.storedVersion()
-          && ledger.documents().advance(book)) {
+      if (ledger.documents().of(copy).version() < copy.storedVersion()
+          && ledger.documents().advance(copy)) {
         return true;
       }
-      ledger.library().keepDocument(book);
+      ledger.cache().keepDocument(copy);
     } catch (Documents.FailedCheck failure) {
       leader.accept(failure.remedy());
     }

@@ -2,19 +2,19 @@ package org.lattice.domain.ledger;
 
 import java.util.List;
 import java.util.function.Consumer;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.platform.Worker;
 
 /**
- * Joins and compresses the tails of books that are about to be written, away from the loop. The
- * books go on changing meanwhile, and any may be written without waiting for it.
+ * Joins and compresses the tails of copies that are about to be written, away from the loop. The
+ * copies go on changing meanwhile, and any may be written without waiting for it.
  */
 final class BlockBuilder {
-  private final Scope loop;
+  private final ScopedLoop loop;
   private final Worker aside;
   private boolean busy;
 
-  BlockBuilder(Scope loop, Worker aside) {
+  BlockBuilder(ScopedLoop loop, Worker aside) {
     this.loop = loop;
     this.aside = aside;
   }
@@ -24,8 +24,8 @@ final class BlockBuilder {
   }
 
   /** Afterwards, each tail that has not been written since holds its blocks. */
-  void build(List<Book> books, Consumer<List<Book>> done) {
-    List<Tail.Joining> joinings = books.stream().map(book -> book.tail.startJoining()).toList();
+  void build(List<ConversationCopy> copies, Consumer<List<ConversationCopy>> done) {
+    List<Tail.Joining> joinings = copies.stream().map(copy -> copy.tail.startJoining()).toList();
     busy = true;
     aside.submit(
         () -> joinings.forEach(Tail.Joining::join),
@@ -33,7 +33,7 @@ final class BlockBuilder {
             () -> {
               busy = false;
               joinings.forEach(Tail.Joining::finish);
-              done.accept(books);
+              done.accept(copies);
             }),
         failure -> {
           throw failure;

@@ -31,18 +31,18 @@ public final class Checkpoints {
   }
 
   /** The last at or before a version, but none of a history that has since been cut. */
-  public static Optional<ByteString> before(Ledger ledger, Book book, long version) {
+  public static Optional<ByteString> before(Ledger ledger, ConversationCopy copy, long version) {
     List<ByteString> found = new ArrayList<>(1);
-    byte[] prefix = Keys.CHECKPOINT.of(book.id());
+    byte[] prefix = Keys.CHECKPOINT.of(copy.id());
     ledger
         .store()
         .scan(
-            Keys.CHECKPOINT.of(book.id(), countDown(version)),
+            Keys.CHECKPOINT.of(copy.id(), countDown(version)),
             Keys.end(prefix),
             (key, saved) -> {
               ByteString hash = ByteString.copyFrom(key, key.length - HASH_BYTES, HASH_BYTES);
               long at = countDown(Keys.number(key, prefix.length));
-              if (ledger.histories().hashAt(book, at).equals(hash)
+              if (ledger.histories().hashAt(copy, at).equals(hash)
                   && !Conversation.isOutdated(Stored.wrap(saved))) {
                 found.add(Stored.wrap(saved));
               }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Save;
 import org.lattice.domain.budget.Loads;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 
@@ -19,15 +19,18 @@ final class DocumentSaver {
   private static final long GAP_NANOS = 20 * SECOND;
   private static final int RUSH_VERSIONS = 2048;
 
-  private final Scope loop;
+  private final ScopedLoop loop;
   private final Worker aside;
   private final long mostWaitingWeight;
-  private final BiConsumer<Book, Store.Batch> write;
+  private final BiConsumer<ConversationCopy, Store.Batch> write;
   private long waitingWeight;
 
-  /** {@code write} stores a book's changes in one batch with what is given. */
+  /** {@code write} stores a copy's changes in one batch with what is given. */
   DocumentSaver(
-      Scope loop, Worker aside, long mostWaitingWeight, BiConsumer<Book, Store.Batch> write) {
+      ScopedLoop loop,
+      Worker aside,
+      long mostWaitingWeight,
+      BiConsumer<ConversationCopy, Store.Batch> write) {
     this.loop = loop;
     this.aside = aside;
     this.mostWaitingWeight = mostWaitingWeight;
@@ -39,61 +42,61 @@ final class DocumentSaver {
     return loop.nanos() + GAP_NANOS - loop.random().nextLong(GAP_NANOS / 4);
   }
 
-  /** The book's changes have just been written. {@code busy} if they filled a block. */
-  void flushed(Book book, boolean busy) {
+  /** The copy's changes have just been written. {@code busy} if they filled a block. */
+  void flushed(ConversationCopy copy, boolean busy) {
     // Without a full block, a rush has ended, and no later write may come to store its document.
-    boolean afterRush = !busy && book.version - book.storedDocumentVersion >= RUSH_VERSIONS;
-    if (afterRush || loop.nanos() - book.documentDueNanos >= 0) {
-      keep(book, busy);
+    boolean afterRush = !busy && copy.version - copy.storedDocumentVersion >= RUSH_VERSIONS;
+    if (afterRush || loop.nanos() - copy.documentDueNanos >= 0) {
+      keep(copy, busy);
     }
   }
 
-  /** Starts to store the book's document, if that saves enough work at the next load. */
-  void keep(Book book, boolean busy) {
-    Conversation document = book.document;
-    if (document != null && !book.saving && isWorthStoring(document, book)) {
-      save(book, document, busy);
+  /** Starts to store the copy's document, if that saves enough work at the next load. */
+  void keep(ConversationCopy copy, boolean busy) {
+    Conversation document = copy.document;
+    if (document != null && !copy.saving && isWorthStoring(document, copy)) {
+      save(copy, document, busy);
     }
   }
 
   /** A check may be under way, and would never end if each unloading undid its progress. */
-  void keepBeforeUnloading(Book book) {
-    Conversation document = book.document;
+  void keepBeforeUnloading(ConversationCopy copy) {
+    Conversation document = copy.document;
     boolean checking =
         document != null
-            && document.version() < book.version
-            && document.version() > book.storedDocumentVersion;
-    if (document != null && checking && !book.saving) {
-      save(book, document, false);
+            && document.version() < copy.version
+            && document.version() > copy.storedDocumentVersion;
+    if (document != null && checking && !copy.saving) {
+      save(copy, document, false);
     } else {
-      keep(book, false);
+      keep(copy, false);
     }
   }
 
   /** On the loop, which it stops for as long as that takes. */
-  void keepNow(Book book) {
-    Conversation document = book.document;
-    if (document != null && document.version() > book.storedDocumentVersion) {
-      new Job(book, document, true).runHere();
+  void keepNow(ConversationCopy copy) {
+    Conversation document = copy.document;
+    if (document != null && document.version() > copy.storedDocumentVersion) {
+      new Job(copy, document, true).runHere();
     }
   }
 
-  private void save(Book book, Conversation document, boolean busy) {
-    Job job = new Job(book, document, !busy);
-    // A book cannot leave memory until it is saved, so the loop must not outrun the worker.
+  private void save(ConversationCopy copy, Conversation document, boolean busy) {
+    Job job = new Job(copy, document, !busy);
+    // A copy cannot leave memory until it is saved, so the loop must not outrun the worker.
     if (waitingWeight > mostWaitingWeight) {
       job.runHere();
       return;
     }
     long weight = document.weight();
     waitingWeight += weight;
-    book.saving = true;
+    copy.saving = true;
     aside.submit(
         job::encode,
         loop.guard(
             () -> {
               waitingWeight -= weight;
-              book.saving = false;
+              copy.saving = false;
               job.store();
             }),
         failure -> {
@@ -102,15 +105,15 @@ final class DocumentSaver {
   }
 
   /** Replaying an entry costs about as much as storing 4 KiB of document, and a paste far more. */
-  private static boolean isWorthStoring(Conversation document, Book book) {
-    long versions = document.version() - book.storedDocumentVersion;
-    long growth = document.weight() - book.storedDocumentWeight;
+  private static boolean isWorthStoring(Conversation document, ConversationCopy copy) {
+    long versions = document.version() - copy.storedDocumentVersion;
+    long growth = document.weight() - copy.storedDocumentWeight;
     return versions >= Math.max(64, document.weight() / 4096)
         || (versions > 0 && growth >= Math.max(Loads.LARGE_BYTES, document.weight() / 8));
   }
 
   private final class Job {
-    private final Book book;
+    private final ConversationCopy copy;
     private final Conversation document;
     private final long version;
     private final long weight;
@@ -118,13 +121,13 @@ final class DocumentSaver {
     private final Save save;
     private final Store.Batch batch = new Store.Batch();
 
-    Job(Book book, Conversation document, boolean forReaders) {
-      this.book = book;
+    Job(ConversationCopy copy, Conversation document, boolean forReaders) {
+      this.copy = copy;
       this.document = document;
       this.version = document.version();
       this.weight = document.weight();
       this.checkpoint =
-          Checkpoints.isDue(document, book.storedDocumentVersion)
+          Checkpoints.isDue(document, copy.storedDocumentVersion)
               ? Checkpoints.key(document)
               : null;
       this.save = document.startSave(forReaders);
@@ -137,20 +140,20 @@ final class DocumentSaver {
 
     void encode() {
       byte[] saved = save.encode().toByteArray();
-      batch.put(Keys.DOCUMENT.of(book.id()), saved);
+      batch.put(Keys.DOCUMENT.of(copy.id()), saved);
       if (checkpoint != null) {
         batch.put(checkpoint, saved);
       }
     }
 
-    @SuppressWarnings("ReferenceEquality") // A book drops its document when its history is cut.
+    @SuppressWarnings("ReferenceEquality") // A copy drops its document when its history is cut.
     void store() {
-      if (book.document == document) {
+      if (copy.document == document) {
         save.finish();
-        book.storedDocumentVersion = version;
-        book.storedDocumentWeight = weight;
-        book.documentDueNanos = nextDueNanos();
-        write.accept(book, batch);
+        copy.storedDocumentVersion = version;
+        copy.storedDocumentWeight = weight;
+        copy.documentDueNanos = nextDueNanos();
+        write.accept(copy, batch);
       }
     }
   }

@@ -13,14 +13,14 @@ import org.lattice.protocol.Version;
 
 /**
  * Turns histories into documents. This is the only way to a document, and for a followed history it
- * runs every check, so nothing unchecked can be shown. A followed document may lag behind its book;
+ * runs every check, so nothing unchecked can be shown. A followed document may lag behind its copy;
  * a hosted one never does.
  */
 public final class Documents {
   private static final int FAR_BEHIND_VERSIONS = 8192;
 
   private final Store store;
-  private final Library library;
+  private final ConversationCache cache;
   private final Histories histories;
   private final Signatures signatures;
 
@@ -28,7 +28,8 @@ public final class Documents {
   public static final class FailedCheck extends Exception {
     private final transient Command remedy;
 
-    private FailedCheck(Book book, long goodVersion, Segment bad, BadHistoryException cause) {
+    private FailedCheck(
+        ConversationCopy copy, long goodVersion, Segment bad, BadHistoryException cause) {
       super(cause.getMessage(), null, false, false);
       Cut.Builder cut =
           Cut.newBuilder()
@@ -37,7 +38,7 @@ public final class Documents {
               .setBadHash(bad.endHash());
       this.remedy =
           Command.newBuilder()
-              .setConversation(book.id())
+              .setConversation(copy.id())
               .setStop(Stop.newBuilder().setReason(cause.getMessage()).setCut(cut))
               .build();
     }
@@ -52,20 +53,20 @@ public final class Documents {
     }
   }
 
-  Documents(Store store, Library library, Histories histories, Signatures signatures) {
+  Documents(Store store, ConversationCache cache, Histories histories, Signatures signatures) {
     this.store = store;
-    this.library = library;
+    this.cache = cache;
     this.histories = histories;
     this.signatures = signatures;
   }
 
   /** The document as far as it has been checked. */
-  public Conversation of(Book book) {
-    Conversation document = book.document;
+  public Conversation of(ConversationCopy copy) {
+    Conversation document = copy.document;
     if (document == null) {
-      document = load(book);
-      book.document = document;
-      library.weigh(book);
+      document = load(copy);
+      copy.document = document;
+      cache.weigh(copy);
     }
     return document;
   }
@@ -73,59 +74,60 @@ public final class Documents {
   /**
    * Checks the next segment of a followed history, if there is one. Returns whether more remain.
    */
-  public boolean advance(Book book) throws FailedCheck {
-    Conversation document = of(book);
+  public boolean advance(ConversationCopy copy) throws FailedCheck {
+    Conversation document = of(copy);
     long start = document.version();
-    if (start == book.version) {
+    if (start == copy.version) {
       return false;
     }
-    if (!book.pinned()
-        && book.unchecked() > FAR_BEHIND_VERSIONS
-        && Checkpoints.isDue(document, book.storedDocumentVersion)) {
+    if (!copy.pinned()
+        && copy.unchecked() > FAR_BEHIND_VERSIONS
+        && Checkpoints.isDue(document, copy.storedDocumentVersion)) {
       // Nobody is watching, and the document would otherwise not be stored until the end.
-      library.keepDocument(book);
+      cache.keepDocument(copy);
     }
-    Segment segment = histories.after(book, start);
+    Segment segment = histories.after(copy, start);
     try {
-      if (segment.end() > book.checked && start < book.verifiedAfter) {
+      if (segment.end() > copy.checked && start < copy.verifiedAfter) {
         signatures.verify(segment);
       }
-      replay(book, document, segment);
+      replay(copy, document, segment);
     } catch (BadHistoryException e) {
       if (document.version() != start) {
-        book.document = null;
+        copy.document = null;
       }
-      throw new FailedCheck(book, start, segment, e);
+      throw new FailedCheck(copy, start, segment, e);
     } finally {
-      library.weigh(book);
+      cache.weigh(copy);
     }
-    return document.version() < book.version;
+    return document.version() < copy.version;
   }
 
-  void replay(Book book, Conversation document, Segment segment) throws BadHistoryException {
+  void replay(ConversationCopy copy, Conversation document, Segment segment)
+      throws BadHistoryException {
     long start = document.version();
-    Replay.onto(document, segment, version -> histories.hashAt(book, version));
+    Replay.onto(document, segment, version -> histories.hashAt(copy, version));
     for (Version version : segment.versionsAfter(start)) {
-      book.lastHashes.add(version.number(), version.hash());
+      copy.lastHashes.add(version.number(), version.hash());
     }
   }
 
-  private Conversation load(Book book) {
-    byte[] saved = book.storedDocumentVersion == 0 ? null : store.get(Keys.DOCUMENT.of(book.id()));
+  private Conversation load(ConversationCopy copy) {
+    byte[] saved = copy.storedDocumentVersion == 0 ? null : store.get(Keys.DOCUMENT.of(copy.id()));
     if (saved != null && Conversation.isOutdated(Stored.wrap(saved))) {
       saved = null;
-      book.storedDocumentVersion = 0;
+      copy.storedDocumentVersion = 0;
     }
     try {
       Conversation document =
-          saved == null ? Conversation.empty(book.id()) : Conversation.load(Stored.wrap(saved));
-      book.storedDocumentWeight = document.weight();
-      while (book.hosted() && document.version() < book.version) {
-        replay(book, document, histories.after(book, document.version()));
+          saved == null ? Conversation.empty(copy.id()) : Conversation.load(Stored.wrap(saved));
+      copy.storedDocumentWeight = document.weight();
+      while (copy.hosted() && document.version() < copy.version) {
+        replay(copy, document, histories.after(copy, document.version()));
       }
       return document;
     } catch (BadHistoryException e) {
-      throw new IllegalStateException("our own copy of " + book.id() + " is wrong", e);
+      throw new IllegalStateException("our own copy of " + copy.id() + " is wrong", e);
     }
   }
 }

@@ -37,91 +37,91 @@ public final class Histories {
   }
 
   /** The segment that holds the entry after a version. */
-  public Segment after(Book book, long version) {
-    checkArgument(version >= 0 && version < book.version, "no entry after %s", version);
-    if (version >= book.storedVersion()) {
-      return book.tail.holding(version);
+  public Segment after(ConversationCopy copy, long version) {
+    checkArgument(version >= 0 && version < copy.version, "no entry after %s", version);
+    if (version >= copy.storedVersion()) {
+      return copy.tail.holding(version);
     }
     for (Segment block : recent) {
       if (block.after() <= version
           && version < block.end()
-          && block.conversation().equals(book.id())) {
+          && block.conversation().equals(copy.id())) {
         return block;
       }
     }
-    Segment block = Stored.segment(storedBlock(book, version).bytes());
+    Segment block = Stored.segment(storedBlock(copy, version).bytes());
     remember(block);
     return block;
   }
 
-  public ByteString hashAt(Book book, long version) {
-    if (version == book.version) {
-      return book.hash();
+  public ByteString hashAt(ConversationCopy copy, long version) {
+    if (version == copy.version) {
+      return copy.hash();
     }
     if (version == 0) {
-      return Conversation.firstHash(book.id());
+      return Conversation.firstHash(copy.id());
     }
-    ByteString known = book.lastHashes.find(version);
-    if (known == null && version < book.storedVersion()) {
-      known = hashes.find(book.id(), version);
+    ByteString known = copy.lastHashes.find(version);
+    if (known == null && version < copy.storedVersion()) {
+      known = hashes.find(copy.id(), version);
     }
-    return known != null ? known : after(book, version).hashAt(version);
+    return known != null ? known : after(copy, version).hashAt(version);
   }
 
   /** The block that holds the entry after a version. It may start earlier. */
-  public Block blockAfter(Book book, long version) {
-    if (version < book.storedVersion()) {
-      return served.after(book, version, () -> storedBlock(book, version));
+  public Block blockAfter(ConversationCopy copy, long version) {
+    if (version < copy.storedVersion()) {
+      return served.after(copy, version, () -> storedBlock(copy, version));
     }
-    Segment block = sealed(book, Segment.join(Segment.firstBlock(book.tail.after(version))));
+    Segment block = sealed(copy, Segment.join(Segment.firstBlock(copy.tail.after(version))));
     return new Block(block.end(), block.bytes());
   }
 
-  void append(Book book, Segment segment) {
-    book.tail.add(segment);
-    book.tailEntries += segment.size();
-    book.tailBytes += segment.entryBytes();
-    book.version = segment.end();
-    book.hash = segment.endHash();
-    book.timeMillis = segment.outline().timeMillis();
+  void append(ConversationCopy copy, Segment segment) {
+    copy.tail.add(segment);
+    copy.tailEntries += segment.size();
+    copy.tailBytes += segment.entryBytes();
+    copy.version = segment.end();
+    copy.hash = segment.endHash();
+    copy.timeMillis = segment.outline().timeMillis();
   }
 
   /** Moves the tail into blocks. */
-  void flush(Book book, Store.Batch batch) {
-    for (Segment joined : book.tail.blocks()) {
-      Segment block = sealed(book, joined);
+  void flush(ConversationCopy copy, Store.Batch batch) {
+    for (Segment joined : copy.tail.blocks()) {
+      Segment block = sealed(copy, joined);
       put(block, batch);
       if (block.isDecoded()
-          && book.document != null
-          && Segment.isFull(book.tailEntries, book.tailBytes)) {
+          && copy.document != null
+          && Segment.isFull(copy.tailEntries, copy.tailBytes)) {
         remember(block);
       }
     }
-    clearTail(book);
+    clearTail(copy);
   }
 
   /** Drops the entries after a version. What is left of its segment keeps no signed head. */
-  void cut(Book book, long version, Store.Batch batch) {
-    Segment straddling = after(book, version);
-    List<Segment> kept = new ArrayList<>(book.tail.after(0));
+  void cut(ConversationCopy copy, long version, Store.Batch batch) {
+    Segment straddling = after(copy, version);
+    List<Segment> kept = new ArrayList<>(copy.tail.after(0));
     kept.removeIf(segment -> segment.end() > version);
     if (straddling.after() < version) {
       kept.add(straddling.prefix(version));
     }
     store.scan(
-        Keys.BLOCK.of(book.id(), version + 1),
-        Keys.end(Keys.BLOCK.of(book.id())),
+        Keys.BLOCK.of(copy.id(), version + 1),
+        Keys.end(Keys.BLOCK.of(copy.id())),
         (key, _) -> {
           batch.delete(key);
           return true;
         });
-    clearTail(book);
+    clearTail(copy);
     // Each keeps its own block, so that only the last one lacks signatures.
     kept.forEach(segment -> put(segment, batch));
-    book.version = version;
-    book.hash = straddling.hashAt(version);
-    book.lastHashes.clear();
-    book.lastOwnDeltas.startAfter(version);
+    copy.version = version;
+    copy.hash = straddling.hashAt(version);
+    copy.lastHashes.clear();
+    copy.lastOwnDeltas.startAfter(version);
     recent.clear();
     hashes.clear();
     served.clear();
@@ -131,26 +131,26 @@ public final class Histories {
     batch.put(Keys.BLOCK.of(block.conversation(), block.end()), block.bytes().toByteArray());
   }
 
-  private static void clearTail(Book book) {
-    book.tail.clear();
-    book.tailEntries = 0;
-    book.tailBytes = 0;
+  private static void clearTail(ConversationCopy copy) {
+    copy.tail.clear();
+    copy.tailEntries = 0;
+    copy.tailBytes = 0;
   }
 
-  private Segment sealed(Book book, Segment block) {
-    return book.hosted() && block.head() == null ? signers.signHead(block) : block;
+  private Segment sealed(ConversationCopy copy, Segment block) {
+    return copy.hosted() && block.head() == null ? signers.signHead(block) : block;
   }
 
-  private Block storedBlock(Book book, long version) {
+  private Block storedBlock(ConversationCopy copy, long version) {
     List<Block> found = new ArrayList<>(1);
     store.scan(
-        Keys.BLOCK.of(book.id(), version + 1),
-        Keys.end(Keys.BLOCK.of(book.id())),
+        Keys.BLOCK.of(copy.id(), version + 1),
+        Keys.end(Keys.BLOCK.of(copy.id())),
         (key, value) -> {
           found.add(new Block(Keys.number(key, key.length - Long.BYTES), Stored.wrap(value)));
           return false;
         });
-    checkState(!found.isEmpty(), "%s lacks the block after version %s", book.id(), version);
+    checkState(!found.isEmpty(), "%s lacks the block after version %s", copy.id(), version);
     return found.getFirst();
   }
 

@@ -41,8 +41,8 @@ public enum Keys {
   CURSOR('f'),
   /** Conversation: a filter of its text, left by a search on this node. */
   TRIGRAMS('g'),
-  /** Conversation: BookRow. */
-  BOOK('h'),
+  /** Conversation: ConversationRow. */
+  CONVERSATION('h'),
   /** Address, conversation that they were once added to: the log index that last did so. */
   INBOX('i'),
   /** Conversation, version counted down, history hash: this node's checked document then. */

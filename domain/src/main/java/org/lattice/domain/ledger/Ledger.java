@@ -11,11 +11,11 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.lattice.document.WriterId;
-import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Counter;
@@ -35,7 +35,7 @@ public final class Ledger {
   private final Signers signers;
   private final Vouchings vouchings;
   private final Histories histories;
-  private final Library library;
+  private final ConversationCache cache;
   private final Documents documents;
   private final Refusals refusals;
   private final Invitations invitations;
@@ -48,8 +48,8 @@ public final class Ledger {
   /** Those of the peers in the store that have been needed. Users may invite any name at all. */
   private final Set<String> peers = new HashSet<>();
 
-  /** The books whose outbox is not empty. They stay in memory. */
-  private final Set<Book> outboxes = new LinkedHashSet<>();
+  /** The copies whose outbox is not empty. They stay in memory. */
+  private final Set<ConversationCopy> outboxes = new LinkedHashSet<>();
 
   private long outboxBytes;
   private long appliedIndex;
@@ -61,19 +61,19 @@ public final class Ledger {
     /** The exception: this comes before any effect. */
     default void applying(Round round) {}
 
-    default void appended(Book book, Segment segment) {}
+    default void appended(ConversationCopy copy, Segment segment) {}
 
     /** A logged segment did not continue the history, and was dropped. */
-    default void misfit(Book book) {}
+    default void misfit(ConversationCopy copy) {}
 
     /** The writer's outbox grew. */
-    default void held(Book book, WriterId writer) {}
+    default void held(ConversationCopy copy, WriterId writer) {}
 
     /** A writer was refused, or sent a delta that its refusal covers. */
-    default void refused(Book book, Refusal refusal) {}
+    default void refused(ConversationCopy copy, Refusal refusal) {}
 
     /** The conversation was stopped or resumed. Its history may have been cut. */
-    default void stopChanged(Book book) {}
+    default void stopChanged(ConversationCopy copy) {}
 
     /** A command that wrote rows or carried a ticket. */
     default void applied(Command command) {}
@@ -82,7 +82,7 @@ public final class Ledger {
   /** {@code settled} hears how far the store is complete. */
   public Ledger(
       Settings settings,
-      Scope loop,
+      ScopedLoop loop,
       Worker aside,
       Store store,
       Keyring keyring,
@@ -96,8 +96,8 @@ public final class Ledger {
     this.signers = new Signers(store, keyring, keyClock::steadyMillis);
     this.vouchings = new Vouchings(store, keyring);
     this.histories = new Histories(store, signers);
-    this.library = new Library(settings, loop, aside, store, histories, settled);
-    this.documents = new Documents(store, library, histories, signers.signatures());
+    this.cache = new ConversationCache(settings, loop, aside, store, histories, settled);
+    this.documents = new Documents(store, cache, histories, signers.signatures());
     this.refusals = new Refusals(store);
     this.invitations = new Invitations(store);
     this.access = new Access(invitations);
@@ -106,11 +106,11 @@ public final class Ledger {
   /** Starts from a store that is complete up to a log index. */
   public void open(long index) {
     appliedIndex = index;
-    library.restores().open();
-    library.applied(index, List.of());
+    cache.restores().open();
+    cache.applied(index, List.of());
     OutdatedDocuments.rebuild(this);
     for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {
-      countOutbox(library.get(id));
+      countOutbox(cache.get(id));
     }
   }
 
@@ -119,30 +119,30 @@ public final class Ledger {
     Stored.checkFormat(round.getFormat());
     listeners.forEach(listener -> listener.applying(round));
     List<Command> commands = round.getCommandsList();
-    Book[] named = books(commands);
-    List<Book> books = new ArrayList<>(named.length);
+    ConversationCopy[] named = copies(commands);
+    List<ConversationCopy> copies = new ArrayList<>(named.length);
     for (int i = 0; i < named.length; i++) {
       Command command = commands.get(i);
-      Book book = named[i];
+      ConversationCopy copy = named[i];
       if (command.hasRows()) {
         write(command.getRows().getRowsList(), index);
-      } else if (index > book.storedIndex) {
-        if (book.application == null) {
-          book.application = new Application(this, book, index);
-          books.add(book);
+      } else if (index > copy.storedIndex) {
+        if (copy.application == null) {
+          copy.application = new Application(this, copy, index);
+          copies.add(copy);
         }
-        book.application.apply(command);
+        copy.application.apply(command);
       }
       if (command.hasRows() || command.getTicket() != 0) {
         announce(listener -> listener.applied(command));
       }
     }
-    for (Book book : books) {
-      Application application = requireNonNull(book.application);
-      book.application = null;
+    for (ConversationCopy copy : copies) {
+      Application application = requireNonNull(copy.application);
+      copy.application = null;
       application.finish();
-      entries += book.version - application.startVersion();
-      countOutbox(book);
+      entries += copy.version - application.startVersion();
+      countOutbox(copy);
     }
     appliedIndex = index;
     for (Consumer<Listener> event : events) {
@@ -151,7 +151,7 @@ public final class Ledger {
       }
     }
     events.clear();
-    library.applied(index, books);
+    cache.applied(index, copies);
     countSignatureChecks();
   }
 
@@ -219,7 +219,7 @@ public final class Ledger {
     return List.copyOf(awaited);
   }
 
-  public Set<Book> booksWithOutbox() {
+  public Set<ConversationCopy> copiesWithOutbox() {
     return outboxes;
   }
 
@@ -231,8 +231,13 @@ public final class Ledger {
     return store;
   }
 
-  public Library library() {
-    return library;
+  /** This node's copy of a conversation, at version 0 if it holds none. */
+  public ConversationCopy conversation(String id) {
+    return cache.get(id);
+  }
+
+  public ConversationCache cache() {
+    return cache;
   }
 
   public Histories histories() {
@@ -277,15 +282,15 @@ public final class Ledger {
     }
   }
 
-  /** Each command's book. Looked up together, so that their waits for memory overlap. */
-  private Book[] books(List<Command> commands) {
-    Book[] books = new Book[commands.size()];
-    for (int i = 0; i < books.length; i++) {
+  /** Each command's copy. Looked up together, so that their waits for memory overlap. */
+  private ConversationCopy[] copies(List<Command> commands) {
+    ConversationCopy[] copies = new ConversationCopy[commands.size()];
+    for (int i = 0; i < copies.length; i++) {
       if (!commands.get(i).hasRows()) {
-        books[i] = library.get(commands.get(i).getConversation());
+        copies[i] = cache.get(commands.get(i).getConversation());
       }
     }
-    return books;
+    return copies;
   }
 
   private void write(List<Row> rows, long index) {
@@ -293,7 +298,7 @@ public final class Ledger {
     for (Row row : rows) {
       String reliant = Vouchings.reliant(row);
       if (reliant != null) {
-        library.get(reliant).vouched = null;
+        cache.get(reliant).vouched = null;
       }
       if (row.hasValue()) {
         batch.put(row.getKey().toByteArray(), Invitations.dated(row, index));
@@ -310,14 +315,14 @@ public final class Ledger {
     countedChecks = checks;
   }
 
-  private void countOutbox(Book book) {
-    long bytes = book.outbox.bytes();
-    if (bytes > 0 && book.countedOutboxBytes == 0) {
-      outboxes.add(book);
-    } else if (bytes == 0 && book.countedOutboxBytes > 0) {
-      outboxes.remove(book);
+  private void countOutbox(ConversationCopy copy) {
+    long bytes = copy.outbox.bytes();
+    if (bytes > 0 && copy.countedOutboxBytes == 0) {
+      outboxes.add(copy);
+    } else if (bytes == 0 && copy.countedOutboxBytes > 0) {
+      outboxes.remove(copy);
     }
-    outboxBytes += bytes - book.countedOutboxBytes;
-    book.countedOutboxBytes = bytes;
+    outboxBytes += bytes - copy.countedOutboxBytes;
+    copy.countedOutboxBytes = bytes;
   }
 }

@@ -18,7 +18,7 @@ import org.lattice.platform.Store;
 
 /**
  * The deltas of one followed conversation that its host has not answered: for each writer, a run of
- * consecutive numbers. Most are answered long before the book is flushed, and never reach the
+ * consecutive numbers. Most are answered long before the copy is flushed, and never reach the
  * store.
  *
  * <p>A delta leaves when it appears in the history, which may yet fail its check. So each writer's
@@ -28,15 +28,15 @@ public final class Outbox {
   private final String conversation;
   private final String host;
   private final OutboxShares shares;
-  private final Map<WriterId, Lane> lanes = new LinkedHashMap<>();
+  private final Map<WriterId, HeldRun> runs = new LinkedHashMap<>();
   private final List<byte[]> answeredRows = new ArrayList<>();
 
-  /** For {@link Keys#LINK}. Computed when the book is flushed, not for each keystroke. */
+  /** For {@link Keys#LINK}. Computed when the copy is flushed, not for each keystroke. */
   private final Map<WriterId, Supplier<ByteString>> links = new LinkedHashMap<>();
 
   private long bytes;
 
-  private static final class Lane {
+  private static final class HeldRun {
     /** By number. */
     final TreeMap<Long, Delta> deltas = new TreeMap<>();
 
@@ -50,7 +50,7 @@ public final class Outbox {
   }
 
   public boolean isEmpty() {
-    return lanes.isEmpty();
+    return runs.isEmpty();
   }
 
   public long bytes() {
@@ -58,37 +58,37 @@ public final class Outbox {
   }
 
   public Set<WriterId> writers() {
-    return lanes.keySet();
+    return runs.keySet();
   }
 
   public int count(WriterId writer) {
-    Lane lane = lanes.get(writer);
-    return lane == null ? 0 : lane.deltas.size();
+    HeldRun run = runs.get(writer);
+    return run == null ? 0 : run.deltas.size();
   }
 
   /** The writer's deltas after a number, in order. */
   public Collection<Delta> after(WriterId writer, long number) {
-    Lane lane = lanes.get(writer);
-    return lane == null ? List.of() : lane.deltas.tailMap(number, false).values();
+    HeldRun run = runs.get(writer);
+    return run == null ? List.of() : run.deltas.tailMap(number, false).values();
   }
 
   /** 0 if the writer has nothing here. */
   public long lastNumber(WriterId writer) {
-    Lane lane = lanes.get(writer);
-    return lane == null ? 0 : lane.deltas.lastKey();
+    HeldRun run = runs.get(writer);
+    return run == null ? 0 : run.deltas.lastKey();
   }
 
   public @Nullable Delta find(WriterId writer, long number) {
-    Lane lane = lanes.get(writer);
-    return lane == null ? null : lane.deltas.get(number);
+    HeldRun run = runs.get(writer);
+    return run == null ? null : run.deltas.get(number);
   }
 
   /** Whether the author's deltas here weigh less than this. */
   boolean holdsLess(String author, long weight) {
     long left = weight;
-    for (var lane : lanes.entrySet()) {
-      if (lane.getKey().author().equals(author)) {
-        for (Delta delta : lane.getValue().deltas.values()) {
+    for (var run : runs.entrySet()) {
+      if (run.getKey().author().equals(author)) {
+        for (Delta delta : run.getValue().deltas.values()) {
           left -= OutboxShares.weight(delta);
           if (left <= 0) {
             return false;
@@ -100,14 +100,14 @@ public final class Outbox {
   }
 
   void add(Delta delta) {
-    lanes.computeIfAbsent(delta.writer(), _ -> new Lane()).deltas.put(delta.number(), delta);
+    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun()).deltas.put(delta.number(), delta);
     bytes += delta.bytes().size();
     shares.added(host, delta);
   }
 
   /** Returns a delta that has left, as its writer's first. */
   void putBack(Delta delta) {
-    lanes.computeIfAbsent(delta.writer(), _ -> new Lane()).storedNumber = 0;
+    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun()).storedNumber = 0;
     add(delta);
   }
 
@@ -116,11 +116,11 @@ public final class Outbox {
    * run no longer fits, and is removed and returned.
    */
   List<Delta> saved(Delta entered) {
-    Lane lane = lanes.get(entered.writer());
-    if (lane == null || entered.number() < lane.deltas.firstKey()) {
+    HeldRun run = runs.get(entered.writer());
+    if (run == null || entered.number() < run.deltas.firstKey()) {
       return List.of();
     }
-    Delta first = lane.deltas.firstEntry().getValue();
+    Delta first = run.deltas.firstEntry().getValue();
     if (!first.equals(entered)) {
       return refused(entered.writer(), first.number());
     }
@@ -130,9 +130,9 @@ public final class Outbox {
 
   /** Whether this is the delta that comes just before its writer's run, or that ended it. */
   boolean leftLast(Store store, Delta delta) {
-    Lane lane = lanes.get(delta.writer());
-    if (lane != null) {
-      return OwnDeltas.follows(lane.deltas.firstEntry().getValue(), delta);
+    HeldRun run = runs.get(delta.writer());
+    if (run != null) {
+      return OwnDeltas.follows(run.deltas.firstEntry().getValue(), delta);
     }
     Supplier<ByteString> link = links.get(delta.writer());
     return Arrays.equals(
@@ -156,7 +156,7 @@ public final class Outbox {
           add(Stored.delta(Stored.wrap(value)));
           return true;
         });
-    lanes.values().forEach(lane -> lane.storedNumber = lane.deltas.lastKey());
+    runs.values().forEach(run -> run.storedNumber = run.deltas.lastKey());
   }
 
   void flush(Store.Batch batch) {
@@ -165,32 +165,32 @@ public final class Outbox {
     links.forEach(
         (writer, link) -> batch.put(Keys.LINK.of(conversation, writer), link.get().toByteArray()));
     links.clear();
-    for (Lane lane : lanes.values()) {
-      for (Delta delta : lane.deltas.tailMap(lane.storedNumber, false).values()) {
+    for (HeldRun run : runs.values()) {
+      for (Delta delta : run.deltas.tailMap(run.storedNumber, false).values()) {
         batch.put(key(delta), delta.bytes().toByteArray());
       }
-      lane.storedNumber = lane.deltas.lastKey();
+      run.storedNumber = run.deltas.lastKey();
     }
   }
 
   private List<Delta> remove(WriterId writer, boolean fromFront, Predicate<Delta> answered) {
-    Lane lane = lanes.get(writer);
-    if (lane == null) {
+    HeldRun run = runs.get(writer);
+    if (run == null) {
       return List.of();
     }
     List<Delta> removed = new ArrayList<>();
-    var deltas = (fromFront ? lane.deltas : lane.deltas.reversed()).sequencedValues();
+    var deltas = (fromFront ? run.deltas : run.deltas.reversed()).sequencedValues();
     while (!deltas.isEmpty() && answered.test(deltas.getFirst())) {
       Delta delta = deltas.removeFirst();
       removed.add(delta);
       bytes -= delta.bytes().size();
       shares.removed(host, delta);
-      if (delta.number() <= lane.storedNumber) {
+      if (delta.number() <= run.storedNumber) {
         answeredRows.add(key(delta));
       }
     }
     if (deltas.isEmpty()) {
-      lanes.remove(writer);
+      runs.remove(writer);
       Delta last = removed.getLast();
       links.put(writer, fromFront ? last::link : last::previous);
     }

@@ -29,15 +29,15 @@ public final class OutboxShares {
     this.ofHost = budget.outboxOfHost();
   }
 
-  /** Why the delta cannot join this book's outbox now, or null if there is room. */
-  public @Nullable String refusal(Book book, Delta delta) {
+  /** Why the delta cannot join this copy's outbox now, or null if there is room. */
+  public @Nullable String refusal(ConversationCopy copy, Delta delta) {
     if (total < ofHost.shareBytes()) {
       return null;
     }
     String author = delta.writer().author();
-    String host = book.host();
+    String host = copy.host();
     long route = byRoute.getOrDefault(new Route(author, host), 0L);
-    boolean newHere = book.outbox.holdsLess(author, LITTLE_IN_CONVERSATION_BYTES - weight(delta));
+    boolean newHere = copy.outbox.holdsLess(author, LITTLE_IN_CONVERSATION_BYTES - weight(delta));
     boolean light = route < LITTLE_FOR_HOST_BYTES;
     if (isFull(route, ofHost.shareBytes(), newHere)) {
       return "your share of the outbox is full until " + host + " answers";

@@ -2,7 +2,7 @@ package org.lattice.domain.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.lattice.domain.proto.LedgerProto.BookRow;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.platform.Store;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +30,9 @@ final class OutdatedDocuments {
       LOG.info("Bringing {} long conversations' documents up to date before serving", ids.size());
     }
     for (String id : ids) {
-      Book book = ledger.library().get(id);
-      ledger.documents().of(book);
-      ledger.library().putAway(book);
+      ConversationCopy copy = ledger.conversation(id);
+      ledger.documents().of(copy);
+      ledger.cache().putAway(copy);
     }
     store.write(new Store.Batch().put(Keys.REBUILT.of(), Keys.NOTHING));
   }
@@ -43,14 +43,14 @@ final class OutdatedDocuments {
     ledger
         .store()
         .scan(
-            Keys.BOOK.of(prefix),
-            Keys.end(Keys.BOOK.of()),
+            Keys.CONVERSATION.of(prefix),
+            Keys.end(Keys.CONVERSATION.of()),
             (key, row) -> {
               String id = Keys.name(key, 1);
               if (!id.startsWith(prefix)) {
                 return false;
               }
-              if (Stored.parse(BookRow.parser(), row).getVersion() >= LONG_VERSIONS) {
+              if (Stored.parse(ConversationRow.parser(), row).getVersion() >= LONG_VERSIONS) {
                 ids.add(id);
               }
               return true;

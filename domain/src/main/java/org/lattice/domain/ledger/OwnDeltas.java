@@ -21,10 +21,10 @@ final class OwnDeltas {
   private OwnDeltas() {}
 
   /** Whether a delta continues what the history holds of its writer. */
-  static boolean continues(Ledger ledger, Book book, Hold hold, Delta delta) {
+  static boolean continues(Ledger ledger, ConversationCopy copy, Hold hold, Delta delta) {
     long number = hold.getSeenNumber();
     Delta last = null;
-    for (Delta next : enteredAfter(ledger, book, hold.getSeenVersion(), delta.writer())) {
+    for (Delta next : enteredAfter(ledger, copy, hold.getSeenVersion(), delta.writer())) {
       if (next.number() != ++number || (last != null && !follows(next, last))) {
         return false;
       }
@@ -33,15 +33,16 @@ final class OwnDeltas {
     return last == null ? delta.number() == number + 1 : follows(delta, last);
   }
 
-  private static List<Delta> enteredAfter(Ledger ledger, Book book, long seen, WriterId writer) {
-    boolean remembered = !book.hosted() && book.isLocal(writer.author());
-    List<Delta> entered = remembered ? book.lastOwnDeltas.after(seen, writer) : null;
+  private static List<Delta> enteredAfter(
+      Ledger ledger, ConversationCopy copy, long seen, WriterId writer) {
+    boolean remembered = !copy.hosted() && copy.isLocal(writer.author());
+    List<Delta> entered = remembered ? copy.lastOwnDeltas.after(seen, writer) : null;
     if (entered != null) {
       return entered;
     }
     entered = new ArrayList<>();
-    for (long at = seen; at < book.version; ) {
-      Segment segment = ledger.histories().after(book, at);
+    for (long at = seen; at < copy.version; ) {
+      Segment segment = ledger.histories().after(copy, at);
       for (Version version : segment.versionsAfter(at)) {
         if (version.writer().equals(writer)) {
           entered.add(version.entry().delta());
@@ -53,13 +54,13 @@ final class OwnDeltas {
   }
 
   /** The deltas that a cut after this version would lose: each writer's, newest first. */
-  static List<Delta> lostByCut(Ledger ledger, Book book, long cut) {
+  static List<Delta> lostByCut(Ledger ledger, ConversationCopy copy, long cut) {
     Map<WriterId, Deque<Delta>> runs = new LinkedHashMap<>();
     long oldestBase = cut;
-    for (long end = book.version; end > oldestBase; ) {
-      Segment segment = ledger.histories().after(book, end - 1);
+    for (long end = copy.version; end > oldestBase; ) {
+      Segment segment = ledger.histories().after(copy, end - 1);
       for (Version version : segment.versions().reversed()) {
-        if (!book.isLocal(version.writer().author())) {
+        if (!copy.isLocal(version.writer().author())) {
           continue;
         }
         Delta delta = version.entry().delta();
@@ -71,7 +72,7 @@ final class OwnDeltas {
           }
         } else if (run != null
             ? follows(run.getLast(), delta)
-            : book.outbox.leftLast(ledger.store(), delta)) {
+            : copy.outbox.leftLast(ledger.store(), delta)) {
           runs.computeIfAbsent(delta.writer(), _ -> new ArrayDeque<>()).add(delta);
           oldestBase = Math.clamp(delta.baseVersion(), 0, oldestBase);
         }

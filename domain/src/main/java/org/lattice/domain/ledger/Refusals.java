@@ -21,21 +21,21 @@ public final class Refusals {
     this.store = store;
   }
 
-  public @Nullable Refusal of(Book book, WriterId writer) {
-    byte[] row = book.hasRefusals ? store.get(Keys.REFUSAL.of(book.id(), writer)) : null;
+  public @Nullable Refusal of(ConversationCopy copy, WriterId writer) {
+    byte[] row = copy.hasRefusals ? store.get(Keys.REFUSAL.of(copy.id(), writer)) : null;
     return row == null ? null : Stored.parse(Refusal.parser(), row);
   }
 
   /** The refusal that covers a delta, if any. */
-  public @Nullable Refusal covering(Book book, Delta delta) {
-    Refusal refusal = of(book, delta.writer());
+  public @Nullable Refusal covering(ConversationCopy copy, Delta delta) {
+    Refusal refusal = of(copy, delta.writer());
     return refusal != null && delta.number() >= refusal.getNumber() ? refusal : null;
   }
 
   /** Unsigned. */
-  public static Refusal refusal(Book book, Delta delta, String code, String reason) {
+  public static Refusal refusal(ConversationCopy copy, Delta delta, String code, String reason) {
     return Refusal.newBuilder()
-        .setConversation(book.id())
+        .setConversation(copy.id())
         .setAuthor(delta.writer().author())
         .setWriter(delta.writer().id())
         .setNumber(delta.number())
@@ -48,26 +48,26 @@ public final class Refusals {
     return new WriterId(refusal.getAuthor(), refusal.getWriter());
   }
 
-  void record(Book book, Refusal refusal) {
-    book.hasRefusals = true;
+  void record(ConversationCopy copy, Refusal refusal) {
+    copy.hasRefusals = true;
     store.write(
-        new Store.Batch().put(Keys.REFUSAL.of(book.id(), writer(refusal)), refusal.toByteArray()));
+        new Store.Batch().put(Keys.REFUSAL.of(copy.id(), writer(refusal)), refusal.toByteArray()));
   }
 
-  void keepText(Book book, Delta delta, String reason, long timeMillis) {
+  void keepText(ConversationCopy copy, Delta delta, String reason, long timeMillis) {
     if (!TypedText.isChangedBy(delta)) {
       return;
     }
     KeptRow row =
         KeptRow.newBuilder()
-            .setConversation(book.id())
+            .setConversation(copy.id())
             .setWriter(delta.writer().id())
             .setReason(reason)
             .setDelta(delta.bytes())
             .setTimeMs(timeMillis)
             .build();
     byte[] key =
-        Keys.KEPT.of(delta.writer().author(), book.id(), delta.writer().id(), delta.number());
+        Keys.KEPT.of(delta.writer().author(), copy.id(), delta.writer().id(), delta.number());
     store.write(new Store.Batch().put(key, row.toByteArray()));
   }
 }

@@ -24,17 +24,17 @@ public final class Restores {
   }
 
   /** The first version whose number may have been another entry's. It may be yet to come. */
-  public long firstAmbiguous(Book book) {
-    if (!any || !book.hosted()) {
+  public long firstAmbiguous(ConversationCopy copy) {
+    if (!any || !copy.hosted()) {
       return Long.MAX_VALUE;
     }
-    return book.reorderedFrom != 0 ? book.reorderedFrom : book.version + 1;
+    return copy.reorderedFrom != 0 ? copy.reorderedFrom : copy.version + 1;
   }
 
-  /** The book is about to grow. */
-  void extending(Book book) {
-    if (any && book.hosted() && book.reorderedFrom == 0 && store.get(Keys.RECOVERY.of()) == null) {
-      book.reorderedFrom = book.version + 1;
+  /** The copy is about to grow. */
+  void extending(ConversationCopy copy) {
+    if (any && copy.hosted() && copy.reorderedFrom == 0 && store.get(Keys.RECOVERY.of()) == null) {
+      copy.reorderedFrom = copy.version + 1;
     }
   }
 }

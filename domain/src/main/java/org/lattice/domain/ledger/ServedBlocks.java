@@ -18,11 +18,11 @@ final class ServedBlocks {
   private final LinkedHashMap<Place, Block> blocks = new LinkedHashMap<>();
   private long bytes;
 
-  Block after(Book book, long version, Supplier<Block> stored) {
-    if (book.members().domains().size() < LEAST_MEMBERS) {
+  Block after(ConversationCopy copy, long version, Supplier<Block> stored) {
+    if (copy.members().domains().size() < LEAST_MEMBERS) {
       return stored.get();
     }
-    Place place = new Place(book.id(), version);
+    Place place = new Place(copy.id(), version);
     Block block = blocks.get(place);
     if (block == null) {
       block = stored.get();

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.trust.MerkleTree;
 import org.lattice.trust.proto.TrustProto.Proof;

@@ -61,9 +61,9 @@ public final class Timekeeper {
   }
 
   /** Of the last entry in a segment from the conversation's host. */
-  public long recency(Book book, Segment segment) {
+  public long recency(ConversationCopy copy, Segment segment) {
     long now = reserve();
-    Long offset = offsets.get(book.host());
+    Long offset = offsets.get(copy.host());
     return offset == null ? now : Math.clamp(segment.outline().timeMillis() + offset, 1, now);
   }
 

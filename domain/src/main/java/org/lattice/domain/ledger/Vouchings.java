@@ -50,22 +50,22 @@ public final class Vouchings {
   /**
    * The domains that have written in the conversation, and have no root here but the host's word.
    */
-  public List<String> domains(Book book) {
-    if (book.hosted()) {
+  public List<String> domains(ConversationCopy copy) {
+    if (copy.hosted()) {
       return List.of();
     }
-    if (book.vouched == null) {
-      book.vouched = Stored.names(store, Keys.VOUCHED.of(book.id())).stream().distinct().toList();
+    if (copy.vouched == null) {
+      copy.vouched = Stored.names(store, Keys.VOUCHED.of(copy.id())).stream().distinct().toList();
     }
-    return book.vouched.isEmpty()
-        ? book.vouched
-        : book.vouched.stream().filter(domain -> !trust.domains().contains(domain)).toList();
+    return copy.vouched.isEmpty()
+        ? copy.vouched
+        : copy.vouched.stream().filter(domain -> !trust.domains().contains(domain)).toList();
   }
 
   /** The host's word for the signer, if this conversation relies on it. */
-  public @Nullable Vouching reliedOn(Book book, Signer signer) {
-    boolean relies = store.get(new Reliance(book.id(), signer.domain(), signer.id()).key()) != null;
-    return relies ? find(book.host(), signer.id()) : null;
+  public @Nullable Vouching reliedOn(ConversationCopy copy, Signer signer) {
+    boolean relies = store.get(new Reliance(copy.id(), signer.domain(), signer.id()).key()) != null;
+    return relies ? find(copy.host(), signer.id()) : null;
   }
 
   @Nullable Vouching find(String host, ByteString signer) {

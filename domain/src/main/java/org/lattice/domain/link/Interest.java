@@ -4,7 +4,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Set;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 
 /**

@@ -43,7 +43,7 @@ public final class Link {
   private final Allowance favours;
   private final Allowance offers;
 
-  private @Nullable Connection connection;
+  private @Nullable PeerConnection connection;
   private Packet.@Nullable Builder next;
   private boolean flushRequested;
   private boolean blocked;
@@ -86,7 +86,7 @@ public final class Link {
 
   /** Absent for long enough to tell users, unlike a link that has only just been opened. */
   public boolean isLost() {
-    return connection == null && silentNanos() >= Connection.ABSENT_AFTER_NANOS;
+    return connection == null && silentNanos() >= PeerConnection.ABSENT_AFTER_NANOS;
   }
 
   /** For how long the peer has not been heard. */
@@ -246,7 +246,7 @@ public final class Link {
 
   /** The task, made to do nothing once the present connection has ended. */
   public Runnable whileConnected(Runnable task) {
-    Connection present = connection;
+    PeerConnection present = connection;
     return () -> {
       if (present != null && !present.isClosed()) {
         task.run();
@@ -326,7 +326,7 @@ public final class Link {
     prober.stop();
     delays.newSession();
     congestion.newSession();
-    connection = new Connection(loop, delays, congestion, links.meters().resent(), new Wire());
+    connection = new PeerConnection(loop, delays, congestion, links.meters().resent(), new Wire());
     connectedNanos = loop.nanos();
     links.meters().connections().add(1);
     if (lastError.startsWith("speaks federation protocol")) {
@@ -337,7 +337,7 @@ public final class Link {
   }
 
   private void accept(Header header, long sequence, ByteString packet) {
-    Connection current = connection;
+    PeerConnection current = connection;
     if (current == null) {
       return;
     }
@@ -375,7 +375,7 @@ public final class Link {
   }
 
   /** On any thread. */
-  private Runnable read(Connection from, Header header, ByteString bytes, boolean onSpareCore) {
+  private Runnable read(PeerConnection from, Header header, ByteString bytes, boolean onSpareCore) {
     Runnable rest;
     try {
       CodedInputStream in = bytes.newCodedInput();
@@ -395,7 +395,7 @@ public final class Link {
     return () -> handle(from, header, bytes.size(), handle);
   }
 
-  private void handle(Connection from, Header header, int bytes, Runnable handle) {
+  private void handle(PeerConnection from, Header header, int bytes, Runnable handle) {
     if (!from.isClosed()) {
       handling = header.getNumber();
       handle.run();
@@ -464,7 +464,7 @@ public final class Link {
     }
   }
 
-  private final class Wire implements Connection.Owner {
+  private final class Wire implements PeerConnection.Owner {
     @Override
     public void transmit(Header.Builder header, ByteString packet, int times) {
       if (connection != null) {

@@ -13,8 +13,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.schedule.Allowance;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.Batcher;
-import org.lattice.domain.schedule.Chores;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.RelayPort;
@@ -48,7 +48,7 @@ public final class Links implements RelayPort.Receiver {
 
   private final String domain;
   private final Loop loop;
-  private final Chores chores;
+  private final BackgroundWork background;
   private final RelayPort relay;
   private final Seals seals;
   private final Handler handler;
@@ -95,18 +95,18 @@ public final class Links implements RelayPort.Receiver {
       Loop loop,
       RelayPort relay,
       Keyring keyring,
-      Chores chores,
+      BackgroundWork background,
       List<Worker> spareCores,
       Handler handler) {
     this.domain = keyring.own().domain();
     this.loop = loop;
-    this.chores = chores;
+    this.background = background;
     this.relay = relay;
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
     this.handler = handler;
     this.meters = LinkMeters.of(loop.meters());
-    this.paced = new PacedSender(loop, chores);
-    this.inbound = new PacketQueue(loop, chores, spareCores, handler);
+    this.paced = new PacedSender(loop, background);
+    this.inbound = new PacketQueue(loop, background, spareCores, handler);
     this.flusher = new Batcher(loop, 0, this::flush);
     this.logLines = new Allowance(1, 50, loop.nanos());
   }
@@ -156,7 +156,7 @@ public final class Links implements RelayPort.Receiver {
     } else if (waitingHellos < MOST_WAITING_HELLOS && frame.length <= LONGEST_HELLO_BYTES) {
       // A new key takes milliseconds to check, and hundreds may come at once.
       waitingHellos++;
-      chores.add(
+      background.add(
           () -> {
             waitingHellos--;
             open(from, frame);

@@ -5,8 +5,8 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 
@@ -34,13 +34,13 @@ public final class PacedSender {
   private static final long SLICE_NANOS = 2 * MILLI;
 
   private final Loop loop;
-  private final Chores chores;
+  private final BackgroundWork background;
   private final Pacer shared;
   private final Alarm wake;
   private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> bulk = new LinkedHashSet<>();
   private boolean sliceScheduled;
-  private boolean choreAdded;
+  private boolean workAdded;
   private long lastBulkNanos;
 
   /** Makes packets only when they can go, so that each holds the most that it can. */
@@ -63,9 +63,9 @@ public final class PacedSender {
     }
   }
 
-  PacedSender(Loop loop, Chores chores) {
+  PacedSender(Loop loop, BackgroundWork background) {
     this.loop = loop;
-    this.chores = chores;
+    this.background = background;
     this.shared = new Pacer(FIRST_BYTES_PER_SECOND, loop.nanos());
     this.wake = new Alarm(loop, this::schedule);
     this.lastBulkNanos = loop.nanos();
@@ -120,9 +120,9 @@ public final class PacedSender {
       sliceScheduled = true;
       loop.execute(this::urgentSlice);
     }
-    if (!choreAdded && !bulk.isEmpty()) {
-      choreAdded = true;
-      chores.add(() -> choreAdded = bulkStep());
+    if (!workAdded && !bulk.isEmpty()) {
+      workAdded = true;
+      background.add(() -> workAdded = bulkStep());
     }
   }
 

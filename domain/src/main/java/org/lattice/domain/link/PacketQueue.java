@@ -5,8 +5,8 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.QueueMeter;
@@ -31,7 +31,7 @@ public final class PacketQueue {
   private static final long ASSURED_BYTES = 256 << 10;
 
   private final Loop loop;
-  private final Chores chores;
+  private final BackgroundWork background;
   private final Log log;
   private final Preparation preparation;
   private int senders;
@@ -43,7 +43,7 @@ public final class PacketQueue {
   private long bytes;
   private boolean sliceScheduled;
   private long scheduledNanos;
-  private boolean choreAdded;
+  private boolean workAdded;
 
   /** Where handled packets end up. */
   public interface Log {
@@ -105,10 +105,10 @@ public final class PacketQueue {
     }
   }
 
-  PacketQueue(Loop loop, Chores chores, List<Worker> spareCores, Log log) {
+  PacketQueue(Loop loop, BackgroundWork background, List<Worker> spareCores, Log log) {
     this.preparation = new Preparation(loop, spareCores);
     this.loop = loop;
-    this.chores = chores;
+    this.background = background;
     this.log = log;
     this.liveWaits = loop.meters().stage("wait_in_packet_queue");
     this.meter = loop.meters().queue("packet_bytes");
@@ -150,9 +150,9 @@ public final class PacketQueue {
       scheduledNanos = loop.nanos();
       loop.execute(this::slice);
     }
-    if (!choreAdded && !bulkTurns.isEmpty() && hasRoom(true)) {
-      choreAdded = true;
-      chores.add(this::bulkStep);
+    if (!workAdded && !bulkTurns.isEmpty() && hasRoom(true)) {
+      workAdded = true;
+      background.add(this::bulkStep);
     }
   }
 
@@ -179,8 +179,8 @@ public final class PacketQueue {
     if (hasRoom(true)) {
       takeTurn(bulkTurns);
     }
-    choreAdded = !bulkTurns.isEmpty() && hasRoom(true);
-    return choreAdded;
+    workAdded = !bulkTurns.isEmpty() && hasRoom(true);
+    return workAdded;
   }
 
   private void takeTurn(ArrayDeque<Line> turns) {

@@ -10,10 +10,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.ledger.Office;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
+import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 
@@ -22,7 +23,7 @@ public final class Exchange {
   private static final long GAP_NANOS = 200 * MILLI;
   private static final int MOST_CONVERSATIONS_PER_PACKET = 2048;
 
-  private final Office office;
+  private final Ledger ledger;
   private final Links links;
   private final BiPredicate<String, String> watches;
   private final String domain;
@@ -34,16 +35,17 @@ public final class Exchange {
    * @param nodes takes cursors for each of this domain's nodes to show
    */
   public Exchange(
-      Office office,
+      Loop loop,
+      Ledger ledger,
       Links links,
       BiPredicate<String, String> watches,
       Consumer<List<Cursors>> nodes) {
     this.watches = watches;
-    this.office = office;
+    this.ledger = ledger;
     this.links = links;
-    this.domain = office.ledger().domain();
-    this.outward = new CursorQueue(office.loop(), GAP_NANOS, all -> all.forEach(this::send));
-    this.inward = new CursorQueue(office.loop(), GAP_NANOS / 4, nodes);
+    this.domain = ledger.domain();
+    this.outward = new CursorQueue(loop, GAP_NANOS, all -> all.forEach(this::send));
+    this.inward = new CursorQueue(loop, GAP_NANOS / 4, nodes);
   }
 
   /** From one of this domain's nodes, which has checked their authors. */
@@ -72,30 +74,30 @@ public final class Exchange {
   }
 
   private void fromMember(String peer, Cursors cursors) {
-    Book book = office.book(cursors.getConversation());
-    if (book.version() == 0 || book.members().readable(peer, book.version()) < book.version()) {
+    ConversationCopy copy = ledger.conversation(cursors.getConversation());
+    if (copy.version() == 0 || copy.members().readable(peer, copy.version()) < copy.version()) {
       return;
     }
-    Conversation document = office.ledger().documents().of(book);
+    Conversation document = ledger.documents().of(copy);
     for (Cursor cursor : from(cursors, peer::equals)) {
       if (document.role(cursor.getAuthor()) != null) {
-        inward.add(book.id(), cursor);
-        outward.add(book.id(), cursor);
+        inward.add(copy.id(), cursor);
+        outward.add(copy.id(), cursor);
       }
     }
   }
 
   private void send(Cursors cursors) {
-    Book book = office.book(cursors.getConversation());
-    if (!book.hosted()) {
-      send(book.host(), cursors.getConversation(), cursors.getCursorsList());
+    ConversationCopy copy = ledger.conversation(cursors.getConversation());
+    if (!copy.hosted()) {
+      send(copy.host(), cursors.getConversation(), cursors.getCursorsList());
       return;
     }
-    for (String member : office.ledger().documents().of(book).domains()) {
-      if (watches.test(member, book.id())) {
+    for (String member : ledger.documents().of(copy).domains()) {
+      if (watches.test(member, copy.id())) {
         List<Cursor> others = new ArrayList<>(cursors.getCursorsList());
         others.removeIf(cursor -> Names.domainOf(cursor.getAuthor()).equals(member));
-        send(member, book.id(), others);
+        send(member, copy.id(), others);
       }
     }
   }

@@ -5,10 +5,10 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.concurrent.CompletableFuture;
-import org.lattice.domain.Domain;
-import org.lattice.domain.UnavailableException;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leadership;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.service.DomainAccess;
 import org.lattice.platform.Loop;
 
 /**
@@ -22,23 +22,24 @@ final class AwaitedVersion {
   private AwaitedVersion() {}
 
   /** Completes once the version is here, or the host has said that it has no such version. */
-  static CompletableFuture<?> of(Domain domain, String address, String conversation, long version) {
+  static CompletableFuture<?> of(
+      DomainAccess domain, String address, String conversation, long version) {
     return domain.call(
-        live -> {
-          Book book = live.ledger().library().get(conversation);
-          if (book.hosted() || book.version() >= version || !book.locals().contains(address)) {
+        services -> {
+          ConversationCopy copy = services.ledger().conversation(conversation);
+          if (copy.hosted() || copy.version() >= version || !copy.locals().contains(address)) {
             return completedFuture(true);
           }
-          Leadership leadership = live.leadership();
-          long deadlineNanos = live.loop().nanos() + PATIENCE_NANOS;
+          Leadership leadership = services.leadership();
+          long deadlineNanos = services.loop().nanos() + PATIENCE_NANOS;
           CompletableFuture<Long> head = leadership.hostHead(conversation, PATIENCE_NANOS);
-          CompletableFuture<Boolean> done = live.call();
-          Loop loop = live.loop();
+          CompletableFuture<Boolean> done = services.calls().start();
+          Loop loop = services.loop();
           new Runnable() {
             @Override
             public void run() {
               long needed = Math.min(version, head.getNow(version));
-              Book now = live.ledger().library().get(conversation);
+              ConversationCopy now = services.ledger().conversation(conversation);
               if (now.version() >= needed || now.stop() != null) {
                 done.complete(true);
               } else if (loop.nanos() - deadlineNanos >= 0) {

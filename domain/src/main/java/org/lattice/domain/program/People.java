@@ -10,8 +10,8 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
-import org.lattice.domain.Domain;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.service.DomainAccess;
 
 /** Whether anyone is behind an address. */
 public final class People {
@@ -45,16 +45,17 @@ public final class People {
   /** {@code orphaned} says that no owner is present. */
   public record Roster(long version, boolean orphaned, List<Person> participants) {}
 
-  public static CompletableFuture<Status> lookUp(Domain domain, String address) {
-    return domain.call(live -> live.read(() -> status(live.ledger(), address)));
+  public static CompletableFuture<Status> lookUp(DomainAccess domain, String address) {
+    return domain.call(services -> services.calls().read(() -> status(services.ledger(), address)));
   }
 
-  public static CompletableFuture<Roster> roster(Domain domain, Reads reads, String conversation) {
+  public static CompletableFuture<Roster> roster(
+      DomainAccess domain, Reads reads, String conversation) {
     return domain.call(
-        live ->
+        services ->
             reads.document(
                 conversation,
-                document -> roster(document, live.leadership().health().getUnreachableList())));
+                document -> roster(document, services.leadership().health().getUnreachableList())));
   }
 
   private static Status status(Ledger ledger, String address) {

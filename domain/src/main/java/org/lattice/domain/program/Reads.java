@@ -4,17 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
-import org.lattice.domain.Domain;
-import org.lattice.domain.Live;
-import org.lattice.domain.UnavailableException;
 import org.lattice.domain.admin.Inspector;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.rewind.Aside;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
 import org.lattice.protocol.Version;
 
 /**
@@ -22,13 +21,13 @@ import org.lattice.protocol.Version;
  * participant, as of the domain's latest commit. Any other fails with {@link DeniedException}.
  */
 public final class Reads {
-  private final Domain domain;
+  private final DomainAccess domain;
   private final String address;
 
   /** Consecutive versions, and the newest that the conversation has. */
   public record Changes(List<Version> versions, long head) {}
 
-  public Reads(Domain domain, String address) {
+  public Reads(DomainAccess domain, String address) {
     this.domain = domain;
     this.address = address;
   }
@@ -52,7 +51,7 @@ public final class Reads {
           checkVersion(version, document);
           return version == document.version()
               ? completedFuture(document.freeze())
-              : domain.call(live -> live.rewinds().to(conversation, version, aside));
+              : domain.call(services -> services.rewinds().to(conversation, version, aside));
         });
   }
 
@@ -62,8 +61,7 @@ public final class Reads {
         .thenCompose(_ -> document(conversation, document -> checkVersion(after, document)))
         .thenCompose(
             head ->
-                domain
-                    .inspector()
+                new Inspector(domain)
                     // Never past the version that granted access.
                     .history(conversation, after, (int) Math.min(limit, head - after))
                     .thenApply(versions -> new Changes(versions, head)));
@@ -71,7 +69,7 @@ public final class Reads {
 
   /** A page of signed history. Access is checked again after it, which may run to a later head. */
   public CompletableFuture<Inspector.Export> export(String conversation, long after) {
-    return start(conversation, _ -> domain.inspector().export(conversation, after))
+    return start(conversation, _ -> new Inspector(domain).export(conversation, after))
         .thenCompose(page -> document(conversation, _ -> page));
   }
 
@@ -79,31 +77,34 @@ public final class Reads {
   public <T> CompletableFuture<T> start(
       String conversation, Function<Conversation, CompletableFuture<T>> work) {
     return domain.call(
-        live ->
+        services ->
             startAsAnyone(
                 domain,
                 conversation,
                 document -> {
-                  if (!admits(live, document, address)) {
+                  if (!admits(services, document, address)) {
                     throw DeniedException.notFound(conversation);
                   }
-                  live.leadership().watches().glance(live.ledger().library().get(conversation));
+                  services
+                      .leadership()
+                      .watches()
+                      .glance(services.ledger().conversation(conversation));
                   return work.apply(document);
                 }));
   }
 
-  static boolean admits(Live live, Conversation document, String address) {
-    return live.ledger()
+  static boolean admits(Services services, Conversation document, String address) {
+    return services
+        .ledger()
         .access()
-        .admits(live.ledger().library().get(document.id()), document, address);
+        .admits(services.ledger().conversation(document.id()), document, address);
   }
 
   /** Starts work while the document is at hand, whoever asks. */
   static <T> CompletableFuture<T> startAsAnyone(
-      Domain domain, String conversation, Function<Conversation, CompletableFuture<T>> work) {
+      DomainAccess domain, String conversation, Function<Conversation, CompletableFuture<T>> work) {
     record Started<R>(CompletableFuture<R> result) {}
-    return domain
-        .inspector()
+    return new Inspector(domain)
         .<Started<T>>read(
             conversation,
             document -> {
@@ -124,17 +125,5 @@ public final class Reads {
         version,
         document.version());
     return document.version();
-  }
-
-  static ByteString hashAt(Live live, String conversation, long version) {
-    Book book = live.ledger().library().get(conversation);
-    if (version > book.version()) {
-      throw historyCut();
-    }
-    return live.ledger().histories().hashAt(book, version);
-  }
-
-  static UnavailableException historyCut() {
-    return new UnavailableException("the conversation's history is being fetched again");
   }
 }

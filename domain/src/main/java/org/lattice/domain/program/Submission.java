@@ -6,10 +6,10 @@ import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.lattice.document.Delta;
-import org.lattice.domain.Domain;
-import org.lattice.domain.UnavailableException;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Stored;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
@@ -18,12 +18,12 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Submit;
 
 /** One delta, from being submitted until its caller has an answer. */
-final class Submission implements Line.Listener {
+final class Submission implements LocalConnection.Listener {
   /** Long enough for an election. */
   private static final long GIVE_UP_NANOS = 10 * SECOND;
 
   private final Loop loop;
-  private final Line line;
+  private final LocalConnection connection;
   private final Alarm deadline;
   private final long waitUntilNanos;
   private final CompletableFuture<Outcome> result = new CompletableFuture<>();
@@ -32,21 +32,22 @@ final class Submission implements Line.Listener {
   /** Once held, the delta waits for the host until {@code waitMillis} from now. */
   Submission(Loop loop, long waitMillis) {
     this.loop = loop;
-    this.line = new Line(loop, this);
+    this.connection = new LocalConnection(loop, this);
     this.deadline = new Alarm(loop, () -> stopWaiting(unanswered()));
     this.waitUntilNanos = loop.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
   }
 
-  CompletableFuture<Outcome> submit(Domain domain, String token, String conversation, Delta delta) {
+  CompletableFuture<Outcome> submit(
+      DomainAccess domain, String token, String conversation, Delta delta) {
     deadline.after(GIVE_UP_NANOS);
-    line.open(domain, token);
-    line.tell(
+    connection.open(domain, token);
+    connection.tell(
         ClientMessage.newBuilder()
             .setSubmit(Submit.newBuilder().setConversation(conversation).setDelta(delta.bytes())));
     return result.whenComplete(
         (_, _) -> {
           deadline.clear();
-          line.hangUp();
+          connection.hangUp();
         });
   }
 

@@ -18,10 +18,11 @@ import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
-import org.lattice.domain.Domain;
-import org.lattice.domain.Live;
-import org.lattice.domain.UnavailableException;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.rewind.HeldVersions;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
 import org.lattice.platform.Loop;
 
 /**
@@ -32,7 +33,7 @@ import org.lattice.platform.Loop;
 public final class Write {
   private static final int NAME_LENGTH = 24;
 
-  private final Domain domain;
+  private final DomainAccess domain;
   private final Loop loop;
   private final Caller caller;
   private final WriterId writer;
@@ -45,7 +46,7 @@ public final class Write {
    */
   public record Caller(String address, String token, String key, long waitMillis) {}
 
-  public Write(Domain domain, Loop loop, Caller caller) {
+  public Write(DomainAccess domain, Loop loop, Caller caller) {
     this.domain = domain;
     this.loop = loop;
     this.caller = caller;
@@ -87,11 +88,11 @@ public final class Write {
   private CompletableFuture<Outcome> createChecked(String conversation, List<Op> all) {
     return withDocument(
         conversation,
-        (live, document) -> {
+        (services, document) -> {
           if (document.version() > 0 && !isSaved(document)) {
             throw exists(conversation);
           }
-          return submit(live, document, new Change.Plain(all))
+          return submit(services, document, new Change.Plain(all))
               .thenApply(
                   outcome -> {
                     if (outcome instanceof Outcome.Refused refused
@@ -106,16 +107,16 @@ public final class Write {
   private CompletableFuture<Outcome> applyChecked(String conversation, Change change) {
     return withDocument(
         conversation,
-        (live, document) -> {
-          if (Reads.admits(live, document, caller.address())) {
-            return submit(live, document, change);
+        (services, document) -> {
+          if (Reads.admits(services, document, caller.address())) {
+            return submit(services, document, change);
           }
-          if (!isRepeat(live, document)) {
+          if (!isRepeat(services, document)) {
             throw DeniedException.notFound(conversation);
           }
           // One who has left still gets the first answer, but cannot probe the text with edits.
           return completedFuture(change)
-              .thenCompose(_ -> submit(live, document, change))
+              .thenCompose(_ -> submit(services, document, change))
               .exceptionally(
                   failure -> {
                     throw failure.getCause() instanceof UnavailableException unavailable
@@ -132,37 +133,39 @@ public final class Write {
     }
     return withDocument(
         conversation,
-        (live, document) -> {
+        (services, document) -> {
           boolean writes =
-              document.version() == 0 || Reads.admits(live, document, caller.address());
+              document.version() == 0 || Reads.admits(services, document, caller.address());
           ReplyCheck check =
-              writes && !isRepeat(live, document) ? ReplyCheck.of(document, ops) : null;
+              writes && !isRepeat(services, document) ? ReplyCheck.of(document, ops) : null;
           return check == null
               ? completedFuture(true)
               : Reads.startAsAnyone(
                   domain,
                   check.parent(),
                   parent -> {
-                    check.run(parent, Reads.admits(live, parent, caller.address()));
+                    check.run(parent, Reads.admits(services, parent, caller.address()));
                     return completedFuture(true);
                   });
         });
   }
 
-  private boolean isRepeat(Live live, Conversation document) {
-    Book book = live.ledger().library().get(document.id());
+  private boolean isRepeat(Services services, Conversation document) {
+    ConversationCopy copy = services.ledger().conversation(document.id());
     return isSaved(document)
-        || book.outbox().lastNumber(writer) > 0
-        || live.ledger().refusals().of(book, writer) != null;
+        || copy.outbox().lastNumber(writer) > 0
+        || services.ledger().refusals().of(copy, writer) != null;
   }
 
   private <T> CompletableFuture<T> withDocument(
-      String conversation, BiFunction<Live, Conversation, CompletableFuture<T>> write) {
+      String conversation, BiFunction<Services, Conversation, CompletableFuture<T>> write) {
     return domain.call(
-        live -> Reads.startAsAnyone(domain, conversation, document -> write.apply(live, document)));
+        services ->
+            Reads.startAsAnyone(domain, conversation, document -> write.apply(services, document)));
   }
 
-  private CompletableFuture<Outcome> submit(Live live, Conversation document, Change change) {
+  private CompletableFuture<Outcome> submit(
+      Services services, Conversation document, Change change) {
     Reads.checkVersion(change.base(), document);
     List<Op> ops;
     try {
@@ -170,7 +173,7 @@ public final class Write {
     } catch (Refusal refusal) {
       throw new DeniedException(refusal.code(), refusal.getMessage());
     }
-    ByteString baseHash = Reads.hashAt(live, document.id(), change.base());
+    ByteString baseHash = HeldVersions.hashAt(services.ledger(), document.id(), change.base());
     Delta delta = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
     return new Submission(loop, caller.waitMillis())
         .submit(domain, caller.token(), document.id(), delta);

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 

@@ -1,2 +1,2 @@
-/** Ways to share one thread: alarms, rounds and background work. */
+/** Ways to share one thread: rate limits, rounds and background work. */
 package org.lattice.domain.schedule;

@@ -5,5 +5,5 @@ final class AccountUse {
   int sessions;
 
   /** Submitted deltas that have no answer yet. */
-  long laneBytes;
+  long runBytes;
 }

@@ -9,10 +9,11 @@ import java.util.Set;
 import org.lattice.document.Conversation;
 import org.lattice.document.Leap;
 import org.lattice.document.WriterId;
+import org.lattice.domain.lead.Targets;
 import org.lattice.domain.ledger.Access;
-import org.lattice.domain.ledger.Book;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.session.Viewer.State;
+import org.lattice.platform.Alarm;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -30,19 +31,21 @@ final class Admission {
   private static final long READER_PAUSE_NANOS = 20 * MILLI;
   private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
 
-  private final Views views;
+  private final SessionParts parts;
+  private final Targets targets;
   private final View view;
-  private final Book book;
+  private final ConversationCopy copy;
   private final Set<Viewer> waiting = new LinkedHashSet<>(2);
   private final Alarm askAgain;
   private final Alarm admitLater;
 
-  Admission(Views views, View view) {
-    this.views = views;
+  Admission(SessionParts parts, Targets targets, View view) {
+    this.parts = parts;
+    this.targets = targets;
     this.view = view;
-    this.book = view.book();
-    this.askAgain = new Alarm(views.loop(), this::askHost);
-    this.admitLater = new Alarm(views.loop(), this::admitAll);
+    this.copy = view.copy();
+    this.askAgain = new Alarm(parts.loop(), this::askHost);
+    this.admitLater = new Alarm(parts.loop(), this::admitAll);
   }
 
   /** How many viewers have been shown nothing yet. */
@@ -55,33 +58,31 @@ final class Admission {
     if (!viewer.resumes()) {
       view.load();
     }
-    if (views.leadership().health().getBehindList().contains(book.host())) {
-      views.leadership().want(book.id());
+    if (parts.leadership().health().getBehindList().contains(copy.host())) {
+      parts.leadership().want(copy.id());
     }
-    views
-        .targets()
-        .learn(
-            List.of(book.id()),
-            () -> viewer.state == State.SYNCING,
-            () -> {
-              if (views.targets().mayBeBehind(book.id())) {
-                view.showStatus();
-              }
-              views.barrier(() -> synced(viewer));
-            });
+    targets.learn(
+        List.of(copy.id()),
+        () -> viewer.state == State.SYNCING,
+        () -> {
+          if (targets.mayBeBehind(copy.id())) {
+            view.showStatus();
+          }
+          parts.barrier(() -> synced(viewer));
+        });
   }
 
   private void synced(Viewer viewer) {
     if (viewer.state == State.SYNCING) {
       viewer.state = State.WAITING;
-      viewer.needs = Math.max(book.version(), viewer.open.getVersion());
+      viewer.needs = Math.max(copy.version(), viewer.open.getVersion());
       if (missedNothing(viewer)) {
         sendResumed(viewer);
       } else {
         view.load();
       }
       admit(viewer);
-      if (viewer.state == State.WAITING && viewer.needs > book.version()) {
+      if (viewer.state == State.WAITING && viewer.needs > copy.version()) {
         askHost();
       }
     }
@@ -103,7 +104,7 @@ final class Admission {
 
   void historyCut() {
     for (Viewer viewer : waiting) {
-      viewer.needs = Math.max(Math.min(viewer.needs, book.version()), viewer.open.getVersion());
+      viewer.needs = Math.max(Math.min(viewer.needs, copy.version()), viewer.open.getVersion());
     }
   }
 
@@ -118,18 +119,18 @@ final class Admission {
    * They already hold the head, so they can wait for the next change before anything is loaded.
    */
   private boolean missedNothing(Viewer viewer) {
-    return viewer.open.getVersion() == book.version()
-        && book.locals().contains(viewer.session.address())
-        && !Access.isLeaving(book, viewer.session.address())
-        && !views.ledger().access().isBarred(book, viewer.session.address())
-        && viewer.open.getHash().equals(book.hash());
+    return viewer.open.getVersion() == copy.version()
+        && copy.locals().contains(viewer.session.address())
+        && !Access.isLeaving(copy, viewer.session.address())
+        && !parts.ledger().access().isBarred(copy, viewer.session.address())
+        && viewer.open.getHash().equals(copy.hash());
   }
 
   private void sendResumed(Viewer viewer) {
     if (!viewer.resumed) {
       viewer.resumed = true;
       Resumed.Builder resumed =
-          Resumed.newBuilder().setConversation(book.id()).setVersion(viewer.open.getVersion());
+          Resumed.newBuilder().setConversation(copy.id()).setVersion(viewer.open.getVersion());
       viewer.session.send(ServerMessage.newBuilder().setResumed(resumed));
     }
   }
@@ -137,7 +138,7 @@ final class Admission {
   private void admit(Viewer viewer) {
     Conversation document = view.document();
     if (viewer.state == State.WAITING && wantsLostVersion(viewer)) {
-      if (views.ledger().isRecovering()) {
+      if (parts.ledger().isRecovering()) {
         admitLater.within(SNAPSHOT_PAUSE_NANOS);
       } else {
         viewer.close(Closed.Cause.DIVERGED);
@@ -147,18 +148,18 @@ final class Admission {
     if (viewer.state == State.SYNCING || document == null || document.version() < viewer.needs) {
       return;
     }
-    boolean creating = viewer.open.getCreate() && book.hosted() && document.version() == 0;
-    if (creating || views.ledger().access().admits(book, document, viewer.session.address())) {
+    boolean creating = viewer.open.getCreate() && copy.hosted() && document.version() == 0;
+    if (creating || parts.ledger().access().admits(copy, document, viewer.session.address())) {
       if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
         waiting.remove(viewer);
         start(viewer, document);
       } else {
         admitLater.within(SNAPSHOT_PAUSE_NANOS);
       }
-    } else if (!book.hosted()
+    } else if (!copy.hosted()
         && !viewer.hostAsked
         && !viewer.resumed
-        && !Access.isLeaving(book, viewer.session.address())) {
+        && !Access.isLeaving(copy, viewer.session.address())) {
       viewer.hostAsked = true;
       viewer.state = State.INQUIRING;
       askHost();
@@ -170,16 +171,16 @@ final class Admission {
 
   /** A restored host lacks it, and would give its number to another entry. */
   private boolean wantsLostVersion(Viewer viewer) {
-    return book.hosted()
-        && viewer.open.getVersion() > book.version()
-        && views.ledger().library().restores().any();
+    return copy.hosted()
+        && viewer.open.getVersion() > copy.version()
+        && parts.ledger().cache().restores().any();
   }
 
   private void start(Viewer viewer, Conversation document) {
     if (!viewer.resumes()) {
       Snapshot.Builder snapshot =
           Snapshot.newBuilder()
-              .setConversation(book.id())
+              .setConversation(copy.id())
               .setVersion(document.version())
               .setHash(document.hash())
               .setAuthorships(document.authorships());
@@ -188,7 +189,7 @@ final class Admission {
       return;
     }
     long version = viewer.open.getVersion();
-    if (!views.ledger().histories().hashAt(book, version).equals(viewer.open.getHash())) {
+    if (!parts.ledger().histories().hashAt(copy, version).equals(viewer.open.getHash())) {
       viewer.close(Closed.Cause.DIVERGED);
       return;
     }
@@ -202,7 +203,7 @@ final class Admission {
     viewer.position = version;
     viewer.state = version == view.shown() ? State.LIVE : State.RESUMING;
     if (viewer.state == State.RESUMING) {
-      views.chores().add(() -> resume(viewer));
+      parts.background().add(() -> resume(viewer));
     }
   }
 
@@ -210,7 +211,7 @@ final class Admission {
     WriterId writer = new WriterId(viewer.session.address(), viewer.open.getWriter());
     ClientProto.Leap.Builder leap =
         ClientProto.Leap.newBuilder()
-            .setConversation(book.id())
+            .setConversation(copy.id())
             .setAfter(viewer.open.getVersion())
             .setVersion(document.version())
             .setHash(document.hash())
@@ -228,13 +229,13 @@ final class Admission {
     }
     // After a cut, the history below what was shown may be new and unchecked.
     if (viewer.session.unreadBytes() > UNREAD_BYTES || view.document() == null) {
-      views.loop().schedule(READER_PAUSE_NANOS, () -> views.chores().add(() -> resume(viewer)));
+      parts.loop().schedule(READER_PAUSE_NANOS, () -> parts.background().add(() -> resume(viewer)));
       return false;
     }
     List<Version> next =
-        views.ledger().histories().after(book, viewer.position).versionsAfter(viewer.position);
+        parts.ledger().histories().after(copy, viewer.position).versionsAfter(viewer.position);
     next = next.subList(0, (int) Math.min(next.size(), view.shown() - viewer.position));
-    viewer.session.send(Messages.encodeUpdate(book.id(), next));
+    viewer.session.send(Messages.encodeUpdate(copy.id(), next));
     viewer.position = next.getLast().number();
     if (viewer.position == view.shown()) {
       viewer.state = State.LIVE;
@@ -243,10 +244,10 @@ final class Admission {
   }
 
   private void askHost() {
-    if (!book.hosted()
+    if (!copy.hosted()
         && waiting.stream()
-            .anyMatch(viewer -> viewer.state == State.INQUIRING || viewer.needs > book.version())) {
-      views.leadership().want(book.id());
+            .anyMatch(viewer -> viewer.state == State.INQUIRING || viewer.needs > copy.version())) {
+      parts.leadership().want(copy.id());
       askAgain.after(ASK_AGAIN_NANOS);
     }
   }

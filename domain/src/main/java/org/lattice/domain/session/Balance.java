@@ -8,9 +8,9 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.lattice.domain.Settings;
-import org.lattice.domain.proto.LedgerProto.Burden;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.domain.proto.LedgerProto.NodeLoad;
+import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 
@@ -47,7 +47,7 @@ public final class Balance {
   private final Settings settings;
   private final Loop loop;
   private final Sessions sessions;
-  private final Consumer<Burden> siblings;
+  private final Consumer<NodeLoad> siblings;
   private final Load load;
   private final Alarm tick;
   private final Map<Integer, Report> reports = new TreeMap<>();
@@ -59,9 +59,9 @@ public final class Balance {
   private double owedMoves;
   private long ticks;
 
-  private record Report(int node, Burden burden, long nanos) {}
+  private record Report(int node, NodeLoad nodeLoad, long nanos) {}
 
-  public Balance(Settings settings, Loop loop, Sessions sessions, Consumer<Burden> siblings) {
+  public Balance(Settings settings, Loop loop, Sessions sessions, Consumer<NodeLoad> siblings) {
     this.settings = settings;
     this.loop = loop;
     this.sessions = sessions;
@@ -80,8 +80,8 @@ public final class Balance {
     }
   }
 
-  public void heard(int node, Burden burden) {
-    reports.put(node, new Report(node, burden, loop.nanos()));
+  public void heard(int node, NodeLoad nodeLoad) {
+    reports.put(node, new Report(node, nodeLoad, loop.nanos()));
   }
 
   private void tick() {
@@ -89,15 +89,15 @@ public final class Balance {
     int all = sessions.count();
     int most = all;
     for (Report report : reports.values()) {
-      all += report.burden().getClients();
-      most = Math.max(most, report.burden().getClients());
+      all += report.nodeLoad().getClients();
+      most = Math.max(most, report.nodeLoad().getClients());
     }
     int nodes = settings.nodeUrls().size();
     if ((long) most * nodes < settings.crowd()) {
       tick.after(QUIET_TICK_NANOS);
       return;
     }
-    Burden own = measure();
+    NodeLoad own = measure();
     if (ticks++ % TICKS_PER_REPORT == 0) {
       siblings.accept(own);
     }
@@ -108,19 +108,23 @@ public final class Balance {
     tick.after(TICK_NANOS);
   }
 
-  private Burden measure() {
+  private NodeLoad measure() {
     double share = load.share();
     busy += (share - busy) * (share > busy ? RISE_PER_TICK : FALL_PER_TICK);
-    return Burden.newBuilder().setClients(sessions.count()).setBusy(busy).setLeads(leading).build();
+    return NodeLoad.newBuilder()
+        .setClients(sessions.count())
+        .setBusy(busy)
+        .setLeads(leading)
+        .build();
   }
 
-  private void shed(Burden own, Collection<Report> others, int all) {
+  private void shed(NodeLoad own, Collection<Report> others, int all) {
     others.stream()
-        .max(Comparator.comparingDouble(report -> room(report.burden(), all)))
+        .max(Comparator.comparingDouble(report -> room(report.nodeLoad(), all)))
         .ifPresent(
             roomiest -> {
-              double difference = room(roomiest.burden(), all) - room(own, all) - TOLERATED;
-              double most = MOST_MOVES_PER_SECOND * (1 - roomiest.burden().getBusy());
+              double difference = room(roomiest.nodeLoad(), all) - room(own, all) - TOLERATED;
+              double most = MOST_MOVES_PER_SECOND * (1 - roomiest.nodeLoad().getBusy());
               double perSecond = Math.clamp(GAIN * all * difference, 0, most);
               owedMoves += perSecond * TICK_NANOS / SECOND;
               sessions.askToMove((int) owedMoves, settings.nodeUrls().get(roomiest.node()));
@@ -129,8 +133,8 @@ public final class Balance {
   }
 
   /** A multiple of idle time, so that under enough load all three nodes fill up together. */
-  private static double room(Burden burden, int allClients) {
-    double share = (double) burden.getClients() / allClients;
-    return (1 - burden.getBusy()) * ((burden.getLeads() ? 0.5 : 1) - share / 2);
+  private static double room(NodeLoad nodeLoad, int allClients) {
+    double share = (double) nodeLoad.getClients() / allClients;
+    return (1 - nodeLoad.getBusy()) * ((nodeLoad.getLeads() ? 0.5 : 1) - share / 2);
   }
 }

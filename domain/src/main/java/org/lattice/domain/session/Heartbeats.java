@@ -6,7 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Counter;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;

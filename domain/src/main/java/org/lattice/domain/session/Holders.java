@@ -6,7 +6,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 
 /**
  * The accounts that keep one conversation in memory, by viewing or writing it. They divide its
@@ -14,14 +14,14 @@ import org.lattice.domain.ledger.Book;
  * nor one more viewer in a crowd costs a pass over them.
  */
 final class Holders {
-  /** A view, with its book and its timers. */
+  /** A view, with its copy and its timers. */
   private static final int VIEW_BYTES = 2048;
 
-  /** A viewer or a lane. */
+  /** A viewer or a run. */
   private static final int USE_BYTES = 256;
 
   private final Pool pool;
-  private final Book book;
+  private final ConversationCopy copy;
   private final BiConsumer<String, String> dismiss;
   private final Map<String, Holder> holders = new LinkedHashMap<>(2);
 
@@ -38,9 +38,9 @@ final class Holders {
   }
 
   /** {@code dismiss} ends all of an account's uses, for a reason. */
-  Holders(Pool pool, Book book, BiConsumer<String, String> dismiss) {
+  Holders(Pool pool, ConversationCopy copy, BiConsumer<String, String> dismiss) {
     this.pool = pool;
-    this.book = book;
+    this.copy = copy;
     this.dismiss = dismiss;
   }
 
@@ -79,7 +79,7 @@ final class Holders {
 
   /** Whether the document is in memory, or one of them may bring it there now. */
   boolean mayLoad(Loads loads) {
-    long weight = book.unloadedWeight();
+    long weight = copy.unloadedWeight();
     return weight == 0
         || holders.keySet().stream().anyMatch(account -> loads.take(account, weight));
   }
@@ -98,6 +98,6 @@ final class Holders {
   }
 
   private long weight() {
-    return VIEW_BYTES + book.documentWeight();
+    return VIEW_BYTES + copy.documentWeight();
   }
 }

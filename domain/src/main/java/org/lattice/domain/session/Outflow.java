@@ -4,7 +4,7 @@ import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import java.util.ArrayDeque;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.QueueMeter;

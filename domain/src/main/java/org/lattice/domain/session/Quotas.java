@@ -53,15 +53,15 @@ final class Quotas {
   @Nullable String take(Session session, Delta delta) {
     long weight = OutboxShares.weight(delta);
     // A client that is only typing gets through, whatever others have piled up.
-    boolean typing = session.laneBytes + weight <= SMALL_BYTES;
-    if (session.laneBytes > CONNECTION_BYTES || (bytes > part.totalBytes() && !typing)) {
+    boolean typing = session.runBytes + weight <= SMALL_BYTES;
+    if (session.runBytes > CONNECTION_BYTES || (bytes > part.totalBytes() && !typing)) {
       return "too many deltas are waiting for an answer";
     }
     long now = loop.nanos();
     if (!users.computeIfAbsent(session.address(), _ -> new Pace(now)).take(delta, now)) {
       return "this account is submitting too fast";
     }
-    if (session.account().laneBytes > part.shareBytes() && !typing) {
+    if (session.account().runBytes > part.shareBytes() && !typing) {
       return "too many of your deltas are waiting for an answer";
     }
     count(session, weight);
@@ -73,8 +73,8 @@ final class Quotas {
   }
 
   private void count(Session session, long weight) {
-    session.laneBytes += weight;
-    session.account().laneBytes += weight;
+    session.runBytes += weight;
+    session.account().runBytes += weight;
     bytes += weight;
   }
 }

@@ -13,8 +13,6 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
-import org.lattice.domain.ClientLink;
-import org.lattice.domain.Connection;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.protocol.Protocols;
@@ -29,7 +27,7 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Submit;
 
 /** One client's connection: reads its messages, and gathers those for it into one write. */
-final class Session implements Connection, Inboxes.Watcher {
+final class Session implements ClientInput, Inboxes.Watcher {
   private static final int MOST_OPEN = 2000;
   private static final int STARTS_PER_SECOND = 10_000;
   private static final int MOST_EARLY_BYTES = 1 << 20;
@@ -40,9 +38,9 @@ final class Session implements Connection, Inboxes.Watcher {
   private final Map<String, Viewer> viewers = new LinkedHashMap<>(4);
 
   /** Its submitted deltas that have no answer yet. */
-  final Set<Lane> lanes = new LinkedHashSet<>(4);
+  final Set<SubmittedRun> runs = new LinkedHashSet<>(4);
 
-  long laneBytes;
+  long runBytes;
 
   /** Null once it has been released. */
   Heartbeats.@Nullable Pulse pulse;
@@ -160,7 +158,7 @@ final class Session implements Connection, Inboxes.Watcher {
   /** Otherwise a client that opens large documents and reads none could fill the heap. */
   boolean takesSnapshot(Conversation document) {
     return unreadBytes() <= MOST_UNREAD_BYTES
-        && sessions.views().snapshots().take(address, document.weight())
+        && sessions.snapshots().take(address, document.weight())
         && link.reserve(document.content().size());
   }
 
@@ -234,7 +232,7 @@ final class Session implements Connection, Inboxes.Watcher {
 
   private void release() {
     List.copyOf(viewers.values()).forEach(Viewer::leave);
-    List.copyOf(lanes).forEach(Lane::close);
+    List.copyOf(runs).forEach(SubmittedRun::close);
     watchInbox(false);
     sessions.remove(this);
   }
@@ -285,7 +283,7 @@ final class Session implements Connection, Inboxes.Watcher {
 
   /** Each conversation that a client touches stays in memory for a moment, even if it is closed. */
   private boolean mayStart() {
-    long now = sessions.views().loop().nanos();
+    long now = sessions.loop().nanos();
     if (starts == null) {
       starts = new Allowance(STARTS_PER_SECOND, 2 * STARTS_PER_SECOND, now);
     }

@@ -10,14 +10,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
-import org.lattice.domain.ClientLink;
-import org.lattice.domain.Connection;
-import org.lattice.domain.Settings;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
@@ -33,7 +32,9 @@ public final class Sessions implements Ledger.Listener {
   private static final int MOST_PER_ACCOUNT = 5000;
 
   private final Settings settings;
+  private final SessionParts parts;
   private final Loop loop;
+  private final Loads snapshots;
   private final Views views;
   private final Inboxes inboxes;
   private final Heartbeats heartbeats;
@@ -46,16 +47,18 @@ public final class Sessions implements Ledger.Listener {
 
   private boolean serving;
 
-  public Sessions(Settings settings, Loop loop, Views views, Inboxes inboxes) {
+  public Sessions(Settings settings, SessionParts parts, Views views, Inboxes inboxes) {
     this.settings = settings;
-    this.loop = loop;
+    this.parts = parts;
+    this.loop = parts.loop();
+    this.snapshots = new Loads(loop);
     this.views = views;
     this.inboxes = inboxes;
     this.heartbeats = new Heartbeats(loop);
     this.outflow = new Outflow(loop, heartbeats, settings.socketThreads());
   }
 
-  public Connection connect(ClientLink link) {
+  public ClientInput connect(ClientLink link) {
     Session session = new Session(this, link);
     session.disturbedNanos = loop.nanos();
     all.add(session);
@@ -82,7 +85,7 @@ public final class Sessions implements Ledger.Listener {
 
   /** Gives the host of each writer that has unsaved edits here, and how long one has waited. */
   public void eachWait(ObjLongConsumer<String> waits) {
-    all.forEach(session -> session.lanes.forEach(lane -> lane.reportWait(waits)));
+    all.forEach(session -> session.runs.forEach(run -> run.reportWait(waits)));
   }
 
   public int count() {
@@ -102,9 +105,17 @@ public final class Sessions implements Ledger.Listener {
     if (!addresses.isEmpty()) {
       all.stream()
           .filter(session -> addresses.contains(session.address()))
-          .filter(session -> Tokens.owner(views.ledger().store(), session.tokenKey()) == null)
+          .filter(session -> Tokens.owner(parts.ledger().store(), session.tokenKey()) == null)
           .forEach(session -> session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token was revoked"));
     }
+  }
+
+  Loads snapshots() {
+    return snapshots;
+  }
+
+  Loop loop() {
+    return loop;
   }
 
   Views views() {
@@ -155,7 +166,7 @@ public final class Sessions implements Ledger.Listener {
           }
           return false;
         };
-    views.barrier(() -> views.chores().add(step));
+    parts.barrier(() -> parts.background().add(step));
   }
 
   Outflow outflow() {
@@ -164,7 +175,7 @@ public final class Sessions implements Ledger.Listener {
 
   private boolean welcome(Session session, String token) {
     ByteString key = Tokens.key(token);
-    String name = Tokens.owner(views.ledger().store(), key);
+    String name = Tokens.owner(parts.ledger().store(), key);
     if (name == null) {
       return false;
     }

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.protocol.Version;
 
 /**
@@ -18,72 +18,74 @@ import org.lattice.protocol.Version;
  */
 final class Submissions {
   private static final long RETRY_NANOS = 300 * MILLI;
-  private static final int MOST_LANES_PER_WRITER = 16;
+  private static final int MOST_RUNS_PER_WRITER = 16;
 
-  private final Views views;
+  private final SessionParts parts;
+  private final Quotas quotas;
   private final View view;
 
-  /** A writer has several lanes when, say, two tabs resend its deltas. */
-  private final Map<WriterId, List<Lane>> lanes = new LinkedHashMap<>(2);
+  /** A writer has several runs when, say, two tabs resend its deltas. */
+  private final Map<WriterId, List<SubmittedRun>> runs = new LinkedHashMap<>(2);
 
-  private final Set<Lane> due = new LinkedHashSet<>(2);
+  private final Set<SubmittedRun> due = new LinkedHashSet<>(2);
   private final Alarm retry;
 
-  Submissions(Views views, View view) {
-    this.views = views;
+  Submissions(SessionParts parts, Quotas quotas, View view) {
+    this.parts = parts;
+    this.quotas = quotas;
     this.view = view;
-    this.retry = new Alarm(views.loop(), this::retry);
+    this.retry = new Alarm(parts.loop(), this::retry);
   }
 
   boolean isEmpty() {
-    return lanes.isEmpty();
+    return runs.isEmpty();
   }
 
   void submit(Session session, Delta delta) {
     int own = 0;
-    for (Lane lane : lanes.getOrDefault(delta.writer(), List.of())) {
-      if (lane.session == session) {
+    for (SubmittedRun run : runs.getOrDefault(delta.writer(), List.of())) {
+      if (run.session == session) {
         own++;
-        if (lane.takes(delta.number())) {
-          lane.add(delta);
+        if (run.takes(delta.number())) {
+          run.add(delta);
           return;
         }
       }
     }
-    Lane lane = new Lane(views, view, session, delta.writer());
-    lanes.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(lane);
-    session.lanes.add(lane);
+    SubmittedRun run = new SubmittedRun(parts, quotas, view, session, delta.writer());
+    runs.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(run);
+    session.runs.add(run);
     retry.roughlyWithin(RETRY_NANOS);
     String refusal =
-        own < MOST_LANES_PER_WRITER
+        own < MOST_RUNS_PER_WRITER
             ? view.holders().refusal(session.address())
             : "a writer's deltas must come in order";
-    if (views.ledger().access().isBarred(view.book(), session.address())) {
+    if (parts.ledger().access().isBarred(view.copy(), session.address())) {
       refusal = "this server does not hold the conversation";
     }
     view.holders().add(session.address());
     if (refusal == null) {
       view.load();
-      lane.add(delta);
+      run.add(delta);
     } else {
-      lane.defer(delta.number(), refusal);
+      run.defer(delta.number(), refusal);
     }
   }
 
   /** Hands back all of an account's deltas. */
   void defer(String account, String reason) {
     all().stream()
-        .filter(lane -> lane.session.address().equals(account))
-        .forEach(lane -> lane.defer(reason));
+        .filter(run -> run.session.address().equals(account))
+        .forEach(run -> run.defer(reason));
   }
 
   /** These versions have just been shown. */
   void saved(List<Version> versions) {
-    for (int i = 0; i < versions.size() && !lanes.isEmpty(); i++) {
+    for (int i = 0; i < versions.size() && !runs.isEmpty(); i++) {
       Version version = versions.get(i);
-      for (Lane lane : lanes.getOrDefault(version.writer(), List.of())) {
-        lane.found(version);
-        due.add(lane);
+      for (SubmittedRun run : runs.getOrDefault(version.writer(), List.of())) {
+        run.found(version);
+        due.add(run);
       }
     }
   }
@@ -94,47 +96,47 @@ final class Submissions {
       due.addAll(all());
     }
     if (!due.isEmpty()) {
-      List<Lane> now = List.copyOf(due);
+      List<SubmittedRun> now = List.copyOf(due);
       due.clear();
-      now.forEach(Lane::pump);
+      now.forEach(SubmittedRun::pump);
     }
   }
 
   void pump(WriterId writer) {
-    List.copyOf(lanes.getOrDefault(writer, List.of())).forEach(Lane::pump);
+    List.copyOf(runs.getOrDefault(writer, List.of())).forEach(SubmittedRun::pump);
   }
 
-  /** A lane could not move because the document is behind. It tries again when that has moved. */
-  void postpone(Lane lane) {
-    due.add(lane);
+  /** A run could not move because the document is behind. It tries again when that has moved. */
+  void postpone(SubmittedRun run) {
+    due.add(run);
   }
 
   void sendAgain() {
-    all().forEach(Lane::sendAgain);
+    all().forEach(SubmittedRun::sendAgain);
   }
 
-  void remove(Lane lane) {
-    List<Lane> ofWriter = lanes.get(lane.writer);
-    if (ofWriter != null && ofWriter.remove(lane) && ofWriter.isEmpty()) {
-      lanes.remove(lane.writer);
+  void remove(SubmittedRun run) {
+    List<SubmittedRun> ofWriter = runs.get(run.writer);
+    if (ofWriter != null && ofWriter.remove(run) && ofWriter.isEmpty()) {
+      runs.remove(run.writer);
     }
-    if (lanes.isEmpty()) {
+    if (runs.isEmpty()) {
       retry.clear();
     }
-    due.remove(lane);
-    view.holders().remove(lane.session.address());
+    due.remove(run);
+    view.holders().remove(run.session.address());
   }
 
   private void retry() {
-    all().forEach(Lane::retry);
-    if (!lanes.isEmpty()) {
+    all().forEach(SubmittedRun::retry);
+    if (!runs.isEmpty()) {
       retry.roughlyWithin(RETRY_NANOS);
     }
   }
 
-  private List<Lane> all() {
-    List<Lane> all = new ArrayList<>(lanes.size());
-    lanes.values().forEach(all::addAll);
+  private List<SubmittedRun> all() {
+    List<SubmittedRun> all = new ArrayList<>(runs.size());
+    runs.values().forEach(all::addAll);
     return all;
   }
 }

@@ -13,12 +13,14 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Loads;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.budget.Pool;
+import org.lattice.domain.lead.Targets;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.presence.Room;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.schedule.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
@@ -32,16 +34,18 @@ import org.lattice.protocol.proto.ClientProto.Status;
  * One conversation as this node shows it. {@code shown} only ever moves forward, one version after
  * another, and never past the checked document; every live viewer stands exactly there.
  */
-final class View implements Room.Audience, Book.Reader {
+final class View implements Room.Audience, ConversationCopy.Reader {
   /** More than this is checked in the background. */
   private static final int PROMPT_VERSIONS = 256;
 
   private static final long LINGER_NANOS = SECOND;
   private static final long LOAD_PAUSE_NANOS = 100 * MILLI;
 
-  private final Views views;
+  private final SessionParts parts;
+  private final Limits limits;
+  private final Owner owner;
   private final Ledger ledger;
-  private final Book book;
+  private final ConversationCopy copy;
   private final Submissions submissions;
   private final Admission admission;
   private final Set<Viewer> viewers = new LinkedHashSet<>(4);
@@ -57,17 +61,32 @@ final class View implements Room.Audience, Book.Reader {
   private Status status;
   private @Nullable Room room;
 
-  View(Views views, Book book) {
-    this.views = views;
-    this.ledger = views.ledger();
-    this.book = book;
-    this.submissions = new Submissions(views, this);
-    this.admission = new Admission(views, this);
-    this.holders = new Holders(views.openDocuments(), book, this::turnAway);
-    this.housekeeping = new Alarm(views.loop(), this::keepHouse);
-    this.status = views.status(book);
-    ledger.library().pin(book);
-    book.setReader(this);
+  /** The node's limits, which all its views share. */
+  record Limits(Quotas quotas, Pool openDocuments, Loads loads) {}
+
+  interface Owner {
+    Status status(ConversationCopy copy);
+
+    /** Passes a cursor to the other nodes and domains. */
+    void share(String conversation, Cursor cursor);
+
+    /** Nobody uses the view any more. */
+    void closed(ConversationCopy copy);
+  }
+
+  View(SessionParts parts, Limits limits, Targets targets, Owner owner, ConversationCopy copy) {
+    this.parts = parts;
+    this.limits = limits;
+    this.owner = owner;
+    this.ledger = parts.ledger();
+    this.copy = copy;
+    this.submissions = new Submissions(parts, limits.quotas(), this);
+    this.admission = new Admission(parts, targets, this);
+    this.holders = new Holders(limits.openDocuments(), copy, this::turnAway);
+    this.housekeeping = new Alarm(parts.loop(), this::keepHouse);
+    this.status = owner.status(copy);
+    ledger.cache().pin(copy);
+    copy.setReader(this);
     housekeeping.after(LINGER_NANOS);
   }
 
@@ -78,8 +97,8 @@ final class View implements Room.Audience, Book.Reader {
     }
   }
 
-  Book book() {
-    return book;
+  ConversationCopy copy() {
+    return copy;
   }
 
   Submissions submissions() {
@@ -97,7 +116,7 @@ final class View implements Room.Audience, Book.Reader {
   /** The document at the version shown, or null while it is being loaded. */
   @Override
   public @Nullable Conversation document() {
-    Conversation document = shown < 0 ? null : ledger.documents().of(book);
+    Conversation document = shown < 0 ? null : ledger.documents().of(copy);
     return document != null && document.hash().equals(shownHash) ? document : null;
   }
 
@@ -105,7 +124,7 @@ final class View implements Room.Audience, Book.Reader {
   Room room() {
     load();
     if (room == null) {
-      room = new Room(views.loop(), book.id(), this);
+      room = new Room(parts.loop(), copy.id(), this);
     }
     return room;
   }
@@ -122,7 +141,7 @@ final class View implements Room.Audience, Book.Reader {
 
   @Override
   public void share(Cursor cursor) {
-    views.sharedCursors().add(book.id(), cursor);
+    owner.share(copy.id(), cursor);
   }
 
   void add(Viewer viewer) {
@@ -162,17 +181,17 @@ final class View implements Room.Audience, Book.Reader {
     if (working) {
       return;
     }
-    if (book.unchecked() > PROMPT_VERSIONS || isLargeAndUnloaded()) {
+    if (copy.unchecked() > PROMPT_VERSIONS || isLargeAndUnloaded()) {
       work();
       return;
     }
-    Stage stage = views.loop().meters().stage("check_and_show");
-    stage.begin(book.version());
+    Stage stage = parts.loop().meters().stage("check_and_show");
+    stage.begin(copy.version());
     while (check()) {
       // A round's segments are checked together, and shown as one update.
     }
     show();
-    stage.end(book.version());
+    stage.end(copy.version());
   }
 
   void stopChanged() {
@@ -183,7 +202,7 @@ final class View implements Room.Audience, Book.Reader {
   }
 
   void showStatus() {
-    Status now = views.status(book);
+    Status now = owner.status(copy);
     if (!now.equals(status)) {
       status = now;
       ByteString encoded = Messages.encode(ServerMessage.newBuilder().setStatus(now));
@@ -193,16 +212,16 @@ final class View implements Room.Audience, Book.Reader {
 
   private void work() {
     working = true;
-    views.chores().add(this::step);
+    parts.background().add(this::step);
   }
 
   private boolean step() {
-    if (!book.pinned() || (shown < 0 && holders.isEmpty() && isLargeAndUnloaded())) {
+    if (!copy.pinned() || (shown < 0 && holders.isEmpty() && isLargeAndUnloaded())) {
       working = false;
       return false;
     }
-    if (!holders.isEmpty() && !holders.mayLoad(views.loads())) {
-      views.loop().schedule(LOAD_PAUSE_NANOS, this::work);
+    if (!holders.isEmpty() && !holders.mayLoad(limits.loads())) {
+      parts.loop().schedule(LOAD_PAUSE_NANOS, this::work);
       return false;
     }
     working = check();
@@ -211,7 +230,7 @@ final class View implements Room.Audience, Book.Reader {
   }
 
   private boolean isLargeAndUnloaded() {
-    return book.unloadedWeight() >= Loads.LARGE_BYTES;
+    return copy.unloadedWeight() >= Loads.LARGE_BYTES;
   }
 
   /** The account has too much open. It loses nothing, and may come back. */
@@ -226,21 +245,21 @@ final class View implements Room.Audience, Book.Reader {
 
   /** Checks one more segment. Returns whether more remain. */
   private boolean check() {
-    if (failure != null && ledger.documents().of(book).version() >= failure.goodVersion()) {
+    if (failure != null && ledger.documents().of(copy).version() >= failure.goodVersion()) {
       return false;
     }
     try {
-      return ledger.documents().advance(book);
+      return ledger.documents().advance(copy);
     } catch (Documents.FailedCheck failed) {
       failure = failed;
-      views.leadership().send(failed.remedy());
+      parts.leadership().send(failed.remedy());
       housekeeping.within(LINGER_NANOS);
       return true;
     }
   }
 
   private void show() {
-    Conversation document = ledger.documents().of(book);
+    Conversation document = ledger.documents().of(copy);
     if (document.version() < shown) {
       return;
     }
@@ -250,7 +269,7 @@ final class View implements Room.Audience, Book.Reader {
       shown = document.version();
       shownHash = document.hash();
     }
-    ByteString held = ledger.histories().hashAt(book, shown);
+    ByteString held = ledger.histories().hashAt(copy, shown);
     if (!held.equals(shownHash)) {
       // What was shown here was cut with a bad block, and the host then sent another history.
       List.copyOf(viewers).forEach(viewer -> viewer.close(Closed.Cause.DIVERGED));
@@ -258,7 +277,7 @@ final class View implements Room.Audience, Book.Reader {
     }
     List<Version> versions = new ArrayList<>();
     while (shown < document.version()) {
-      Segment segment = ledger.histories().after(book, shown);
+      Segment segment = ledger.histories().after(copy, shown);
       List<Version> next = segment.versionsAfter(shown);
       versions.addAll(next.subList(0, (int) Math.min(next.size(), document.version() - shown)));
       Version last = versions.getLast();
@@ -290,7 +309,7 @@ final class View implements Room.Audience, Book.Reader {
     ByteString update = null;
     for (Viewer viewer : viewers) {
       if (viewer.state == Viewer.State.LIVE) {
-        update = update != null ? update : Messages.encodeUpdate(book.id(), versions);
+        update = update != null ? update : Messages.encodeUpdate(copy.id(), versions);
         viewer.session.sendLiveUpdate(update, viewers.size());
       }
     }
@@ -319,22 +338,22 @@ final class View implements Room.Audience, Book.Reader {
       retire();
     } else if (failure != null || viewers.isEmpty()) {
       if (failure != null) {
-        views.leadership().send(failure.remedy());
+        parts.leadership().send(failure.remedy());
       }
       housekeeping.after(LINGER_NANOS);
     }
   }
 
   private void retire() {
-    ledger.library().unpin(book);
-    book.setReader(null);
-    views.remove(this);
-    if (!book.hosted() && shown > book.checked() && document() != null) {
+    ledger.cache().unpin(copy);
+    copy.setReader(null);
+    owner.closed(copy);
+    if (!copy.hosted() && shown > copy.checked() && document() != null) {
       // No later check by another node may now cut what was shown here.
-      views
+      parts
           .leadership()
-          .send(Command.newBuilder().setConversation(book.id()).setChecked(shown).build());
+          .send(Command.newBuilder().setConversation(copy.id()).setChecked(shown).build());
     }
-    ledger.library().keepDocument(book);
+    ledger.cache().keepDocument(copy);
   }
 }

@@ -16,44 +16,36 @@ import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.lead.Targets;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.OutboxShares;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Vouchings;
 import org.lattice.domain.presence.CursorQueue;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Chores;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Status;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Refusal;
-import org.lattice.replication.ReplicatedLog;
 
 /**
  * The conversations that this node's clients are using. It passes each the news that concerns it.
  */
 public final class Views implements Ledger.Listener, Leadership.Listener {
-  private static final double CHORE_SHARE = 0.75;
   private static final long TARGET_GAP_NANOS = 500 * MILLI;
   private static final int TARGETS_PER_QUESTION = 2048;
   private static final long CURSOR_GAP_NANOS = 100 * MILLI;
 
-  private final Scope loop;
+  private final SessionParts parts;
   private final Ledger ledger;
   private final Leadership leadership;
-  private final ReplicatedLog log;
-  private final Chores chores;
-  private final Quotas quotas;
-  private final Pool openDocuments;
-  private final Loads loads;
-  private final Loads snapshots;
+  private final View.Limits limits;
+  private final View.Owner owner = new Owner();
   private final CursorQueue cursors;
   private final Targets targets;
   private final Alarm targetCheck;
@@ -62,16 +54,16 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   // The leader's health, indexed: every view may look itself up at each change.
   private Set<String> unreachable = Set.of();
 
-  public Views(Scope loop, Ledger ledger, Leadership leadership, ReplicatedLog log, Budget budget) {
-    this.loop = loop;
-    this.ledger = ledger;
-    this.leadership = leadership;
-    this.log = log;
-    this.chores = new Chores(loop, CHORE_SHARE);
-    this.quotas = new Quotas(loop, budget.deltas());
-    this.openDocuments = new Pool(loop::execute, budget.openDocuments(), "open conversations");
-    this.loads = new Loads(loop);
-    this.snapshots = new Loads(loop);
+  public Views(SessionParts parts, Budget budget) {
+    Loop loop = parts.loop();
+    this.parts = parts;
+    this.ledger = parts.ledger();
+    this.leadership = parts.leadership();
+    this.limits =
+        new View.Limits(
+            new Quotas(loop, budget.deltas()),
+            new Pool(loop::execute, budget.openDocuments(), "open conversations"),
+            new Loads(loop));
     this.targets = new Targets(loop, leadership);
     this.targetCheck = new Alarm(loop, this::checkTargets);
     this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
@@ -81,56 +73,46 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     return views.size();
   }
 
-  /** Runs a task once this node has applied the domain's latest commit. */
-  public void barrier(Runnable task) {
-    log.barrier(loop.guard(task));
-  }
-
   public Targets targets() {
     return targets;
   }
 
-  /** For work that someone is waiting for. */
-  public Chores chores() {
-    return chores;
-  }
-
   /** Why the account cannot open the conversation now, or null if it can. */
   public @Nullable String refusal(String account, String conversation) {
-    Book book = ledger.library().get(conversation);
-    if (!book.locals().contains(account)) {
+    ConversationCopy copy = ledger.conversation(conversation);
+    if (!copy.locals().contains(account)) {
       return null; // An outsider is told only that it is not there.
     }
     View view = views.get(conversation);
     return view != null
         ? view.holders().refusal(account)
-        : openDocuments.refusal(account, book.documentWeight());
+        : limits.openDocuments().refusal(account, copy.documentWeight());
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
-    Book.Reader reader = book.reader();
+  public void appended(ConversationCopy copy, Segment segment) {
+    ConversationCopy.Reader reader = copy.reader();
     if (reader != null) {
       reader.refresh();
     }
   }
 
   @Override
-  public void held(Book book, WriterId writer) {
-    Book.Reader reader = book.reader();
+  public void held(ConversationCopy copy, WriterId writer) {
+    ConversationCopy.Reader reader = copy.reader();
     if (reader != null) {
       reader.held(writer);
     }
   }
 
   @Override
-  public void refused(Book book, Refusal refusal) {
-    tell(book.id(), view -> view.submissions().pump(Refusals.writer(refusal)));
+  public void refused(ConversationCopy copy, Refusal refusal) {
+    tell(copy.id(), view -> view.submissions().pump(Refusals.writer(refusal)));
   }
 
   @Override
-  public void stopChanged(Book book) {
-    tell(book.id(), View::stopChanged);
+  public void stopChanged(ConversationCopy copy) {
+    tell(copy.id(), View::stopChanged);
   }
 
   @Override
@@ -175,8 +157,8 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     }
     for (View view : views.values()) {
       view.showStatus();
-      if (newlyBehind.contains(view.book().host())) {
-        leadership.want(view.book().id());
+      if (newlyBehind.contains(view.copy().host())) {
+        leadership.want(view.copy().id());
       }
     }
   }
@@ -200,81 +182,58 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     return views.computeIfAbsent(
         conversation,
         _ -> {
-          Book book = ledger.library().get(conversation);
-          leadership.watches().add(book);
-          return new View(this, book);
+          ConversationCopy copy = ledger.conversation(conversation);
+          leadership.watches().add(copy);
+          return new View(parts, limits, targets, owner, copy);
         });
   }
 
-  void remove(View view) {
-    views.remove(view.book().id());
-    leadership.watches().remove(view.book());
-  }
-
   /** What every read of the conversation says about this domain's copy. */
-  public Status status(Book book) {
+  public Status status(ConversationCopy copy) {
     Health health = leadership.health();
-    Status.Builder status = Status.newBuilder().setConversation(book.id());
-    status.addAllVouched(ledger.vouchings().domains(book));
-    var stop = book.stop();
+    Status.Builder status = Status.newBuilder().setConversation(copy.id());
+    status.addAllVouched(ledger.vouchings().domains(copy));
+    var stop = copy.stop();
     if (stop != null) {
       return status.setState(Status.State.STOPPED).setReason(stop.getReason()).build();
     }
-    if (book.hosted()) {
+    if (copy.hosted()) {
       if (health.getUnreportedCount() > 0) {
         status.setState(Status.State.STOPPED).setReason("the server is recovering from a backup");
       }
-    } else if (unreachable.contains(book.host())) {
+    } else if (unreachable.contains(copy.host())) {
       status.setState(Status.State.HOST_UNREACHABLE);
     } else {
-      long target = targets.of(book.id());
-      if (target > book.version()) {
-        status.setState(Status.State.CATCHING_UP).setVersion(book.version()).setTarget(target);
+      long target = targets.of(copy.id());
+      if (target > copy.version()) {
+        status.setState(Status.State.CATCHING_UP).setVersion(copy.version()).setTarget(target);
       }
     }
     return status.build();
-  }
-
-  Loop loop() {
-    return loop;
-  }
-
-  Ledger ledger() {
-    return ledger;
-  }
-
-  Leadership leadership() {
-    return leadership;
-  }
-
-  CursorQueue sharedCursors() {
-    return cursors;
-  }
-
-  Loads loads() {
-    return loads;
-  }
-
-  Loads snapshots() {
-    return snapshots;
-  }
-
-  Pool openDocuments() {
-    return openDocuments;
-  }
-
-  OutboxShares outboxShares() {
-    return ledger.library().outboxShares();
-  }
-
-  Quotas quotas() {
-    return quotas;
   }
 
   private void tell(String conversation, Consumer<View> news) {
     View view = views.get(conversation);
     if (view != null) {
       news.accept(view);
+    }
+  }
+
+  private final class Owner implements View.Owner {
+    @Override
+    public Status status(ConversationCopy copy) {
+      return Views.this.status(copy);
+    }
+
+    @Override
+    public void share(String conversation, Cursor cursor) {
+      cursors.add(conversation, cursor);
+    }
+
+    @Override
+    public void closed(ConversationCopy copy) {
+      views.remove(copy.id());
+      leadership.watches().remove(copy);
     }
   }
 }

@@ -17,7 +17,7 @@ import org.lattice.document.Ops;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -58,12 +58,12 @@ final class Reviews implements Standings.Table {
     if (keys.isEmpty()) {
       return false;
     }
-    Book book = ledger.library().get(conversation(keys.getFirst()));
+    ConversationCopy copy = ledger.conversation(conversation(keys.getFirst()));
     try {
-      if (ledger.documents().advance(book)) {
+      if (ledger.documents().advance(copy)) {
         return true;
       }
-      review(book, keys);
+      review(copy, keys);
     } catch (Documents.FailedCheck failure) {
       leader.accept(failure.remedy());
     }
@@ -86,14 +86,14 @@ final class Reviews implements Standings.Table {
     return keys;
   }
 
-  private void review(Book book, List<byte[]> keys) {
-    Conversation document = ledger.documents().of(book);
+  private void review(ConversationCopy copy, List<byte[]> keys) {
+    Conversation document = ledger.documents().of(copy);
     Set<String> written = document.authorDomains();
     List<Op> ops = new ArrayList<>();
     Hasher id = Hashing.sha256().newHasher();
     for (byte[] key : keys) {
-      String address = Keys.name(key, CONVERSATION_OFFSET + book.id().length() + 1);
-      Standing standing = toState(book, document, address, written);
+      String address = Keys.name(key, CONVERSATION_OFFSET + copy.id().length() + 1);
+      Standing standing = toState(copy, document, address, written);
       if (standing != null) {
         ops.add(new Op.SetStanding(address, standing));
         id.putBytes(key).putBytes(Ops.encode(ops.getLast()).toByteArray());
@@ -105,24 +105,24 @@ final class Reviews implements Standings.Table {
             Names.serverOf(ledger.domain()), Math.max(1, id.hash().asLong() & Limits.MAX_INTEGER));
     if (ops.isEmpty()
         || document.lastNumber(writer) > 0
-        || book.outbox().lastNumber(writer) > 0
-        || ledger.refusals().of(book, writer) != null) {
+        || copy.outbox().lastNumber(writer) > 0
+        || ledger.refusals().of(copy, writer) != null) {
       leader.accept(Stored.write(keys.stream().map(Stored::delete).toList()));
     } else {
       submit(
-          book, Delta.of(writer, 1, 0, Conversation.firstHash(book.id()), ByteString.EMPTY, ops));
+          copy, Delta.of(writer, 1, 0, Conversation.firstHash(copy.id()), ByteString.EMPTY, ops));
     }
   }
 
   /** Null if the history says enough. */
   private @Nullable Standing toState(
-      Book book, Conversation document, String address, Set<String> written) {
+      ConversationCopy copy, Conversation document, String address, Set<String> written) {
     Role role = document.role(address);
     Standing stated = document.absent().getOrDefault(address, Standing.PRESENT);
     String domain = Names.domainOf(address);
     Standing actual = stated;
     if (domain.equals(ledger.domain())) {
-      actual = ledger.invitations().standing(address, book.id());
+      actual = ledger.invitations().standing(address, copy.id());
     } else if (!ledger.trusts(domain) && !written.contains(domain)) {
       actual = Standing.UNDELIVERED;
     }
@@ -132,12 +132,12 @@ final class Reviews implements Standings.Table {
     return role == null || actual == stated || needless ? null : actual;
   }
 
-  private void submit(Book book, Delta delta) {
-    Command.Builder command = Command.newBuilder().setConversation(book.id());
-    if (book.hosted()) {
+  private void submit(ConversationCopy copy, Delta delta) {
+    Command.Builder command = Command.newBuilder().setConversation(copy.id());
+    if (copy.hosted()) {
       command.setOrder(Order.newBuilder().setDelta(delta.bytes()));
     } else {
-      command.setHold(Hold.newBuilder().setDelta(delta.bytes()).setSeenVersion(book.version()));
+      command.setHold(Hold.newBuilder().setDelta(delta.bytes()).setSeenVersion(copy.version()));
     }
     leader.accept(command.build());
   }

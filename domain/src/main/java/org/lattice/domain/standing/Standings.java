@@ -3,13 +3,13 @@ package org.lattice.domain.standing;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.function.Consumer;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.schedule.Alarm;
-import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 
@@ -22,7 +22,7 @@ public final class Standings implements Ledger.Listener {
   private static final long RETRY_NANOS = SECOND;
 
   private final Loop loop;
-  private final Chores chores;
+  private final BackgroundWork background;
   private final Passes reviews;
   private final Passes lateReviews;
   private final Passes sweeps;
@@ -40,7 +40,7 @@ public final class Standings implements Ledger.Listener {
   /** {@code leader} takes a command for the log, and may lose it. */
   public Standings(Loop loop, Ledger ledger, Consumer<Command> leader) {
     this.loop = loop;
-    this.chores = new Chores(loop, SHARE);
+    this.background = new BackgroundWork(loop, SHARE);
     this.reviews = new Passes(new Reviews(ledger, Keys.REVIEW, leader));
     this.lateReviews = new Passes(new Reviews(ledger, Keys.LATE_REVIEW, leader));
     this.sweeps = new Passes(new Sweeps(ledger, leader));
@@ -57,7 +57,7 @@ public final class Standings implements Ledger.Listener {
   }
 
   @Override
-  public void appended(Book book, Segment segment) {
+  public void appended(ConversationCopy copy, Segment segment) {
     if (!segment.outline().messagesOnly()) {
       reviews.wake();
     }
@@ -92,7 +92,7 @@ public final class Standings implements Ledger.Listener {
     private void start() {
       if (leading && !running && table.rewind()) {
         running = true;
-        chores.add(this::step);
+        background.add(this::step);
       }
     }
 

@@ -7,10 +7,10 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Conversation;
-import org.lattice.domain.Settings;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.proto.LedgerProto.Round;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
@@ -22,7 +22,7 @@ class DocumentSaverTest {
   private static final String AUTHOR = "bo@b.test";
 
   private final Scheduler scheduler = new Scheduler(1);
-  private final Scope loop = new Scope(scheduler.newProcess("node"));
+  private final ScopedLoop loop = new ScopedLoop(scheduler.newProcess("node"));
   private final MemoryStore store = MemoryStore.opened();
   private final TestFederation trust = new TestFederation(1);
   private final ScriptedHistory history =
@@ -35,64 +35,65 @@ class DocumentSaverTest {
   void theDocumentIsStoredAsItStoodWhenItsSaveBegan() throws Exception {
     type(100);
     var content = history.document().content();
-    ledger.library().keepDocument(book());
+    ledger.cache().keepDocument(copy());
     type(100);
     assertThat(store.get(Keys.DOCUMENT.of(ID))).isNull();
 
     aside.remove().run();
     ledger = ledger();
-    Conversation loaded = ledger.documents().of(book());
+    Conversation loaded = ledger.documents().of(copy());
     assertThat(loaded.version()).isEqualTo(101);
     assertThat(loaded.content()).isEqualTo(content);
-    assertThat(book().version()).isEqualTo(201);
+    assertThat(copy().version()).isEqualTo(201);
   }
 
   @Test
   void aDocumentThatAnEarlierReleaseSavedGivesWayToTheHistory() throws Exception {
     type(100);
-    ledger.library().keepDocument(book());
+    ledger.cache().keepDocument(copy());
     aside.remove().run();
     byte[] formatThree = {3};
     store.write(new Store.Batch().put(Keys.DOCUMENT.of(ID), formatThree));
 
     ledger = ledger();
-    assertThat(ledger.documents().of(book()).version()).isZero();
-    assertThat(book().storedDocumentVersion).isZero();
-    assertThat(book().unchecked()).isEqualTo(101);
+    assertThat(ledger.documents().of(copy()).version()).isZero();
+    assertThat(copy().storedDocumentVersion).isZero();
+    assertThat(copy().unchecked()).isEqualTo(101);
   }
 
   @Test
   void aSaveOfVersionsThatWereCutMeanwhileIsDropped() throws Exception {
     type(100);
-    ledger.library().keepDocument(book());
-    ledger.library().cut(book(), 50);
+    ledger.cache().keepDocument(copy());
+    ledger.cache().cut(copy(), 50);
     aside.remove().run();
     assertThat(store.get(Keys.DOCUMENT.of(ID))).isNull();
-    assertThat(ledger.documents().of(book()).version()).isZero();
+    assertThat(ledger.documents().of(copy()).version()).isZero();
   }
 
   @Test
-  void aBookLeavesMemoryOnlyOnceItsDocumentIsStored() throws Exception {
+  void aCopyLeavesMemoryOnlyOnceItsDocumentIsStored() throws Exception {
     type(100);
     scheduler.runFor(Duration.ofMinutes(5));
-    assertThat(ledger.library().cached(ID)).isNotNull();
+    assertThat(ledger.cache().cached(ID)).isNotNull();
 
     while (!aside.isEmpty()) {
       aside.remove().run();
     }
     scheduler.runFor(Duration.ofMinutes(5));
-    assertThat(ledger.library().cached(ID)).isNull();
-    assertThat(ledger.documents().of(book()).version()).isEqualTo(101);
+    assertThat(ledger.cache().cached(ID)).isNull();
+    assertThat(ledger.documents().of(copy()).version()).isEqualTo(101);
   }
 
   @Test
   void whileTooMuchWaitsForTheWorkerTheLoopEncodesByItself() throws Exception {
     type(100);
     DocumentSaver saver = new DocumentSaver(loop, (_, _, _) -> {}, 0, (_, b) -> store.write(b));
-    Book other = new Book("b.test/other", "a.test", new OutboxShares(Budget.USUAL));
+    ConversationCopy other =
+        new ConversationCopy("b.test/other", "a.test", new OutboxShares(Budget.USUAL));
     other.document = history.document();
     saver.keep(other, false);
-    saver.keep(book(), false);
+    saver.keep(copy(), false);
     assertThat(store.get(Keys.DOCUMENT.of(other.id()))).isNull();
     assertThat(store.get(Keys.DOCUMENT.of(ID))).isNotNull();
   }
@@ -112,8 +113,8 @@ class DocumentSaverTest {
         _ -> {});
   }
 
-  private Book book() {
-    return ledger.library().get(ID);
+  private ConversationCopy copy() {
+    return ledger.conversation(ID);
   }
 
   private void type(int keys) throws Documents.FailedCheck {
@@ -121,11 +122,11 @@ class DocumentSaverTest {
       history.type(AUTHOR, "x");
     }
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
-    for (var segment : history.segmentsAfter(book().version(), keys)) {
-      round.addCommands(Appends.command(book(), segment, true, 0));
+    for (var segment : history.segmentsAfter(copy().version(), keys)) {
+      round.addCommands(Appends.command(copy(), segment, true, 0));
     }
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
-    while (ledger.documents().advance(book())) {
+    while (ledger.documents().advance(copy())) {
       // Checks it all, as a reader would.
     }
   }

@@ -7,10 +7,10 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.lattice.domain.Settings;
 import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.proto.LedgerProto.Round;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.BadHistoryException;
@@ -24,7 +24,7 @@ class FollowingTest {
   private static final String AUTHOR = "bob@b.test";
 
   private final TestFederation trust = new TestFederation(1);
-  private final Scope loop = new Scope(new Scheduler(1).newProcess("node"));
+  private final ScopedLoop loop = new ScopedLoop(new Scheduler(1).newProcess("node"));
   private final MemoryStore store = MemoryStore.opened();
   private final ScriptedHistory history =
       new ScriptedHistory(ID, trust::keyring, loop::wallMillis)
@@ -37,20 +37,20 @@ class FollowingTest {
           store,
           trust.keyring("a.test"),
           _ -> {});
-  private final Book book = ledger.library().get(ID);
+  private final ConversationCopy copy = ledger.conversation(ID);
 
   @BeforeEach
   void open() {
     ledger.signers().keep(trust.keyring("b.test").own());
 
-    book.pin();
+    copy.pin();
   }
 
   @Test
   void noNodeRepeatsTheChecksOfALeadersSpareCore() throws Exception {
     ReceivedSegment received = onSpareCore(type(3).getFirst());
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
-    round.addCommands(Appends.command(book, received.segment(), received.verified(), 0));
+    round.addCommands(Appends.command(copy, received.segment(), received.verified(), 0));
     ledger.apply(1, round.build().toByteArray());
     long checks = ledger.signers().verifier.signatureChecks();
 
@@ -58,7 +58,7 @@ class FollowingTest {
 
     assertThat(received.verified()).isTrue();
     assertThat(ledger.signers().verifier.signatureChecks()).isEqualTo(checks).isPositive();
-    assertThat(ledger.documents().of(book).version()).isEqualTo(1);
+    assertThat(ledger.documents().of(copy).version()).isEqualTo(1);
   }
 
   @Test
@@ -78,15 +78,15 @@ class FollowingTest {
   }
 
   @Test
-  void theLastHashesOfAWrittenBookNeedNoRead() throws Exception {
+  void theLastHashesOfAWrittenCopyNeedNoRead() throws Exception {
     List<Segment> keys = type(9);
     log(keys);
     show();
-    ledger.library().flushOldest();
+    ledger.cache().flushOldest();
     store.close();
 
     for (Segment key : keys.subList(5, 10)) {
-      assertThat(ledger.histories().hashAt(book, key.end())).isEqualTo(key.endHash());
+      assertThat(ledger.histories().hashAt(copy, key.end())).isEqualTo(key.endHash());
     }
   }
 
@@ -95,22 +95,22 @@ class FollowingTest {
     List<Segment> keys = type(9);
     log(keys);
     show();
-    ledger.library().flushOldest();
-    ledger.library().cut(book, 7);
+    ledger.cache().flushOldest();
+    ledger.cache().cut(copy, 7);
 
-    assertThat(ledger.histories().hashAt(book, 6)).isEqualTo(keys.get(5).endHash());
+    assertThat(ledger.histories().hashAt(copy, 6)).isEqualTo(keys.get(5).endHash());
   }
 
   private List<Segment> type(int keys) {
     for (int i = 0; i < keys; i++) {
       history.type(AUTHOR, "x");
     }
-    return history.segmentsAfter(book.version(), 1);
+    return history.segmentsAfter(copy.version(), 1);
   }
 
   private void log(List<Segment> segments) {
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
-    segments.forEach(segment -> round.addCommands(Appends.command(book, segment, false, 0)));
+    segments.forEach(segment -> round.addCommands(Appends.command(copy, segment, false, 0)));
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
   }
 
@@ -119,7 +119,7 @@ class FollowingTest {
   }
 
   private void show() throws Documents.FailedCheck {
-    while (ledger.documents().advance(book)) {
+    while (ledger.documents().advance(copy)) {
       // Checks it all, as a reader would.
     }
   }

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Delta;
-import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Round;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.testing.ScriptedHistory;
@@ -30,20 +30,20 @@ class HoldingTest {
       new ScriptedHistory(ID, trust::keyring, () -> 1234)
           .create("bob@b.test", ">", AUTHORS.subList(0, 2));
   private final Ledger ledger = ledger();
-  private final Book book = ledger.library().get(ID);
+  private final ConversationCopy copy = ledger.conversation(ID);
 
   @Test
   void holdingAKeystrokeReadsNoHistory() {
     append();
     type(ANN);
     type("bob@b.test");
-    ledger.library().flushOldest();
+    ledger.cache().flushOldest();
     store.close();
 
     Delta next = history.draft(ANN, "y");
     apply(Command.newBuilder().setConversation(ID).setHold(hold(next, 1, 0)).build());
 
-    assertThat(book.outbox.lastNumber(next.writer())).isEqualTo(2);
+    assertThat(copy.outbox.lastNumber(next.writer())).isEqualTo(2);
   }
 
   @Test
@@ -53,32 +53,32 @@ class HoldingTest {
     int held = 0;
     for (int i = 0; i < 300; i++) {
       type(AUTHORS.get(random.nextInt(AUTHORS.size())));
-      ledger.library().flushOldest();
+      ledger.cache().flushOldest();
       Ledger restarted = ledger();
       Delta next = history.draft(ANN, "y");
-      long seen = Math.max(1, book.version() - random.nextInt(20));
+      long seen = Math.max(1, copy.version() - random.nextInt(20));
       Hold hold = hold(next, seen, Math.max(0, next.number() - 1 - random.nextInt(6)));
 
-      boolean continues = OwnDeltas.continues(ledger, book, hold, next);
+      boolean continues = OwnDeltas.continues(ledger, copy, hold, next);
 
       assertThat(continues)
-          .isEqualTo(OwnDeltas.continues(restarted, restarted.library().get(ID), hold, next));
+          .isEqualTo(OwnDeltas.continues(restarted, restarted.conversation(ID), hold, next));
       held += continues ? 1 : 0;
     }
     assertThat(held).isBetween(10, 290);
   }
 
   @Test
-  void aBookIsWrittenEvenIfTheWorkerNeverGetsATurn() {
+  void aCopyIsWrittenEvenIfTheWorkerNeverGetsATurn() {
     append();
     scheduler.runFor(Duration.ofSeconds(11));
-    assertThat(ledger.library().settledIndex()).isEqualTo(1);
+    assertThat(ledger.cache().settledIndex()).isEqualTo(1);
   }
 
   private void type(String author) {
     Delta delta = history.draft(author, "x");
-    if (book.isLocal(author)) {
-      Hold hold = hold(delta, book.version(), delta.number() - 1);
+    if (copy.isLocal(author)) {
+      Hold hold = hold(delta, copy.version(), delta.number() - 1);
       apply(Command.newBuilder().setConversation(ID).setHold(hold).build());
     }
     history.order(delta);
@@ -94,7 +94,7 @@ class HoldingTest {
   }
 
   private void append() {
-    apply(Appends.command(book, history.segment(book.version(), history.version()), false, 0));
+    apply(Appends.command(copy, history.segment(copy.version(), history.version()), false, 0));
   }
 
   private void apply(Command command) {
@@ -105,7 +105,7 @@ class HoldingTest {
   private Ledger ledger() {
     return new Ledger(
         Settings.of("a.test", 0, List.of("ws://node0")),
-        new Scope(scheduler.newProcess("node")),
+        new ScopedLoop(scheduler.newProcess("node")),
         (_, _, _) -> {},
         store,
         trust.keyring("a.test"),

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.lattice.document.Refusal;
-import org.lattice.domain.Settings;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.Segment;
@@ -35,8 +35,7 @@ public final class LedgerBenchmark {
   private long asideNanos;
 
   private LedgerBenchmark(int conversations, int typists, int perRound, int rounds) throws Refusal {
-    Traffic traffic =
-        new Traffic(trust, ledger(new Scheduler(1)).library(), conversations, typists);
+    Traffic traffic = new Traffic(trust, ledger(new Scheduler(1)).cache(), conversations, typists);
     log.add(traffic.creations());
     for (int i = 0; i < rounds; i++) {
       log.add(traffic.typing(perRound));
@@ -61,7 +60,7 @@ public final class LedgerBenchmark {
     Scheduler scheduler = new Scheduler(1);
     Ledger ledger = ledger(scheduler);
     Traffic.DOMAINS.forEach(domain -> ledger.signers().keep(trust.keyring(domain).own()));
-    open.forEach(id -> ledger.library().pin(ledger.library().get(id)));
+    open.forEach(id -> ledger.cache().pin(ledger.conversation(id)));
     ledger.listen(new Reader(ledger));
     ledger.apply(1, log.get(0));
     ledger.apply(2, log.get(1));
@@ -86,8 +85,8 @@ public final class LedgerBenchmark {
   }
 
   private static long blockBytes(Ledger ledger) {
-    while (!ledger.library().dirty().isEmpty()) {
-      ledger.library().flushOldest();
+    while (!ledger.cache().dirty().isEmpty()) {
+      ledger.cache().flushOldest();
     }
     LongAdder bytes = new LongAdder();
     ledger
@@ -104,7 +103,7 @@ public final class LedgerBenchmark {
 
   private Ledger ledger(Scheduler scheduler) {
     String domain = Traffic.DOMAINS.getFirst();
-    Scope loop = new Scope(scheduler.newProcess("node"));
+    ScopedLoop loop = new ScopedLoop(scheduler.newProcess("node"));
     return new Ledger(
         Settings.of(domain, 0, List.of("ws://node0")),
         loop,
@@ -122,17 +121,17 @@ public final class LedgerBenchmark {
   /** Asks of the ledger what a view does. */
   private record Reader(Ledger ledger) implements Ledger.Listener {
     @Override
-    public void appended(Book book, Segment segment) {
-      if (book.pinned()) {
+    public void appended(ConversationCopy copy, Segment segment) {
+      if (copy.pinned()) {
         try {
-          while (ledger.documents().advance(book)) {
+          while (ledger.documents().advance(copy)) {
             // Checks all that has come.
           }
         } catch (Documents.FailedCheck e) {
           throw new IllegalStateException(e);
         }
-        var _ = ledger.histories().hashAt(book, segment.after());
-        var _ = ledger.histories().after(book, segment.after()).versions();
+        var _ = ledger.histories().hashAt(copy, segment.after());
+        var _ = ledger.histories().after(copy, segment.after()).versions();
       }
     }
   }

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Conversation;
-import org.lattice.domain.Settings;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Round;
-import org.lattice.domain.schedule.Scope;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
@@ -33,8 +33,8 @@ class OutdatedDocumentsTest {
     Ledger upgraded = ledger();
     upgraded.open(1);
 
-    assertThat(upgraded.library().get(ID).document).isNull();
-    assertThat(upgraded.library().get(ID).unchecked()).isZero();
+    assertThat(upgraded.conversation(ID).document).isNull();
+    assertThat(upgraded.conversation(ID).unchecked()).isZero();
     Conversation stored = Conversation.load(Stored.wrap(storedDocument()));
     assertThat(stored.content()).isEqualTo(history.document().content());
     assertThat(stored.authorships()).isEqualTo(history.document().authorships());
@@ -58,7 +58,7 @@ class OutdatedDocumentsTest {
   }
 
   private byte[] storedDocumentOf(Ledger ledger) {
-    ledger.library().putAway(ledger.library().get(ID));
+    ledger.cache().putAway(ledger.conversation(ID));
     return storedDocument();
   }
 
@@ -69,7 +69,7 @@ class OutdatedDocumentsTest {
   private Ledger ledger() {
     return new Ledger(
         Settings.of("a.test", 0, List.of("ws://node0")),
-        new Scope(new Scheduler(1).newProcess("node")),
+        new ScopedLoop(new Scheduler(1).newProcess("node")),
         (_, _, _) -> {},
         store,
         trust.keyring("a.test"),

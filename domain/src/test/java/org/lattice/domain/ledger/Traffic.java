@@ -37,7 +37,7 @@ final class Traffic {
   private static final int LAG = 2;
 
   private final TestFederation trust;
-  private final Library library;
+  private final ConversationCache cache;
   private final Random random = new Random(1);
   private final List<Typist> typists = new ArrayList<>();
   private final List<Talk> talks = new ArrayList<>();
@@ -71,10 +71,10 @@ final class Traffic {
 
   private record Key(Typist typist, Delta delta) {}
 
-  /** The library is only asked for empty books. */
-  Traffic(TestFederation trust, Library library, int conversations, int typistCount) {
+  /** The cache is only asked for empty copies. */
+  Traffic(TestFederation trust, ConversationCache cache, int conversations, int typistCount) {
     this.trust = trust;
-    this.library = library;
+    this.cache = cache;
     for (int i = 0; i < conversations; i++) {
       int host = random.nextInt(DOMAINS.size());
       talks.add(new Talk(DOMAINS.get(host) + "/conversation-" + i, host));
@@ -159,8 +159,8 @@ final class Traffic {
           pushes.values().stream().filter(s -> s.conversation().startsWith(prefix)).toList();
       Iterator<Proof> heads = sign(domain, own.stream().map(Leaves::head).toList());
       for (Segment segment : own) {
-        Book book = library.get(segment.conversation());
-        arriving.add(Appends.command(book, segment.signed(heads.next()), false, nowMillis));
+        ConversationCopy copy = cache.get(segment.conversation());
+        arriving.add(Appends.command(copy, segment.signed(heads.next()), false, nowMillis));
       }
     }
     return round.build().toByteArray();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
 import org.lattice.platform.simulated.Scheduler;
 
@@ -15,7 +15,7 @@ final class PacketQueueTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final Loop loop = scheduler.newProcess("node");
   private final PacketQueue queue =
-      new PacketQueue(loop, new Chores(loop, 0.5), List.of(), _ -> true);
+      new PacketQueue(loop, new BackgroundWork(loop, 0.5), List.of(), _ -> true);
   private int handled;
 
   @Test

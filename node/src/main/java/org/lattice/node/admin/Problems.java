@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
-import org.lattice.domain.Live;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.SaveWaits;
 import org.lattice.domain.lead.PeerStatus;
+import org.lattice.domain.service.Services;
 import org.lattice.network.monitor.Problem;
 import org.lattice.network.monitor.ProblemLog;
 import org.lattice.protocol.Protocols;
@@ -47,11 +47,11 @@ final class Problems {
   }
 
   private void measureWaits(long dueNanos) {
-    Live live = node.domain().live();
-    if (live != null) {
+    Services services = node.domain().services();
+    if (services != null) {
       long now = node.loop().nanos();
-      waits.look(live.ledger(), now);
-      live.sessions().eachWait(waits::note);
+      waits.look(services.ledger(), now);
+      services.sessions().eachWait(waits::note);
       // While the loop was held up, edits waited unseen in their sockets.
       waits.note(node.config().domain(), Math.max(0, now - dueNanos));
     }

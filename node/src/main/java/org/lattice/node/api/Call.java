@@ -9,7 +9,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Reads;
-import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -27,7 +27,7 @@ record Call(Server server, Request request, Accounts.Account account) {
       SignIn signIn,
       Worker renderer,
       Worker streamRenderer,
-      Chores streams,
+      BackgroundWork streams,
       CallQueue queue) {}
 
   Domain domain() {

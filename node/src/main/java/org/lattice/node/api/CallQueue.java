@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
-import org.lattice.domain.schedule.Alarm;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 
 /**

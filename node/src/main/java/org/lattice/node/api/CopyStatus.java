@@ -5,8 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
-import org.lattice.domain.Live;
-import org.lattice.domain.UnavailableException;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.service.Services;
 import org.lattice.node.http.Response;
 import org.lattice.protocol.proto.ClientProto.Status;
 
@@ -34,11 +34,11 @@ record CopyStatus(
 
   /** Call it on the loop, after a read that has checked the caller's access. */
   static CopyStatus of(Domain domain, String conversation) {
-    Live live = domain.live();
-    if (live == null) {
+    Services services = domain.services();
+    if (services == null) {
       throw new UnavailableException("the node is repairing itself");
     }
-    return of(live.views().status(live.ledger().library().get(conversation)));
+    return of(services.views().status(services.ledger().conversation(conversation)));
   }
 
   /** For a reader of a transcript, if the copy is stopped or known to be behind. */
@@ -56,7 +56,7 @@ record CopyStatus(
 
   /** Must complete before {@link #of} is asked about these conversations. */
   static CompletableFuture<Void> learn(Domain domain, List<String> conversations) {
-    return domain.call(live -> live.learnTargets(conversations));
+    return domain.call(services -> services.learnTargets(conversations));
   }
 
   /** The handler, run once the state of its conversation is known. */

@@ -1,8 +1,8 @@
 package org.lattice.node.api;
 
 import org.lattice.document.Names;
-import org.lattice.domain.Live;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.service.Services;
 import org.lattice.node.http.Request;
 
 /** Estimates the memory that a call will take, before it begins. */
@@ -24,24 +24,24 @@ final class Costs {
     Request request = call.request();
     boolean reads = route.method().equals("GET");
     long bytes = reads ? READ_BYTES : WRITE_BYTES + (long) COPIES_OF_BODY * request.bodyBytes();
-    Live live = call.domain().live();
-    if (live == null || !route.path().startsWith(UserApi.CONVERSATION)) {
+    Services services = call.domain().services();
+    if (services == null || !route.path().startsWith(UserApi.CONVERSATION)) {
       return new CallQueue.Cost(reads && route.query().contains("q") ? LISTING_BYTES : bytes, 0);
     }
     String id = request.parameter("host") + "/" + request.parameter("name");
     if (!Names.isConversation(id)) {
       return new CallQueue.Cost(bytes, 0);
     }
-    Book book = live.ledger().library().get(id);
-    if (route.path().endsWith("/events") && live.views().refusal(call.address(), id) != null) {
+    ConversationCopy copy = services.ledger().conversation(id);
+    if (route.path().endsWith("/events") && services.views().refusal(call.address(), id) != null) {
       return new CallQueue.Cost(WRITE_BYTES, 0); // It will be refused before anything is loaded.
     }
-    long load = book.unloadedWeight();
+    long load = copy.unloadedWeight();
     // These copy or rebuild the whole document. The others only need it in memory.
     boolean whole =
         reads
             && route.query().contains("version")
             && (!route.path().endsWith("{id}") || !request.query("version", "").isEmpty());
-    return new CallQueue.Cost(Math.max(bytes, whole ? book.documentWeight() : load), load);
+    return new CallQueue.Cost(Math.max(bytes, whole ? copy.documentWeight() : load), load);
   }
 }

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.EventId;
-import org.lattice.domain.program.Line;
-import org.lattice.domain.program.Subscription;
+import org.lattice.domain.program.EventSubscription;
+import org.lattice.domain.program.LocalConnection;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
@@ -21,7 +21,7 @@ import org.lattice.protocol.proto.ClientProto.Update;
  * Turns a subscription's frames into server-sent events. Frames wait as they came, shared with the
  * conversation's other readers, and each is rendered only when this reader can take it.
  */
-final class EventStream implements Line.Listener {
+final class EventStream implements LocalConnection.Listener {
   /** A frame with more, as when a reader catches up, is rendered off the loop. */
   private static final int FEW_CHANGES = 100;
 
@@ -32,7 +32,7 @@ final class EventStream implements Line.Listener {
 
   private final ResponseStream out;
   private final Call.Server server;
-  private final Subscription subscription;
+  private final EventSubscription subscription;
   private final boolean ofInbox;
 
   // One frame is rendered at a time, so only one thread at a time touches these two.
@@ -54,7 +54,7 @@ final class EventStream implements Line.Listener {
   private record End(String cause, @Nullable String reason) {}
 
   private EventStream(
-      ResponseStream out, Call.Server server, Subscription subscription, boolean ofInbox) {
+      ResponseStream out, Call.Server server, EventSubscription subscription, boolean ofInbox) {
     this.out = out;
     this.server = server;
     this.subscription = subscription;
@@ -64,16 +64,18 @@ final class EventStream implements Line.Listener {
   /** The header wins, since a client that reconnects sends it to the URL that it began with. */
   static CompletableFuture<Response> ofConversation(Call call) {
     var follower =
-        new Subscription.Follower(call.address(), call.request().bearer(), call.conversation());
+        new EventSubscription.Follower(
+            call.address(), call.request().bearer(), call.conversation());
     String last = call.request().header("Last-Event-ID");
     return (last == null
-            ? Subscription.after(call.domain(), follower, call.version("after"))
-            : Subscription.resume(call.domain(), follower, EventId.parse(last)))
+            ? EventSubscription.after(call.domain(), follower, call.version("after"))
+            : EventSubscription.resume(call.domain(), follower, EventId.parse(last)))
         .thenApply(subscription -> respond(call, subscription, false));
   }
 
   static CompletableFuture<Response> ofInbox(Call call) {
-    return respond(call, Subscription.toInbox(call.domain(), call.request().bearer()), true).now();
+    return respond(call, EventSubscription.toInbox(call.domain(), call.request().bearer()), true)
+        .now();
   }
 
   @Override
@@ -229,7 +231,7 @@ final class EventStream implements Line.Listener {
     ended = true;
   }
 
-  private static Response respond(Call call, Subscription subscription, boolean ofInbox) {
+  private static Response respond(Call call, EventSubscription subscription, boolean ofInbox) {
     Call.Server server = call.server();
     return Response.stream(
             "text/event-stream", out -> new EventStream(out, server, subscription, ofInbox).start())

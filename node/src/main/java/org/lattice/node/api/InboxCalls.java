@@ -3,9 +3,10 @@ package org.lattice.node.api;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.inbox.Inbox;
-import org.lattice.domain.inbox.RefusedTexts;
+import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -44,8 +45,8 @@ final class InboxCalls {
   static CompletableFuture<Response> list(Call call) {
     Request request = call.request();
     String parent = request.query("parent", "");
-    Inbox.Query query =
-        new Inbox.Query(
+    InboxQuery query =
+        new InboxQuery(
             request.query("q", ""),
             parent.isEmpty() ? null : Spellings.conversation(parent),
             onlyUnread(request),

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.lattice.domain.Domain;
 import org.lattice.domain.program.DeniedException;
-import org.lattice.domain.schedule.Chores;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -51,7 +51,7 @@ public final class UserApi {
             signIn,
             new Worker(loop, "render", MOST_WAITING_TO_RENDER),
             new Worker(loop, "events", MOST_STREAMS_WAITING),
-            new Chores(loop, STREAM_SHARE),
+            new BackgroundWork(loop, STREAM_SHARE),
             new CallQueue(loop, domain.settings().budget()));
     router.add("GET", "/v1/openapi.yaml", _ -> description().now());
     for (Route route : routes()) {

@@ -32,7 +32,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.UnavailableException;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.network.NettyLoop;
 import org.lattice.platform.Loop;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package org.lattice.node.session;
 
 import com.google.protobuf.ByteString;
-import org.lattice.domain.ClientLink;
-import org.lattice.domain.Connection;
 import org.lattice.domain.Domain;
+import org.lattice.domain.session.ClientInput;
+import org.lattice.domain.session.ClientLink;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.WebSocket;
 
@@ -15,7 +15,7 @@ public final class ClientSocket {
     return Response.webSocket(socket -> new Inward(domain.connect(new Outward(socket))));
   }
 
-  private record Inward(Connection connection) implements WebSocket.Listener {
+  private record Inward(ClientInput connection) implements WebSocket.Listener {
     @Override
     public void receive(ByteString frame) {
       connection.receive(frame);

@@ -31,7 +31,7 @@ public final class Downlink implements Carrier {
   private final long maxWaitingBytes;
   private final Consumer<Parcel> receiver;
   private final Outages outages;
-  private final Alarm alarm;
+  private final TickTimer alarm;
   private final RateLimit limit = new RateLimit();
   private final PriorityQueue<Due> waiting = new PriorityQueue<>();
   private long waitingBytes;
@@ -45,7 +45,7 @@ public final class Downlink implements Carrier {
     this.maxWaitingBytes = maxBytes;
     this.receiver = receiver;
     this.outages = new Outages(counters, maxBytes / 2);
-    this.alarm = new Alarm(loop, TICK_NANOS, this::tick);
+    this.alarm = new TickTimer(loop, TICK_NANOS, this::tick);
   }
 
   public void setFaults(Faults faults) {

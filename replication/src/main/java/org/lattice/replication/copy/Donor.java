@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.lattice.platform.Alarm;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Slice;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
-import org.lattice.replication.scope.Alarm;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -84,12 +84,12 @@ public final class Donor {
     }
 
     void serve(long number) {
-      abandoned.set(ABANDONED_NANOS);
+      abandoned.after(ABANDONED_NANOS);
       if (number == latest.getNumber()) {
         scope.send(peer, Envelope.newBuilder().setSlice(latest));
       } else if (number == latest.getNumber() + 1 && !reading) {
         reading = true;
-        rested.set(Math.max(0, restedNanos - scope.nanos()));
+        rested.after(Math.max(0, restedNanos - scope.nanos()));
       }
     }
 

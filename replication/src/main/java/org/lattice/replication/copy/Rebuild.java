@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.DurableStore;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
@@ -18,7 +19,6 @@ import org.lattice.replication.proto.ReplicationProto.Rebuilding;
 import org.lattice.replication.proto.ReplicationProto.Report;
 import org.lattice.replication.proto.ReplicationProto.Slice;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
-import org.lattice.replication.scope.Alarm;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -134,7 +134,7 @@ public final class Rebuild {
               .setMinIndex(need.minIndex)
               .setMinEra(need.minEra);
       scope.send(donor, Envelope.newBuilder().setSliceRequest(request));
-      retry.set(RETRY_NANOS);
+      retry.after(RETRY_NANOS);
     }
 
     void onSlice(Slice slice) {

@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.lattice.platform.Alarm;
 import org.lattice.replication.proto.ReplicationProto.BarrierReply;
 import org.lattice.replication.proto.ReplicationProto.BarrierRequest;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
-import org.lattice.replication.scope.Alarm;
 
 /**
  * Tasks that wait for everything committed before them.
@@ -78,7 +78,7 @@ final class Barriers {
     } else if (parts.core().leader() != RaftCore.NO_LEADER) {
       parts.send(parts.core().leader(), request);
     }
-    retry.set(Timing.RETRY);
+    retry.after(Timing.RETRY);
   }
 
   void onRequest(int peer, BarrierRequest request) {

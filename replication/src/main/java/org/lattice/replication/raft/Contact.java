@@ -1,6 +1,6 @@
 package org.lattice.replication.raft;
 
-import org.lattice.replication.scope.Alarm;
+import org.lattice.platform.Alarm;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -29,13 +29,13 @@ final class Contact {
   void renew() {
     stepsLeft = STEPS;
     renewedNanos = scope.nanos();
-    step.set(Timing.CONTACT / STEPS);
+    step.after(Timing.CONTACT / STEPS);
   }
 
   private void step() {
     stepsLeft--;
     if (holds()) {
-      step.set(Timing.CONTACT / STEPS);
+      step.after(Timing.CONTACT / STEPS);
     } else {
       lost.run();
     }

@@ -1,11 +1,11 @@
 package org.lattice.replication.raft;
 
+import org.lattice.platform.Alarm;
 import org.lattice.replication.log.Position;
 import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Vote;
 import org.lattice.replication.proto.ReplicationProto.VoteRequest;
-import org.lattice.replication.scope.Alarm;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -56,7 +56,7 @@ final class Election {
   /** No leader is known. */
   void campaignSoon() {
     campaigning = false;
-    alarm.set(scope.random().nextLong(Timing.RETRY, 3 * Timing.RETRY));
+    alarm.after(scope.random().nextLong(Timing.RETRY, 3 * Timing.RETRY));
   }
 
   void heardFrom(int leader, Append append) {
@@ -67,7 +67,7 @@ final class Election {
     // The other follower may have heard the leader a little earlier, and so campaign sooner. And if
     // it is less patient, the silences that this node has seen were its own stalls.
     leaseEndNanos = now + Patience.least(append) - Timing.STAGGER;
-    alarm.set(patience.heard(now, append) - Timing.STAGGER + stagger(leader));
+    alarm.after(patience.heard(now, append) - Timing.STAGGER + stagger(leader));
     lastChanceOwed = true;
   }
 
@@ -76,7 +76,7 @@ final class Election {
     leaseEndNanos = scope.nanos();
     lastChanceOwed = false;
     // The other follower needs a moment to hear the same news.
-    alarm.set(Timing.STAGGER / 10 + stagger(leader));
+    alarm.after(Timing.STAGGER / 10 + stagger(leader));
   }
 
   void won() {
@@ -87,7 +87,7 @@ final class Election {
 
   /** Leaves the others time to elect someone else. */
   void resigned() {
-    alarm.set(Timing.SUSPICION);
+    alarm.after(Timing.SUSPICION);
   }
 
   private long stagger(int leader) {
@@ -97,13 +97,13 @@ final class Election {
   private void timeOut() {
     if (lastChanceOwed) {
       lastChanceOwed = false;
-      alarm.set(Timing.STAGGER);
+      alarm.after(Timing.STAGGER);
       return;
     }
     if (alarm.lateNanos() > Timing.STAGGER && !waitedForInput) {
       // This node was paused itself, and the leader's messages may be waiting unread.
       waitedForInput = true;
-      alarm.set(Timing.STAGGER);
+      alarm.after(Timing.STAGGER);
       return;
     }
     if (campaigning && !answered) {
@@ -131,7 +131,7 @@ final class Election {
 
   private void awaitOutcome() {
     long wait = Timing.RETRY << Math.min(elections, MAX_DOUBLINGS);
-    alarm.set(scope.random().nextLong(wait, 2 * wait));
+    alarm.after(scope.random().nextLong(wait, 2 * wait));
   }
 
   void onRequest(int candidate, int term, VoteRequest request) {

@@ -105,9 +105,7 @@ final class LibraryPorts extends Clock
   @Override
   public void submit(Runnable task) {}
 
-  /**
-   * The library's timers count whole seconds. {@link Election} and {@link Leadership} keep time.
-   */
+  /** The library's timers count whole seconds. {@link Election} and {@link Leading} keep time. */
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {}
 

@@ -14,7 +14,7 @@ import org.lattice.replication.scope.Scope;
 
 /**
  * A node's part in consensus, from one start until the next. It routes each message to the piece
- * that handles it, and keeps a {@link Leadership} or a {@link Following} in step with the core.
+ * that handles it, and keeps a {@link Leading} or a {@link Following} in step with the core.
  */
 public final class Member {
   /** What a member needs of its node. */
@@ -42,7 +42,7 @@ public final class Member {
   /** With a leader that has a majority. */
   private final Contact contact;
 
-  private @Nullable Leadership leadership;
+  private @Nullable Leading leadership;
   private @Nullable Following following;
   private boolean joined;
   private long everywhereIndex;
@@ -193,7 +193,7 @@ public final class Member {
       return;
     }
     boolean current = term == core.term();
-    Feed feed = leadership != null && current ? leadership.feed(peer) : null;
+    EntryFeed feed = leadership != null && current ? leadership.feed(peer) : null;
     switch (message.getBodyCase()) {
       case APPEND -> onAppend(peer, term, message.getAppend());
       case APPENDED -> {
@@ -297,7 +297,7 @@ public final class Member {
       endLeadership();
     }
     if (leadership == null && core.isLeader()) {
-      leadership = new Leadership(parts, this::resign, owner::seemsCutOff);
+      leadership = new Leading(parts, this::resign, owner::seemsCutOff);
       election.won();
       standing.aimAt(parts.log().position(parts.log().last()));
       standing.leadsIn(NodeState.eraOf(core.term()));

@@ -42,7 +42,7 @@ import org.lattice.replication.raft.LibraryPorts.Node;
  * around it.
  *
  * <p>A new leader sends each follower one request and then waits for its flow-control number.
- * Nothing here echoes that number, so the library sends no more, and {@link Feed} does.
+ * Nothing here echoes that number, so the library sends no more, and {@link EntryFeed} does.
  */
 final class RaftCore {
   static final int NO_LEADER = -1;

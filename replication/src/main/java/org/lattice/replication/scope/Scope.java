@@ -9,6 +9,7 @@ import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
+import org.lattice.platform.Timers;
 import org.lattice.platform.Worker;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 
@@ -17,7 +18,7 @@ import org.lattice.replication.proto.ReplicationProto.Envelope;
  * life, and from then on none of its timers or callbacks runs and none of its messages is sent. So
  * the code inside handles no failures and cancels nothing.
  */
-public final class Scope {
+public final class Scope implements Timers {
   /** The version of the messages. */
   public static final int FORMAT = 1;
 
@@ -62,6 +63,7 @@ public final class Scope {
     return new Load(world.loop);
   }
 
+  @Override
   public long nanos() {
     return world.loop.nanos();
   }
@@ -106,6 +108,7 @@ public final class Scope {
     world.loop.execute(() -> run(task));
   }
 
+  @Override
   public Loop.Timer schedule(long delayNanos, Runnable task) {
     return world.loop.schedule(delayNanos, () -> run(task));
   }

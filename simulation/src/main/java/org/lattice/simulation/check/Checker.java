@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
-import org.lattice.domain.ledger.Book;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.protocol.Segment;
@@ -68,17 +68,17 @@ public final class Checker implements Observer {
     ledger.listen(
         new Ledger.Listener() {
           @Override
-          public void appended(Book book, Segment segment) {
-            trace.add(() -> node + " has " + book.id() + " to " + segment.end());
-            History history = history(book.id());
+          public void appended(ConversationCopy copy, Segment segment) {
+            trace.add(() -> node + " has " + copy.id() + " to " + segment.end());
+            History history = history(copy.id());
             segment.versions().forEach(version -> history.applied(ledger.domain(), version));
           }
 
           @Override
-          public void refused(Book book, FederationProto.Refusal refusal) {
+          public void refused(ConversationCopy copy, FederationProto.Refusal refusal) {
             trace.add(() -> node + " refuses " + Trace.describe(refusal));
-            History history = history(book.id());
-            if (book.hosted()
+            History history = history(copy.id());
+            if (copy.hosted()
                 && history.refusedByHost(
                     Refusals.writer(refusal), refusal.getNumber(), refusal.getCode())) {
               federation.scheduler().schedule(0, history::logEntryApplied);
@@ -86,10 +86,10 @@ public final class Checker implements Observer {
           }
 
           @Override
-          public void stopChanged(Book book) {
-            var stop = book.stop();
+          public void stopChanged(ConversationCopy copy) {
+            var stop = copy.stop();
             if (stop != null) {
-              throw new BrokenPromise(node + " stopped " + book.id() + ": " + stop.getReason());
+              throw new BrokenPromise(node + " stopped " + copy.id() + ": " + stop.getReason());
             }
           }
         });

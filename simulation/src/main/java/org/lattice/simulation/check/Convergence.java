@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
-import org.lattice.domain.Live;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.service.Services;
 import org.lattice.platform.StorageException;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
@@ -122,13 +122,13 @@ public final class Convergence {
   }
 
   private @Nullable String lag(SimulatedNode node) {
-    Live live = node.domain().live();
-    if (live == null || !node.isServing()) {
+    Services services = node.domain().services();
+    if (services == null || !node.isServing()) {
       return "is " + node.replica().status().state();
     }
-    Ledger ledger = live.ledger();
+    Ledger ledger = services.ledger();
     for (History history : checker.histories()) {
-      long version = ledger.library().get(history.id()).version();
+      long version = ledger.conversation(history.id()).version();
       long readable = history.readable(ledger.domain());
       if (version != readable) {
         return "has %s to %d, not %d".formatted(history.id(), version, readable);

@@ -36,7 +36,7 @@ class DeposedHostTest extends Story {
     SimulatedNode successor = host.leader();
     successor.kill();
 
-    requireNonNull(federation.domain(B).leader().domain().live()).leadership().want(PAD);
+    requireNonNull(federation.domain(B).leader().domain().services()).leadership().want(PAD);
     federation.runFor(ofMillis(100));
     deposed.process().resume();
     assertThat(deposed.isLeading()).as("it still thinks that it leads").isTrue();

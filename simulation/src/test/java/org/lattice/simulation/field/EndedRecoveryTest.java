@@ -86,7 +86,7 @@ class EndedRecoveryTest {
 
     federation.runFor(Duration.ofSeconds(30));
     assertThat(stopped()).extracting(Stopped::reason).containsOnly(lost(0));
-    Store store = requireNonNull(follower.leader().domain().live()).ledger().store();
+    Store store = requireNonNull(follower.leader().domain().services()).ledger().store();
     assertThat(Stored.names(store, Keys.STOPPED.of())).containsExactlyInAnyOrderElementsOf(ids);
   }
 

@@ -118,12 +118,12 @@ class FloodTest extends HostileStory {
     evil.setAnswering(true);
     evil.push(B, List.of(pad.segment(0, 2).bytes()));
     AtomicLong kept = new AtomicLong();
-    var books = requireNonNull(federation.domain(B).leader().domain().live()).ledger().library();
+    var copies = requireNonNull(federation.domain(B).leader().domain().services()).ledger().cache();
     var _ =
         federation
             .scheduler()
             .runUntil(
-                () -> kept.accumulateAndGet(books.get(pad.id()).version(), Math::max) < 0,
+                () -> kept.accumulateAndGet(copies.get(pad.id()).version(), Math::max) < 0,
                 Duration.ofSeconds(5));
     assertThat(kept.get()).as("the last version that it kept").isBetween(50L, 120L);
   }

@@ -26,7 +26,7 @@ import org.lattice.document.Role;
 import org.lattice.document.Step;
 import org.lattice.document.WriterId;
 import org.lattice.document.proto.DocumentProto;
-import org.lattice.domain.UnavailableException;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.proto.ClientProto;

@@ -1,14 +1,14 @@
 package org.lattice.simulation.hostile;
 
 import com.google.protobuf.ByteString;
-import org.lattice.domain.ClientLink;
-import org.lattice.domain.Connection;
+import org.lattice.domain.session.ClientInput;
+import org.lattice.domain.session.ClientLink;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.simulation.SimulatedNode;
 
 /** A signed-in connection to one node, which sends any frame and ignores the answers. */
 final class RawConnection implements ClientLink {
-  private final Connection connection;
+  private final ClientInput connection;
   private boolean reading = true;
   private long unreadBytes;
   private boolean closed;

@@ -1,0 +1,119 @@
+package org.lattice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.client.Credentials;
+import org.lattice.node.ClientTls;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.http.Json;
+import org.lattice.node.launch.LocalDomain;
+import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
+import org.lattice.node.launch.ManagedProcess;
+
+/** Two domains of real processes, a user on each, and ways to call them. */
+@Timeout(300)
+abstract class OperationsFixture {
+  static final String SECRET = ".0123456789abcdefghij";
+  static final String PRIVATE = "confidential";
+  static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @TempDir static Path dir;
+  static LocalFederation federation;
+  static LocalDomain alpha;
+  static User alice;
+  static User bob;
+
+  @BeforeAll
+  static void start() throws Exception {
+    federation =
+        LocalFederation.start(LocalFederation.Options.of(dir, List.of("alpha.test", "beta.test")));
+    alpha = federation.domain("alpha.test");
+    alice = user(alpha, "alice");
+    bob = user(federation.domain("beta.test"), "bob");
+  }
+
+  @AfterEach
+  void leaveEveryNodeServing() throws IOException {
+    for (LocalNode node : alpha.nodes()) {
+      if (!node.process().isRunning()) {
+        node.process().start();
+      }
+    }
+    on(0, "status", "--wait", 120).succeeds();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    alice.close();
+    bob.close();
+    federation.close();
+    for (ManagedProcess process : federation.processes()) {
+      assertThat(Files.readString(process.log())).doesNotContain(PRIVATE, SECRET, " ERROR ");
+    }
+  }
+
+  static User user(LocalDomain domain, String name) throws IOException {
+    domain.admin().putAccounts(List.of(new Admin.NewAccount(name, null, name + SECRET)));
+    return new User(
+        new Credentials(name + "@" + domain.name(), name + SECRET),
+        domain.urls(),
+        ClientTls.forNetty(domain.nodes().getFirst().config()));
+  }
+
+  static Run on(int node, Object... arguments) {
+    return Run.on(process(node).config(), arguments);
+  }
+
+  static ManagedProcess process(int node) {
+    return alpha.nodes().get(node).process();
+  }
+
+  static HttpResponse<String> http(String method, String path, String token, String body)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(alpha.urls().getLast().resolve(path))
+            .method(method, BodyPublishers.ofString(body))
+            .header("Authorization", "Bearer " + token)
+            .build();
+    return HTTP.send(request, BodyHandlers.ofString());
+  }
+
+  static HttpResponse<String> signIn(String name, String password) throws Exception {
+    String body = Json.MAPPER.writeValueAsString(Map.of("name", name, "password", password));
+    return http("POST", "/v1/sign-in", "none", body);
+  }
+
+  static String tokenFrom(HttpResponse<String> signIn) {
+    assertThat(signIn.statusCode()).as(signIn.body()).isEqualTo(200);
+    return Json.MAPPER.readTree(signIn.body()).get("token").asString();
+  }
+
+  static int signOut(String token) throws Exception {
+    return http("POST", "/v1/sign-out", token, "").statusCode();
+  }
+
+  static String passwordIn(Run run) {
+    return run.succeeds().lines().findFirst().orElseThrow().replace("Password: ", "");
+  }
+
+  static String adminSecret() throws IOException {
+    return Files.readString(alpha.nodes().getFirst().config().paths().adminSecret()).strip();
+  }
+}

@@ -1,8 +1,0 @@
-package org.lattice.domain;
-
-/** Not now: the node cannot answer. A write may or may not have happened, and is safe to repeat. */
-public final class UnavailableException extends RuntimeException {
-  public UnavailableException(String reason) {
-    super(reason, null, false, false);
-  }
-}

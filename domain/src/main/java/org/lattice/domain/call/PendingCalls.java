@@ -1,0 +1,88 @@
+package org.lattice.domain.call;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.platform.Loop;
+import org.lattice.replication.ReplicatedLog;
+
+/** The calls that a node has yet to answer. They all fail if its store is replaced. */
+public final class PendingCalls {
+  private static final long BARRIER_NANOS = 10 * SECOND;
+
+  private final ScopedLoop scope;
+  private final ReplicatedLog log;
+  private final BackgroundWork background;
+  private final Map<Object, CompletableFuture<?>> calls = new LinkedHashMap<>();
+  private boolean closed;
+
+  public PendingCalls(ScopedLoop scope, ReplicatedLog log, BackgroundWork background) {
+    this.scope = scope;
+    this.log = log;
+    this.background = background;
+  }
+
+  /** Reads state that includes the domain's latest commit. */
+  public <T> CompletableFuture<T> read(Supplier<T> reader) {
+    CompletableFuture<T> result = start();
+    Loop.Timer timeout = failWithoutLeader(result);
+    log.barrier(
+        scope.guard(
+            () -> {
+              timeout.cancel();
+              result.complete(reader.get());
+            }));
+    return result;
+  }
+
+  /** Repeats a step of about a millisecond, between live traffic, until it completes the result. */
+  public <T> CompletableFuture<T> inSteps(Consumer<CompletableFuture<T>> step) {
+    CompletableFuture<T> result = start();
+    background.add(
+        () -> {
+          step.accept(result);
+          return !result.isDone();
+        });
+    return result;
+  }
+
+  /** As {@link #inSteps}, starting from the domain's latest commit. */
+  public <T> CompletableFuture<T> readInSteps(Consumer<CompletableFuture<T>> step) {
+    return read(() -> true).thenCompose(_ -> inSteps(step));
+  }
+
+  /** A result that fails if the store is replaced first. */
+  public <T> CompletableFuture<T> start() {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Object key = new Object();
+    calls.put(key, result);
+    var _ = result.whenComplete((_, _) -> calls.remove(key));
+    if (closed) {
+      fail(result);
+    }
+    return result;
+  }
+
+  /** Fails the call unless the timer is cancelled in time. */
+  public Loop.Timer failWithoutLeader(CompletableFuture<?> call) {
+    return scope.schedule(
+        BARRIER_NANOS,
+        () -> call.completeExceptionally(new UnavailableException("the domain has no leader")));
+  }
+
+  public void close() {
+    closed = true;
+    List.copyOf(calls.values()).forEach(PendingCalls::fail);
+  }
+
+  private static void fail(CompletableFuture<?> call) {
+    call.completeExceptionally(new UnavailableException("the node is repairing itself"));
+  }
+}

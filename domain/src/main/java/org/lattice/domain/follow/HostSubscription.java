@@ -1,0 +1,314 @@
+package org.lattice.domain.follow;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.link.Interest;
+import org.lattice.domain.link.Link;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.proto.FederationProto.Answer;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.Listing;
+import org.lattice.protocol.proto.FederationProto.Packet;
+
+/**
+ * Follows one host, so that none of its changes goes unnoticed, whatever was lost and for how long.
+ * It tells the host where to start and what is watched here, and passes on what the host sends.
+ */
+public final class HostSubscription {
+  private static final int LISTED_AHEAD = 8192;
+
+  /** A fetch that takes longer than this is worth a word to its readers. */
+  private static final long OVERDUE_NANOS = SECOND;
+
+  private static final long RELIST_NANOS = 5 * SECOND;
+  private static final int FAR_BEHIND_VERSIONS = 200;
+  private static final int MOST_FETCHES_LOOKED_AT = 2048;
+
+  private final LeaderTerm term;
+  private final Link link;
+  private final Consumer<Head> reached;
+  private final Fetcher fetcher;
+  private final Survey survey;
+  private final HostPosition position;
+  private final Interest interest;
+  private final Set<String> stopped = new HashSet<>();
+
+  private boolean listing;
+  private long listed;
+  private long listLimit;
+
+  /** Something that the host named was not remembered, so it must be listed again. */
+  private boolean missed;
+
+  /** {@code reached} hears the host's head for each conversation that was inquired about. */
+  public HostSubscription(LeaderTerm term, FetchParts fetching, Link link, Consumer<Head> reached) {
+    this.term = term;
+    this.link = link;
+    this.reached = reached;
+    this.interest = Interest.atFollower(term.loop());
+    this.fetcher = new Fetcher(term, fetching, link, link.peer(), new Fetching());
+    this.survey = new Survey(term.loop(), term.ledger(), link, fetcher);
+    this.position = new HostPosition(term, link, this::storableIndex, stopped::size);
+  }
+
+  public void connected() {
+    listing = false;
+    listed = 0;
+    listLimit = 0;
+    missed = false;
+    link.out().setSubscribe(position.subscribe()).addAllWatched(interest.hashes());
+    allowListing();
+    fetcher.connected();
+    survey.resume();
+  }
+
+  public void disconnected() {
+    fetcher.disconnected();
+  }
+
+  public void close() {
+    fetcher.close();
+    position.close();
+  }
+
+  public void segment(ReceivedSegment segment, boolean bulk) {
+    fetcher.segment(segment, bulk);
+  }
+
+  /** Nobody can tell which conversation lacks it, so the host must list its changes again. */
+  public void unreadable(BadHistoryException problem) {
+    link.blame(problem.getMessage());
+    missed();
+  }
+
+  /** The rest of a packet, after its segments. */
+  public void receive(Packet packet) {
+    if (packet.getEpoch() != 0 && position.enter(packet.getEpoch())) {
+      fetcher.fetches().forEach(fetch -> fetch.sinceIndex = 0);
+      survey.start();
+    }
+    for (Head head : packet.getHeadsList()) {
+      if (!head.getConversation().startsWith(term.ledger().domain() + "/")) {
+        fetcher.named(head, true);
+      }
+    }
+    if (packet.hasListing()) {
+      Listing page = packet.getListing();
+      page.getHeadsList().forEach(head -> fetcher.named(head, false));
+      listed += page.getHeadsCount();
+    }
+    if (packet.hasListing() || packet.getAnswersCount() > 0 || packet.getThrough() > 0) {
+      List<Answer> answers = packet.getAnswersList();
+      boolean page = packet.hasListing();
+      boolean more = packet.getListing().getMore();
+      long through = packet.getThrough();
+      link.afterEarlierPackets(
+          () -> {
+            answers.forEach(fetcher::answered);
+            listing = page ? more : listing;
+            if (through > 0 && !missed) {
+              position.heard(through);
+            }
+            allowListing();
+          });
+    }
+  }
+
+  /** Someone on one of this domain's nodes has opened or read a conversation. */
+  public void watch(ConversationCopy copy) {
+    boolean known = interest.contains(copy.id());
+    int hash = Interest.hash(copy.id());
+    interest.add(hash);
+    (known && link.isConnected() ? link.later() : link.out()).addWatched(hash);
+    if (!known || fetcher.isFetching(copy.id())) {
+      var _ = fetcher.check(copy, true);
+    }
+  }
+
+  /** As {@link #watch}, and has the nodes told how far the host has it. */
+  public void inquire(ConversationCopy copy) {
+    watch(copy);
+    fetcher.inquire(copy);
+  }
+
+  /** One node repeats what it has open. */
+  public void watchAll(List<Integer> hashes) {
+    hashes.forEach(interest::add);
+    if (link.isConnected()) {
+      link.later().addAllWatched(hashes);
+    }
+  }
+
+  public void appended(ConversationCopy copy) {
+    fetcher.appended(copy);
+    allowListing();
+  }
+
+  /** A segment that we logged did not apply. */
+  public void misfit(ConversationCopy copy) {
+    Fetch fetch = fetcher.dropped(copy, null, false);
+    if (fetch != null) {
+      fetch.sinceIndex = Math.min(fetch.sinceIndex, position.storedIndex());
+    }
+  }
+
+  /**
+   * A stopped conversation may lack history for any length of time, and must not hold up the
+   * position. So the log notes it until it has been fetched, which may be well after its stop ends.
+   */
+  public void stopChanged(ConversationCopy copy) {
+    var stop = copy.stop();
+    if (stop == null ? stopped.remove(copy.id()) : stopped.add(copy.id())) {
+      position.confirmSoon();
+      if (stop != null) {
+        term.rounds().add(Stored.write(Stored.put(key(copy.id()), ByteString.EMPTY)));
+      }
+    }
+    if (stop == null) {
+      resumeNoted(copy);
+    } else {
+      Fetch fetch = fetcher.dropped(copy, stop.getReason(), stop.hasCut());
+      if (fetch != null) {
+        fetch.noted = true;
+      }
+    }
+  }
+
+  /** The log notes that the conversation may lack history. */
+  public void resumeNoted(ConversationCopy copy) {
+    Fetch fetch = fetcher.check(copy, false);
+    if (fetch != null) {
+      fetch.noted = true;
+    }
+  }
+
+  public void signersArrived() {
+    fetcher.signersArrived();
+  }
+
+  /** Whether the host is still listing, so that a conversation may be far behind unbeknown. */
+  public boolean isListing() {
+    return listing;
+  }
+
+  /** Whether nothing is known or suspected to be missing. */
+  public boolean isCaughtUp() {
+    return position.hasHeard()
+        && !missed
+        && !listing
+        && survey.isDone()
+        && fetcher.fetches().isEmpty();
+  }
+
+  /** How many conversations are known to lack history. */
+  public int missing() {
+    return fetcher.fetches().size();
+  }
+
+  /** Whether {@link #target} may name a version for some conversation. */
+  public boolean isLacking() {
+    return listing
+        || fetcher.fetches().size() - stopped.size() > MOST_FETCHES_LOOKED_AT
+        || fetcher.fetches().stream().anyMatch(this::isBehind);
+  }
+
+  /** The version that the host is known to have, if the copy counts as behind, and otherwise 0. */
+  public long target(String conversation) {
+    Fetch fetch = fetcher.find(conversation);
+    return fetch != null && isBehind(fetch) ? fetch.target : 0;
+  }
+
+  /** A few versions that are on their way do not count, nor does a copy that says it is stopped. */
+  private boolean isBehind(Fetch fetch) {
+    boolean overdue = fetch.listed || term.loop().nanos() - fetch.startedNanos > OVERDUE_NANOS;
+    return (overdue || fetch.urgent)
+        && !stopped.contains(fetch.conversation)
+        && fetch.target - term.ledger().conversation(fetch.conversation).version()
+            >= (overdue ? 1 : FAR_BEHIND_VERSIONS);
+  }
+
+  private void missed() {
+    if (!missed) {
+      missed = true;
+      listAgainLater();
+    }
+  }
+
+  private void listAgainLater() {
+    Runnable look =
+        () -> {
+          if (fetcher.fetches().size() < Fetcher.MOST_FETCHES / 2) {
+            link.restart();
+          } else {
+            listAgainLater();
+          }
+        };
+    term.loop().schedule(RELIST_NANOS, link.whileConnected(look));
+  }
+
+  private void allowListing() {
+    int open = fetcher.fetches().size();
+    long limit = listed + LISTED_AHEAD - Math.max(0, open - stopped.size());
+    if (limit >= listLimit + LISTED_AHEAD / 4
+        && (listing || listLimit - listed < LISTED_AHEAD / 4)) {
+      listLimit = limit;
+      link.out().setListLimit(limit);
+    }
+  }
+
+  /** The last index of the host's log that nothing unfetched and unnoted lies before, or -1. */
+  private long storableIndex() {
+    long index = survey.isDone() ? Long.MAX_VALUE : -1;
+    for (Fetch fetch : fetcher.fetches()) {
+      index = fetch.noted ? index : Math.min(index, fetch.sinceIndex);
+    }
+    return index;
+  }
+
+  private static byte[] key(String conversation) {
+    return Keys.LACKING.of(conversation);
+  }
+
+  private final class Fetching implements Fetcher.Owner {
+    @Override
+    public boolean isWatched(ConversationCopy copy) {
+      return copy.pinned() || !copy.outbox().isEmpty() || interest.contains(copy.id());
+    }
+
+    @Override
+    public long sinceIndex() {
+      return position.heardIndex();
+    }
+
+    @Override
+    public void reached(Head head) {
+      reached.accept(head);
+    }
+
+    @Override
+    public void completed(String conversation) {
+      term.rounds()
+          .afterApplied(
+              () -> {
+                if (!fetcher.isFetching(conversation)
+                    && term.ledger().conversation(conversation).stop() == null) {
+                  term.rounds().addUnhurried(Stored.write(Stored.delete(key(conversation))), null);
+                }
+              });
+    }
+
+    @Override
+    public void overflowed() {
+      missed();
+    }
+  }
+}

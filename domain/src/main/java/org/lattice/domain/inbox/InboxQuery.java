@@ -1,0 +1,27 @@
+package org.lattice.domain.inbox;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+
+/**
+ * Which conversations to list.
+ *
+ * @param text words that each must hold; empty for all
+ * @param parent the conversation that they must be private replies to
+ * @param unread whether to list only those with unread messages, and new invitations
+ * @param after {@link InboxPage#next} of the page before; empty for the first
+ */
+public record InboxQuery(
+    String text, @Nullable String parent, boolean unread, String after, int limit) {
+  public InboxQuery(String text, @Nullable String parent, String after, int limit) {
+    this(text, parent, false, after, limit);
+  }
+
+  public InboxQuery {
+    checkArgument(
+        parent == null || Names.isConversation(parent), "parent must be host-domain/name");
+    checkArgument(limit > 0, "the limit must be at least 1");
+  }
+}

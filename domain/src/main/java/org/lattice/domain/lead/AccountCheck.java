@@ -1,0 +1,79 @@
+package org.lattice.domain.lead;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Tokens;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.LruMap;
+import org.lattice.platform.Store;
+
+/**
+ * Judges by the accounts as they will be once this leader's rounds are applied. The node that a
+ * command came through may be behind, and a sibling may apply a round before its leader does.
+ */
+final class AccountCheck {
+  private static final int MOST_VERDICTS = 16_384;
+
+  private final Store store;
+  private final Rounds rounds;
+  private final Map<ByteString, Row> unapplied = new HashMap<>();
+  private final Map<ByteString, Boolean> verdicts = new LruMap<>(MOST_VERDICTS);
+
+  AccountCheck(Store store, Rounds rounds) {
+    this.store = store;
+    this.rounds = rounds;
+  }
+
+  /** Whether the token with this key is valid. */
+  boolean admits(ByteString token) {
+    return verdicts.computeIfAbsent(token, _ -> Tokens.owner(this::latest, token) != null);
+  }
+
+  /** Logs a command's rows, or only its ticket if a row is no longer as its sender expects. */
+  void write(Command command) {
+    if (!command.getExpectedList().stream().allMatch(this::isAsExpected)) {
+      rounds.add(
+          Stored.write(List.of()).toBuilder()
+              .setTicket(command.getTicket())
+              .setOutdated(true)
+              .build());
+      return;
+    }
+    List<Row> rows = command.getRows().getRowsList().stream().filter(Tokens::dependOn).toList();
+    for (Row row : rows) {
+      unapplied.put(row.getKey(), row);
+      if (Tokens.threatenedBy(row) != null) {
+        verdicts.clear();
+      }
+      verdicts.remove(row.getKey());
+    }
+    rounds.add(command.toBuilder().clearExpected().build(), () -> rows.forEach(this::applied));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A later write may be equal to this one.
+  private void applied(Row row) {
+    if (unapplied.get(row.getKey()) == row) {
+      unapplied.remove(row.getKey());
+    }
+  }
+
+  private boolean isAsExpected(Row expected) {
+    return Arrays.equals(latest(expected.getKey().toByteArray()), value(expected));
+  }
+
+  private byte @Nullable [] latest(byte[] key) {
+    Row row = unapplied.get(Stored.wrap(key));
+    return row == null ? store.get(key) : value(row);
+  }
+
+  private static byte @Nullable [] value(Row row) {
+    return row.hasValue() ? row.getValue().toByteArray() : null;
+  }
+}

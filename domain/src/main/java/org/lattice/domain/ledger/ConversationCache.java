@@ -1,0 +1,418 @@
+package org.lattice.domain.ledger;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.domain.budget.Loads;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.platform.LruMap;
+import org.lattice.platform.Store;
+import org.lattice.platform.Worker;
+import org.lattice.protocol.Segment;
+
+/**
+ * The copies in memory: a bounded write-back cache over the store.
+ *
+ * <p>The log already makes every change durable, so a copy is written only once it has been dirty
+ * for some seconds or has a full block. A burst of typing then costs two keys, not three for each
+ * keystroke, and copies are written a few at a time, never in one pause.
+ */
+public final class ConversationCache {
+  private static final long TIDY_NANOS = 50 * MILLI;
+  private static final int COPIES_PER_TIDY = 8;
+  private static final int COPIES_PER_BUILD = 32;
+  private static final int MOST_DIRTY_COPIES = 8192;
+  private static final long MOST_DIRTY_BYTES = 8 << 20;
+  private static final int SHARED_MEMBER_LISTS = 256;
+
+  /** The collector's work grows with what is alive, so room in the cache is no reason to stay. */
+  private static final long IDLE_NANOS = 30 * SECOND;
+
+  private final Settings settings;
+  private final Loop loop;
+  private final Store store;
+  private final Histories histories;
+  private final LongConsumer settled;
+  private final Map<String, ConversationCopy> copies = new HashMap<>();
+
+  /** The same copies, in the order that they were last considered for eviction. */
+  private final ArrayDeque<ConversationCopy> rotation = new ArrayDeque<>();
+
+  /** In the order that they became dirty. */
+  private final LinkedHashSet<ConversationCopy> dirty = new LinkedHashSet<>();
+
+  private final Map<ByteString, Members> memberLists = new LruMap<>(SHARED_MEMBER_LISTS);
+
+  /** Those with a large document that nobody has open, longest unused first. */
+  private final LinkedHashSet<ConversationCopy> large = new LinkedHashSet<>();
+
+  private final OutboxShares outboxShares;
+  private final Restores restores;
+  private final Loads loads;
+  private final Alarm tidy;
+  private final DocumentSaver saver;
+  private final BlockBuilder builder;
+
+  /** Of the copies that nobody has open. The others count against those who have them open. */
+  private long weight;
+
+  private long dirtyBytes;
+  private long appliedIndex;
+
+  ConversationCache(
+      Settings settings,
+      ScopedLoop loop,
+      Worker aside,
+      Store store,
+      Histories histories,
+      LongConsumer settled) {
+    this.settings = settings;
+    this.loop = loop;
+    this.store = store;
+    this.histories = histories;
+    this.settled = settled;
+    this.outboxShares = new OutboxShares(settings.budget());
+    this.loads = new Loads(loop);
+    this.restores = new Restores(store);
+    this.tidy = new Alarm(loop, this::tidy);
+    this.builder = new BlockBuilder(loop, aside);
+    this.saver = new DocumentSaver(loop, aside, settings.cacheBytes() / 8, this::write);
+  }
+
+  /** The id must be well formed. */
+  public ConversationCopy get(String id) {
+    ConversationCopy copy = copies.get(id);
+    if (copy == null) {
+      copy = load(id);
+      copies.put(id, copy);
+      copy.consideredNanos = loop.nanos();
+      rotation.add(copy);
+      tidy.within(IDLE_NANOS);
+      weigh(copy);
+    } else {
+      copy.used = true;
+    }
+    return copy;
+  }
+
+  public OutboxShares outboxShares() {
+    return outboxShares;
+  }
+
+  public Restores restores() {
+    return restores;
+  }
+
+  /**
+   * Whether the host may take an author's delta now, as far as loading its document goes. Another
+   * domain has one pace, since it can name any number of authors.
+   */
+  public boolean mayLoad(ConversationCopy copy, String author) {
+    if (copy.document != null) {
+      return true;
+    }
+    String domain = Names.domainOf(author);
+    return loads.take(domain.equals(settings.domain()) ? author : domain, copy.unloadedWeight());
+  }
+
+  /** Keeps a copy and its document in memory. */
+  public void pin(ConversationCopy copy) {
+    copy.pin();
+    weigh(copy);
+  }
+
+  public void unpin(ConversationCopy copy) {
+    copy.unpin();
+    weigh(copy);
+  }
+
+  /** The copy, if it is in memory. */
+  public @Nullable ConversationCopy cached(String id) {
+    return copies.get(id);
+  }
+
+  /** The copies whose changes the store's tables do not show yet. */
+  public Collection<ConversationCopy> dirty() {
+    return dirty;
+  }
+
+  /** The next conversations held whose ids start with a prefix, in order. */
+  public List<String> ids(String prefix, String after, int limit) {
+    TreeSet<String> ids = new TreeSet<>();
+    store.scan(
+        after.compareTo(prefix) < 0
+            ? Keys.CONVERSATION.of(prefix)
+            : Keys.next(Keys.CONVERSATION.of(after)),
+        Keys.end(Keys.CONVERSATION.of()),
+        (key, _) -> {
+          String id = Keys.name(key, 1);
+          return id.startsWith(prefix) && ids.add(id) && ids.size() < limit;
+        });
+    for (ConversationCopy copy : dirty) {
+      if (copy.id().startsWith(prefix) && copy.id().compareTo(after) > 0) {
+        ids.add(copy.id());
+      }
+    }
+    return ids.stream().limit(limit).toList();
+  }
+
+  /** The store lacks nothing from the log entries up to this one. */
+  public long settledIndex() {
+    return dirty.isEmpty() ? appliedIndex : dirty.getFirst().firstDirtyIndex - 1;
+  }
+
+  /** Writes the copy that has been dirty for longest, if there is one. */
+  public void flushOldest() {
+    if (!dirty.isEmpty()) {
+      flush(dirty.getFirst());
+    }
+  }
+
+  /** Stores the copy's document soon, if that saves enough work at the next load. */
+  public void keepDocument(ConversationCopy copy) {
+    saver.keep(copy, false);
+  }
+
+  /** Stores the copy's document at once, unless the store has it, and lets go of it. */
+  void putAway(ConversationCopy copy) {
+    saver.keepNow(copy);
+    unload(copy);
+  }
+
+  /** Counts a copy again after its document changed. */
+  void weigh(ConversationCopy copy) {
+    long now = copy.pinned() ? 0 : copy.weight();
+    if (now >= Loads.LARGE_BYTES && copy.document != null) {
+      large.addLast(copy);
+    } else if (copy.countedWeight >= Loads.LARGE_BYTES) {
+      large.remove(copy);
+    }
+    weight += now - copy.countedWeight;
+    copy.countedWeight = now;
+    if (weight > settings.cacheBytes()) {
+      tidy.within(MILLI);
+    }
+  }
+
+  Members share(Members members) {
+    return memberLists.computeIfAbsent(members.bytes(), _ -> members);
+  }
+
+  /** Marks a copy as changed by the log entry that is being applied. */
+  void touch(ConversationCopy copy, long index) {
+    if (!copy.dirty()) {
+      copy.firstDirtyIndex = index;
+      copy.dirtyNanos = loop.nanos();
+      dirty.add(copy);
+    }
+    copy.lastDirtyIndex = index;
+  }
+
+  void append(ConversationCopy copy, Segment segment) {
+    restores.extending(copy);
+    dirtyBytes -= copy.tailBytes;
+    histories.append(copy, segment);
+    dirtyBytes += copy.tailBytes;
+  }
+
+  /** A log entry has been applied in full, so its copies may be written. */
+  void applied(long index, Collection<ConversationCopy> changed) {
+    appliedIndex = index;
+    for (ConversationCopy copy : changed) {
+      weigh(copy);
+      if (Segment.isFull(copy.tailEntries, copy.tailBytes)) {
+        flush(copy);
+      } else {
+        copy.tail.compact();
+      }
+    }
+    unloadLarge();
+    if (isDirtierThan(0.75)) {
+      buildOldest();
+    }
+    // Keeps step with the log when it brings more than the builder clears.
+    for (int i = 2 * changed.size(); i > 0 && isDirtierThan(1); i--) {
+      flushOldest();
+    }
+    tidy.within(dirty.isEmpty() ? settings.flushNanos() : untilDue(dirty.getFirst()));
+  }
+
+  /** Drops a followed copy's entries after a version, once a log entry is applied in full. */
+  void cut(ConversationCopy copy, long version) {
+    // The cut must reach the store in the same batch as the index that says it happened.
+    Store.Batch batch = new Store.Batch();
+    dirtyBytes -= copy.tailBytes;
+    histories.cut(copy, version, batch);
+    copy.verifiedAfter = version;
+    if (copy.document != null && copy.document.version() > version) {
+      copy.document = null;
+    }
+    if (copy.storedDocumentVersion > version) {
+      copy.storedDocumentVersion = 0;
+      batch.delete(Keys.DOCUMENT.of(copy.id()));
+    }
+    write(copy, batch);
+  }
+
+  private ConversationCopy load(String id) {
+    ConversationCopy copy = new ConversationCopy(id, settings.domain(), outboxShares);
+    copy.documentDueNanos = saver.nextDueNanos();
+    byte[] stored = store.get(Keys.CONVERSATION.of(id));
+    if (stored != null) {
+      ConversationRow row = Stored.parse(ConversationRow.parser(), stored);
+      Members members = memberLists.get(row.getMembers());
+      copy.restore(row, members != null ? members : share(Members.parse(row.getMembers())));
+      if (row.getHasOutbox()) {
+        copy.outbox.load(store);
+      }
+    }
+    return copy;
+  }
+
+  private void flush(ConversationCopy copy) {
+    boolean busy = Segment.isFull(copy.tailEntries, copy.tailBytes);
+    write(copy, new Store.Batch());
+    saver.flushed(copy, busy);
+  }
+
+  private void write(ConversationCopy copy, Store.Batch batch) {
+    dirtyBytes -= copy.tailBytes;
+    histories.flush(copy, batch);
+    copy.outbox.flush(batch);
+    if (copy.changedIndex != copy.storedChangedIndex) {
+      if (copy.storedChangedIndex != 0) {
+        batch.delete(Keys.CHANGE.of(copy.storedChangedIndex, copy.id()));
+      }
+      batch.put(Keys.CHANGE.of(copy.changedIndex, copy.id()), Keys.NOTHING);
+      copy.storedChangedIndex = copy.changedIndex;
+    }
+    copy.storedIndex = Math.max(copy.storedIndex, copy.lastDirtyIndex);
+    copy.firstDirtyIndex = 0;
+    dirty.remove(copy);
+    store.write(batch.put(Keys.CONVERSATION.of(copy.id()), copy.row().toByteArray()));
+  }
+
+  private boolean isDirtierThan(double share) {
+    return dirty.size() > share * MOST_DIRTY_COPIES || dirtyBytes > share * MOST_DIRTY_BYTES;
+  }
+
+  /** Has blocks made for the copies that should be written next, and then writes them. */
+  private void buildOldest() {
+    if (builder.isBusy()) {
+      return;
+    }
+    long dueNanos = loop.nanos() - (isDirtierThan(0.75) ? 0 : settings.flushNanos());
+    List<ConversationCopy> due =
+        dirty.stream()
+            .limit(COPIES_PER_BUILD)
+            .takeWhile(copy -> copy.dirtyNanos - dueNanos <= 0)
+            .toList();
+    if (!due.isEmpty()) {
+      builder.build(due, this::built);
+    }
+  }
+
+  private void built(List<ConversationCopy> due) {
+    due.stream().filter(ConversationCopy::dirty).forEach(this::flush);
+    settled.accept(settledIndex());
+    if (due.size() == COPIES_PER_BUILD) {
+      buildOldest();
+    }
+  }
+
+  private long untilDue(ConversationCopy copy) {
+    return Math.max(TIDY_NANOS, copy.dirtyNanos + settings.flushNanos() - loop.nanos());
+  }
+
+  private void tidy() {
+    buildOldest();
+    // On a full core the builder may get no turn.
+    int budget = COPIES_PER_TIDY;
+    while (budget > 0
+        && !dirty.isEmpty()
+        && loop.nanos() - dirty.getFirst().dirtyNanos >= 2 * settings.flushNanos()) {
+      flushOldest();
+      budget--;
+    }
+    unloadLarge();
+    boolean evicting = evict();
+    settled.accept(settledIndex());
+    if (budget == 0 || evicting) {
+      tidy.after(MILLI);
+    } else if (!dirty.isEmpty()) {
+      tidy.after(untilDue(dirty.getFirst()));
+    } else if (!rotation.isEmpty()) {
+      tidy.after(IDLE_NANOS);
+    }
+  }
+
+  /**
+   * Large documents go first, even those of copies that must stay, so that they push out nobody's
+   * small ones and cannot arrive faster than they leave. The one in use stays, whatever its size.
+   */
+  private void unloadLarge() {
+    if (weight <= settings.cacheBytes() || large.size() < 2) {
+      return;
+    }
+    for (ConversationCopy copy : List.copyOf(large).subList(0, large.size() - 1)) {
+      if (weight <= settings.cacheBytes()) {
+        return;
+      }
+      saver.keepBeforeUnloading(copy);
+      if (!copy.saving) {
+        unload(copy);
+      }
+    }
+  }
+
+  private void unload(ConversationCopy copy) {
+    copy.lastDocumentWeight = copy.documentWeight();
+    copy.document = null;
+    weigh(copy);
+  }
+
+  /** Drops copies that have not been used since their last turn. Returns whether more could go. */
+  private boolean evict() {
+    long now = loop.nanos();
+    boolean progressed = false;
+    for (int i = 0; i < 8 * COPIES_PER_TIDY; i++) {
+      ConversationCopy copy = rotation.peek();
+      boolean due = copy != null && now - copy.consideredNanos >= IDLE_NANOS;
+      if (copy == null || !(due || weight > settings.cacheBytes())) {
+        return false;
+      }
+      rotation.remove();
+      boolean needed = copy.pinned() || copy.dirty() || !copy.outbox.isEmpty();
+      if (!needed && !copy.used) {
+        keepDocument(copy);
+      }
+      needed |= copy.saving;
+      progressed |= due || !needed;
+      if (needed || copy.used) {
+        copy.used = false;
+        copy.consideredNanos = now;
+        rotation.add(copy);
+      } else {
+        copies.remove(copy.id());
+        large.remove(copy);
+        weight -= copy.countedWeight;
+      }
+    }
+    return progressed;
+  }
+}

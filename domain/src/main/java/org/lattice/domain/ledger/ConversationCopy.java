@@ -1,0 +1,285 @@
+package org.lattice.domain.ledger;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Names;
+import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.protocol.Segment;
+
+/**
+ * One conversation as this node holds it in memory. Version 0 stands for one that it does not hold.
+ *
+ * <p>A copy reaches the store late and on its own, together with the index of the last log entry in
+ * it. Entries up to that index are skipped for this copy when the log is applied again.
+ *
+ * <p>A copy may leave the {@link ConversationCache} between turns of the loop, unless it is pinned.
+ */
+public final class ConversationCopy {
+  private static final int EMPTY_WEIGHT = 700;
+
+  private final String id;
+  private final String ownDomain;
+  private final String host;
+  private final boolean hosted;
+
+  // The same on every node.
+  long version;
+  ByteString hash;
+  long timeMillis;
+  long changedIndex;
+  long recency;
+  long checked;
+  Members members = Members.NONE;
+  ImmutableSortedSet<String> locals = ImmutableSortedSet.of();
+  boolean hasRefusals;
+  @Nullable Stop stop;
+  final Outbox outbox;
+
+  /** The first version that this domain ordered after a restore, or 0. See {@link Restores}. */
+  long reorderedFrom;
+
+  // What the store has of it.
+  long storedIndex;
+  long storedChangedIndex;
+  long storedDocumentVersion;
+  long storedDocumentWeight;
+  long documentDueNanos;
+
+  /** Its document is being encoded for the store. */
+  boolean saving;
+
+  // What the store lacks.
+  final Tail tail;
+  int tailEntries;
+  long tailBytes;
+  long firstDirtyIndex;
+  long lastDirtyIndex;
+  long dirtyNanos;
+
+  // This node's own.
+  @Nullable Conversation document;
+
+  final LastHashes lastHashes = new LastHashes();
+  final LastOwnDeltas lastOwnDeltas = new LastOwnDeltas();
+
+  /** What the document weighed when it was last in memory. */
+  long lastDocumentWeight;
+
+  /** The leader checked the signatures of the versions after this one, up to the head. */
+  long verifiedAfter;
+
+  /**
+   * Segments that this node decoded and proposed, kept so that showing them need not decode again.
+   */
+  final List<Segment> proposed = new ArrayList<>(0);
+
+  /** The domains whose keys it took on the host's word. Null until they are looked up. */
+  @Nullable List<String> vouched;
+
+  /** Spares a keystroke the store: see {@link Access#isBarred}. Nobody is barred later. */
+  final Set<String> unbarred = HashSet.newHashSet(1);
+
+  /** While a log entry with commands for it is being applied. */
+  @Nullable Application application;
+
+  long countedOutboxBytes;
+  private @Nullable Reader reader;
+  int pins;
+  long countedWeight;
+  long consideredNanos;
+  boolean used;
+
+  /** Who shows a copy on this node. Finding it through the copy spares each edit a look-up. */
+  public interface Reader {
+    /** The history grew. */
+    void refresh();
+
+    /** The writer's outbox grew. */
+    void held(WriterId writer);
+  }
+
+  ConversationCopy(String id, String ownDomain, OutboxShares outboxShares) {
+    this.id = id;
+    this.ownDomain = ownDomain;
+    this.host = Names.hostOf(id).intern();
+    this.hosted = host.equals(ownDomain);
+    this.hash = ByteString.EMPTY;
+    this.outbox = new Outbox(id, host, outboxShares);
+    this.tail = new Tail(id);
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public String host() {
+    return host;
+  }
+
+  public boolean hosted() {
+    return hosted;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public ByteString hash() {
+    return version == 0 ? Conversation.firstHash(id) : hash;
+  }
+
+  /** The host's time of the last entry. */
+  public long timeMillis() {
+    return timeMillis;
+  }
+
+  /**
+   * When it last grew, on the {@link Timekeeper}'s scale. 0 if that was under an earlier release.
+   */
+  public long recency() {
+    return recency;
+  }
+
+  /** The log index of a hosted conversation's last entry. */
+  public long changedIndex() {
+    return changedIndex;
+  }
+
+  /** Some node has checked a followed history up to this version. */
+  public long checked() {
+    return checked;
+  }
+
+  /** Of a hosted conversation. */
+  public Members members() {
+    return members;
+  }
+
+  /** This domain's participants. In a followed conversation this is unchecked: only a hint. */
+  public Set<String> locals() {
+    return locals;
+  }
+
+  public Outbox outbox() {
+    return outbox;
+  }
+
+  public @Nullable Stop stop() {
+    return stop;
+  }
+
+  /** Whether the host signed two histories, or vouched for a root that conflicts with ours. */
+  public boolean forked() {
+    return stop != null && (stop.hasFork() || stop.getRootConflict());
+  }
+
+  /** How many versions this node must check before it can show the head. */
+  public long unchecked() {
+    return version - (document == null ? storedDocumentVersion : document.version());
+  }
+
+  /** About what its document takes, or will take once loaded. 0 if this node never had it. */
+  public long documentWeight() {
+    return document == null ? lastDocumentWeight : document.weight();
+  }
+
+  /** The weight that using its document would bring into memory. */
+  public long unloadedWeight() {
+    return document == null ? lastDocumentWeight : 0;
+  }
+
+  /** Whether someone on this node is using it. */
+  public boolean pinned() {
+    return pins > 0;
+  }
+
+  public @Nullable Reader reader() {
+    return reader;
+  }
+
+  public void setReader(@Nullable Reader reader) {
+    this.reader = reader;
+  }
+
+  public void pin() {
+    pins++;
+  }
+
+  public void unpin() {
+    pins--;
+  }
+
+  /** Whether the address is of this node's domain. */
+  boolean isLocal(String address) {
+    return Names.isAt(address, ownDomain);
+  }
+
+  boolean dirty() {
+    return firstDirtyIndex != 0;
+  }
+
+  long storedVersion() {
+    return version - tailEntries;
+  }
+
+  long weight() {
+    return EMPTY_WEIGHT
+        + 80L * locals.size()
+        + lastHashes.weight()
+        + lastOwnDeltas.weight()
+        + (document == null ? 0 : document.weight());
+  }
+
+  void restore(ConversationRow row, Members parsedMembers) {
+    Stored.checkFormat(row.getFormat());
+    version = row.getVersion();
+    hash = row.getHash();
+    timeMillis = row.getTimeMs();
+    changedIndex = row.getChangedIndex();
+    recency = row.getRecency();
+    checked = row.getChecked();
+    members = parsedMembers;
+    locals = ImmutableSortedSet.copyOf(row.getLocalsList());
+    hasRefusals = row.getHasRefusals();
+    stop = row.hasStop() ? row.getStop() : null;
+    storedIndex = row.getAppliedIndex();
+    storedChangedIndex = changedIndex;
+    storedDocumentVersion = row.getDocumentVersion();
+    lastDocumentWeight = row.getDocumentWeight();
+    reorderedFrom = row.getReorderedFrom();
+    verifiedAfter = version;
+    lastOwnDeltas.startAfter(version);
+  }
+
+  ConversationRow row() {
+    ConversationRow.Builder row =
+        ConversationRow.newBuilder()
+            .setFormat(Stored.FORMAT)
+            .setVersion(version)
+            .setHash(hash)
+            .setTimeMs(timeMillis)
+            .setAppliedIndex(storedIndex)
+            .setChangedIndex(changedIndex)
+            .setRecency(recency)
+            .setChecked(checked)
+            .setDocumentVersion(storedDocumentVersion)
+            .setDocumentWeight(documentWeight())
+            .setReorderedFrom(reorderedFrom)
+            .setMembers(members.bytes())
+            .addAllLocals(locals)
+            .setHasRefusals(hasRefusals)
+            .setHasOutbox(!outbox.isEmpty());
+    if (stop != null) {
+      row.setStop(stop);
+    }
+    return row.build();
+  }
+}

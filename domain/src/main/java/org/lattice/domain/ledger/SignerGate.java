@@ -1,0 +1,206 @@
+package org.lattice.domain.ledger;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.platform.Loop;
+import org.lattice.platform.LruMap;
+import org.lattice.protocol.VouchedKey;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.Signer;
+import org.lattice.trust.Trust;
+import org.lattice.trust.UntrustedException;
+import org.lattice.trust.proto.TrustProto.Vouching;
+
+/**
+ * The leader's gate for signer info. It lets through what the operator trusts, and what a host
+ * vouches for where the operator has no root. It logs each ahead of the first command that needs
+ * it, so that every node can check that command later.
+ */
+public final class SignerGate {
+  /** No more of a packet's signer requests, infos or vouchings are looked at. */
+  public static final int MOST_PER_PACKET = 64;
+
+  private static final int MOST_RELIANCES = 16_384;
+  private static final long DISTRUST_NANOS = 10 * SECOND;
+
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Signers signers;
+  private final Keyring keyring;
+  private final Rounds rounds;
+  private final Map<ByteString, Signer> logged = new LruMap<>(Signers.MOST_IN_MEMORY);
+  private final Map<Offer, VouchedKey> vouched = new LruMap<>(Signers.MOST_IN_MEMORY);
+  private final Map<Offer, Distrust> distrusted = new LruMap<>(Signers.MOST_IN_MEMORY);
+  private final Map<Vouchings.Reliance, Boolean> relied = new LruMap<>(MOST_RELIANCES);
+
+  /** A key, as one peer presents it. */
+  private record Offer(String peer, ByteString signer) {}
+
+  private record Distrust(String reason, long nanos) {}
+
+  public SignerGate(Loop loop, Ledger ledger, Keyring keyring, Rounds rounds) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.signers = ledger.signers();
+    this.keyring = keyring;
+    this.rounds = rounds;
+  }
+
+  /** Answers a peer's requests, and vouches for the roots of third domains. */
+  public void answer(List<ByteString> ids, Packet.Builder out) {
+    for (ByteString id : Iterables.limit(ids, MOST_PER_PACKET)) {
+      Signer signer = signers.find(id);
+      if (signer != null) {
+        out.addSignerInfos(signer.info());
+        try {
+          if (!signer.domain().equals(ledger.domain())) {
+            out.addVouchings(VouchedKey.vouch(keyring, signer));
+          }
+        } catch (UntrustedException _) {
+          // Nobody passes on another host's word, or a root that their operator removed.
+        }
+      }
+    }
+  }
+
+  /** Takes the signer info and the vouchings that a peer sent. */
+  public void receive(String peer, Packet packet) {
+    for (ByteString info : Iterables.limit(packet.getSignerInfosList(), MOST_PER_PACKET)) {
+      try {
+        log(keyring.admit(info));
+      } catch (UntrustedException e) {
+        turnDown(peer, info, e);
+      }
+    }
+    for (Vouching vouching : Iterables.limit(packet.getVouchingsList(), MOST_PER_PACKET)) {
+      try {
+        take(peer, VouchedKey.parse(vouching, peer, signers.verifier));
+      } catch (UntrustedException e) {
+        turnDown(peer, vouching.getSignerInfo(), e);
+      }
+    }
+  }
+
+  /** Why the peer's signer was turned down just now, if it was. The operator may trust it later. */
+  public @Nullable String turnedDown(String peer, ByteString id) {
+    Distrust distrust = distrusted.get(new Offer(peer, id));
+    return distrust != null && loop.nanos() - distrust.nanos() < DISTRUST_NANOS
+        ? distrust.reason()
+        : null;
+  }
+
+  /** Null if the signer info must be fetched first. */
+  public @Nullable Signer find(ByteString id) {
+    Signer signer = logged.get(id);
+    if (signer == null) {
+      signer = signers.find(id);
+      if (signer != null) {
+        log(signer);
+      }
+    }
+    return signer;
+  }
+
+  /** Null if the host must be asked to vouch for the signer first. */
+  public @Nullable VouchedKey findVouched(String host, ByteString id) {
+    Offer offer = new Offer(host, id);
+    VouchedKey key = vouched.get(offer);
+    Vouching stored = key == null ? ledger.vouchings().find(host, id) : null;
+    if (stored != null) {
+      try {
+        key = VouchedKey.parse(stored, host, signers.verifier);
+      } catch (UntrustedException e) {
+        throw new IllegalStateException(e);
+      }
+      vouched.put(offer, key);
+    }
+    return key;
+  }
+
+  /** Records that the conversation's next entries are taken on its host's word for this key. */
+  public void rely(String conversation, Signer signer) {
+    var reliance = new Vouchings.Reliance(conversation, signer.domain(), signer.id());
+    if (relied.put(reliance, true) == null && ledger.store().get(reliance.key()) == null) {
+      rounds.add(Stored.write(Stored.put(reliance.key(), ByteString.EMPTY)));
+    }
+  }
+
+  /** Whom the operator trusts. */
+  public Trust trust() {
+    return keyring;
+  }
+
+  /** Whether the key had neither expired nor been revoked at that time. */
+  public boolean vouches(Signer signer, long atMillis) {
+    return keyring.vouches(signer, atMillis);
+  }
+
+  /** As host: whether the key counts now, and at the key times that its deltas would get. */
+  public boolean takesDeltas(Signer signer, Submission submission) {
+    long wall = loop.wallMillis();
+    long steady = ledger.keyClock().steadyMillis();
+    if (keyring.vouches(signer, Math.max(wall, steady))) {
+      return true;
+    }
+    // One of the two clocks is wrong. Each conversation knows how far its own key time has come.
+    return keyring.vouches(signer, wall)
+        && submission.getDeltasList().stream()
+            .map(SubmittedDelta::getConversation)
+            .filter(Names::isConversation)
+            .map(ledger.cache()::get)
+            .filter(ConversationCopy::hosted)
+            .allMatch(copy -> keyring.vouches(signer, ledger.documents().of(copy).keyTimeMillis()));
+  }
+
+  /** Takes a signer that the keyring has admitted, or a host has vouched for. */
+  public void log(Signer signer) {
+    if (!logged.containsKey(signer.id())) {
+      logged.put(signer.id(), signer);
+      signers.keep(signer);
+      rounds.add(Stored.write(Stored.put(Keys.SIGNER.of(signer.id()), signer.info())));
+    }
+  }
+
+  private void take(String host, VouchedKey key) throws UntrustedException {
+    Signer signer = key.signer();
+    if (keyring.domains().contains(signer.domain())) {
+      return;
+    }
+    long now = loop.wallMillis();
+    if (!key.holdsAt(keyring, now)) {
+      throw new UntrustedException("no valid key of " + host + " vouches for it");
+    }
+    var _ = key.validity(keyring);
+    Offer offer = new Offer(host, signer.id());
+    distrusted.remove(offer);
+    VouchedKey held = findVouched(host, signer.id());
+    // A key that counts now also counts for every earlier time, so the new one loses nothing.
+    if (held == null || !held.holdsAt(keyring, now)) {
+      log(signer);
+      vouched.put(offer, key);
+      rounds.add(
+          Stored.write(
+              Stored.put(Keys.VOUCHING.of(host, signer.id()), key.vouching().toByteString())));
+    }
+  }
+
+  private void turnDown(String peer, ByteString info, UntrustedException cause) {
+    try {
+      Signer signer = Signer.parse(info);
+      String reason =
+          "a key of " + signer.domain() + " that is not trusted here: " + cause.getMessage();
+      distrusted.put(new Offer(peer, signer.id()), new Distrust(reason, loop.nanos()));
+    } catch (UntrustedException unreadable) {
+      // It has no id, so nothing is waiting for it.
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package org.lattice.domain.link;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.lattice.domain.link.SentPackets.Sent;
+import org.lattice.domain.schedule.Nanos;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Counter;
+import org.lattice.protocol.proto.FederationProto.Header;
+import org.lattice.protocol.proto.FederationProto.Traffic;
+
+/**
+ * Delivers packets between two leaders, each once and in any order, for as long as both keep it.
+ * This is the only place where anything is sent again because the relay lost it.
+ *
+ * <p>A frame that only acknowledges costs both ends a wake-up, so acknowledgements wait for a frame
+ * that goes anyway. They go at once if a packet is missing, credit runs low, or the sender asks.
+ */
+final class PeerConnection {
+  private static final long PROMPT_ACK_NANOS = 10 * MILLI;
+  private static final long LAZY_ACK_NANOS = 400 * MILLI;
+  private static final long IDLE_PROBE_NANOS = 10 * SECOND;
+  static final long ABSENT_AFTER_NANOS = 3 * SECOND;
+
+  /** On a longer link a repair takes so long that a third, later copy is always worth its bytes. */
+  private static final long SLOW_REPAIR_NANOS = 260 * MILLI;
+
+  private static final int COPIED_BYTES = 32 << 10;
+  private static final int RESENT_BYTES = 16 << 10;
+  private static final long LONGEST_RESEND_NANOS = 600 * MILLI;
+
+  private final Loop loop;
+  private final Owner owner;
+  private final Counter resent;
+  private final SentPackets sent = new SentPackets();
+  private final ReceivedPackets received;
+  private final Delays delays;
+  private final Losses losses = new Losses();
+  private final Congestion congestion;
+  private final Alarm acknowledge;
+  private final Alarm reportGap;
+  private final Alarm overdue;
+
+  private int copies = 2;
+  private long liveFrames;
+  private int gapReports;
+  private int resends;
+  private long heardNanos;
+  private long progressNanos;
+  private boolean closed;
+
+  /** The link that the connection belongs to. */
+  interface Owner {
+    /** Completes the header, and sends the frame this often. */
+    void transmit(Header.Builder header, ByteString packet, int times);
+
+    /** Sends whatever is waiting for a frame, or else a bare header. */
+    void acknowledge();
+
+    /** The peer has stopped answering. */
+    void silent(long sinceNanos);
+  }
+
+  PeerConnection(Loop loop, Delays delays, Congestion congestion, Counter resent, Owner owner) {
+    this.resent = resent;
+    this.loop = loop;
+    this.owner = owner;
+    this.delays = delays;
+    this.congestion = congestion;
+    this.heardNanos = loop.nanos();
+    this.progressNanos = heardNanos;
+    this.received = new ReceivedPackets(heardNanos);
+    this.acknowledge = new Alarm(loop, owner::acknowledge);
+    this.reportGap = new Alarm(loop, this::reportGap);
+    this.overdue = new Alarm(loop, this::checkOverdue);
+    overdue.roughlyWithin(IDLE_PROBE_NANOS);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    acknowledge.clear();
+    reportGap.clear();
+    overdue.clear();
+  }
+
+  boolean hasRoom(Traffic traffic, int pendingBytes) {
+    return sent.hasRoom(traffic, pendingBytes);
+  }
+
+  /** Whether the peer makes this end keep more than any honest one would. */
+  boolean isOverfull() {
+    return sent.isOverfull() || received.isOverfull();
+  }
+
+  double lossRate() {
+    return losses.rate();
+  }
+
+  /** How many paced bytes the peer has acknowledged, with their copies. */
+  long pacedArrived() {
+    return sent.pacedArrived();
+  }
+
+  long heardNanos() {
+    return heardNanos;
+  }
+
+  /**
+   * How often to send a packet that someone waits for. Larger ones are sent again quickly instead.
+   */
+  int copies(int bytes) {
+    return bytes > COPIED_BYTES ? 0 : copies;
+  }
+
+  /**
+   * {@code times} is 0 for a packet that is not live. {@code wantsReply} has the peer acknowledge
+   * it at once.
+   */
+  void send(ByteString packet, Traffic traffic, int times, boolean wantsReply) {
+    if (sent.isEmpty()) {
+      progressNanos = loop.nanos();
+    }
+
+    // Two copies are both lost too seldom to pay for noticing it sooner.
+    transmit(
+        sent.add(packet, traffic), times, wantsReply || (traffic != Traffic.BULK && times != 2));
+  }
+
+  /** Sends once what is not worth sending again. */
+  void sendUnnumbered(ByteString packet) {
+    owner.transmit(header(0), packet, 1);
+  }
+
+  /** Makes sure that a frame leaves within the time that an acknowledgement may wait. */
+  void sendLazily() {
+    acknowledge.roughlyWithin(LAZY_ACK_NANOS);
+  }
+
+  /** Frames have probably been lost. */
+  void probe() {
+    send(ByteString.EMPTY, Traffic.LIVE, copies, true);
+  }
+
+  /** Returns whether the frame's packet is new. */
+  boolean receive(Header header, long sequence) {
+    long now = loop.nanos();
+    heardNanos = now;
+    congestion.received(delays.received(header, now), now);
+    if (header.getCopies() > 0) {
+      losses.received(
+          header.getLiveFrames(), sequence, header.getCopies(), delays.roundTripNanos() / 2, now);
+    }
+    copies = Math.clamp(header.getWantedCopies(), 1, Losses.MOST_COPIES);
+    if (copies == 2 && delays.roundTripNanos() > SLOW_REPAIR_NANOS) {
+      copies = 3;
+    }
+    if (sent.acknowledge(header)) {
+      resends = 0;
+      progressNanos = now;
+    }
+    long lostBefore = now - delays.roundTripNanos() - delays.reorderNanos() / 2;
+    sent.overtaken(header, lostBefore).forEach(this::sendAgain);
+
+    long number = header.getNumber();
+    boolean fresh = number == 0 || received.add(number);
+    if (header.getWantsReply() || !fresh) {
+      acknowledge.within(PROMPT_ACK_NANOS);
+    } else if (number != 0) {
+      sendLazily();
+    }
+    if (received.hasGap()) {
+      reportGap.within(delays.reorderNanos());
+    } else {
+      reportGap.clear();
+      gapReports = 0;
+    }
+    return fresh;
+  }
+
+  void repeated(long sequence) {
+    losses.repeated(sequence);
+  }
+
+  void whenHandled(long number, Runnable task) {
+    received.whenHandled(
+        number,
+        () -> {
+          if (!closed) {
+            task.run();
+          }
+        });
+  }
+
+  /** The packet's credit can be granted again. */
+  void handled(long number, int bytes, Traffic traffic) {
+    if (received.handled(number, bytes, traffic, loop.nanos()) && !closed) {
+      acknowledge.within(PROMPT_ACK_NANOS);
+    }
+  }
+
+  /** Adds the acknowledgements, the grants and the wish for copies. */
+  void stamp(Header.Builder header, long mostWindowBytes, boolean overloaded) {
+    long now = loop.nanos();
+    received.stamp(header, delays.roundTripNanos(), mostWindowBytes, now);
+    header.setWantedCopies(overloaded || congestion.isCongested(now) ? 1 : losses.wantedCopies());
+    acknowledge.clear();
+  }
+
+  private void sendAgain(Sent packet) {
+    resent.add(1);
+    transmit(
+        packet,
+        packet.packet.size() > (packet.traffic == Traffic.LIVE ? RESENT_BYTES : RESENT_BYTES / 4)
+            ? 0
+            : Math.max(2, copies),
+        true);
+  }
+
+  private void transmit(Sent packet, int times, boolean wantsReply) {
+    long patience = delays.timeoutNanos() + (wantsReply ? 0 : LAZY_ACK_NANOS + Alarm.ROUGH_NANOS);
+    packet.sentNanos = loop.nanos();
+    packet.copies = Math.max(1, times);
+    packet.dueNanos = packet.sentNanos + patience;
+    if (wantsReply) {
+      overdue.within(patience);
+    } else {
+      overdue.roughlyWithin(patience);
+    }
+    Header.Builder header =
+        header(times).setNumber(packet.number).setTraffic(packet.traffic).setWantsReply(wantsReply);
+    owner.transmit(header, packet.packet, Math.max(1, times));
+  }
+
+  private Header.Builder header(int times) {
+    Header.Builder header = Header.newBuilder();
+    return times == 0 ? header : header.setCopies(times).setLiveFrames(++liveFrames);
+  }
+
+  private void reportGap() {
+    owner.acknowledge();
+    reportGap.after(Nanos.backoff(delays.reorderNanos(), gapReports++ / 2, SECOND));
+  }
+
+  private void checkOverdue() {
+    long now = loop.nanos();
+    if (sent.isEmpty()) {
+      // A grant that was lost is made up for by the reply.
+      boolean room =
+          hasRoom(Traffic.LIVE, 0) && hasRoom(Traffic.URGENT, 0) && hasRoom(Traffic.BULK, 0);
+      long patience = room ? IDLE_PROBE_NANOS : 0;
+      long left = heardNanos + Math.max(patience, delays.timeoutNanos()) - now;
+      if (left > 0) {
+        overdue.roughlyWithin(left);
+      } else {
+        probe();
+      }
+      return;
+    }
+    long timeout = delays.timeoutNanos();
+    long left = Long.MAX_VALUE;
+    for (Sent packet : sent.all()) {
+      left = Math.min(left, packet.dueNanos - now);
+    }
+    left = Math.max(left, progressNanos + timeout - now);
+    long silentSince = heardNanos - progressNanos > 0 ? heardNanos : progressNanos;
+    if (left > 0) {
+      overdue.roughlyWithin(left);
+    } else if (resends > 1 && now - silentSince >= Math.max(ABSENT_AFTER_NANOS, 6 * timeout)) {
+      owner.silent(silentSince);
+    } else {
+      resendOldest(Nanos.backoff(timeout, resends++ / 2, LONGEST_RESEND_NANOS));
+    }
+  }
+
+  /** The rest may only be queueing. If a later packet arrives, its acknowledgement tells. */
+  private void resendOldest(long nextNanos) {
+    // A peer that keeps not answering is sent ever less.
+    int left = RESENT_BYTES >> Math.min(resends / 2, 2);
+    for (Sent packet : List.copyOf(sent.all())) {
+      left -= Math.max(packet.packet.size(), RESENT_BYTES / 16);
+      if (left >= 0) {
+        sendAgain(packet);
+      }
+    }
+    if (left < 0) {
+      probe();
+    }
+    long due = loop.nanos() + nextNanos;
+    sent.all().forEach(packet -> packet.dueNanos = due);
+    overdue.after(nextNanos);
+  }
+}

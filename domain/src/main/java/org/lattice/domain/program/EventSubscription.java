@@ -1,0 +1,141 @@
+package org.lattice.domain.program;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.lattice.document.Conversation;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.rewind.HeldVersions;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Open;
+
+/** What an editor would be sent about one conversation or about its inbox, for a program. */
+public final class EventSubscription {
+  /** Resuming from this is answered with DIVERGED. */
+  private static final ByteString NO_HISTORYS_HASH = ByteString.copyFrom(new byte[32]);
+
+  private final DomainAccess domain;
+  private final String token;
+  private final ClientMessage request;
+  private final long firstAmbiguous;
+
+  /** Who follows which conversation. */
+  public record Follower(String address, String token, String conversation) {}
+
+  private EventSubscription(
+      DomainAccess domain, String token, ClientMessage request, long firstAmbiguous) {
+    this.domain = domain;
+    this.token = token;
+    this.request = request;
+    this.firstAmbiguous = firstAmbiguous;
+  }
+
+  /** The versions after a given one of today's history, or else after the newest. */
+  public static CompletableFuture<EventSubscription> after(
+      DomainAccess domain, Follower follower, OptionalLong after) {
+    return open(
+        domain,
+        follower,
+        after.orElse(0),
+        (services, document) -> at(services, document, after.orElse(document.version())));
+  }
+
+  /** Goes on from an event of an earlier stream, or ends as diverged if that may have been lost. */
+  public static CompletableFuture<EventSubscription> resume(
+      DomainAccess domain, Follower follower, EventId last) {
+    return open(
+        domain,
+        follower,
+        last.witness(),
+        (services, document) ->
+            isLost(services.ledger(), document, last)
+                ? Open.newBuilder().setHash(NO_HISTORYS_HASH)
+                : at(services, document, last.version()));
+  }
+
+  public static EventSubscription toInbox(DomainAccess domain, String token) {
+    ClientMessage request = ClientMessage.newBuilder().setWatchInbox(true).build();
+    return new EventSubscription(domain, token, request, Long.MAX_VALUE);
+  }
+
+  /** The id of a version that came in an update, which ends at the witness with this hash. */
+  public EventId idOf(long version, long witness, ByteString hash) {
+    return version < firstAmbiguous ? EventId.of(version) : EventId.of(version, witness, hash);
+  }
+
+  /** The id of the version that the stream starts after. */
+  public EventId startId() {
+    Open open = request.getOpen();
+    return idOf(open.getVersion(), open.getVersion(), open.getHash());
+  }
+
+  /** The listener gets the frames of the client protocol, heartbeats included. Returns its end. */
+  public Runnable start(Loop loop, LocalConnection.Listener listener) {
+    LocalConnection connection = new LocalConnection(loop, listener);
+    connection.open(domain, token);
+    connection.tell(request.toBuilder());
+    return connection::hangUp;
+  }
+
+  private static CompletableFuture<EventSubscription> open(
+      DomainAccess domain,
+      Follower follower,
+      long version,
+      BiFunction<Services, Conversation, Open.Builder> place) {
+    String conversation = follower.conversation();
+    return AwaitedVersion.of(domain, follower.address(), conversation, version)
+        .thenCompose(
+            _ ->
+                domain.call(
+                    services -> { // Before the document is loaded, so that a refusal costs nothing.
+                      String refusal = services.views().refusal(follower.address(), conversation);
+                      if (refusal != null) {
+                        throw new UnavailableException(refusal);
+                      }
+                      return new Reads(domain, follower.address())
+                          .document(
+                              conversation,
+                              document -> {
+                                Open.Builder open =
+                                    place.apply(services, document).setConversation(conversation);
+                                ConversationCopy copy =
+                                    services.ledger().conversation(conversation);
+                                return new EventSubscription(
+                                    domain,
+                                    follower.token(),
+                                    ClientMessage.newBuilder().setOpen(open).build(),
+                                    services.ledger().cache().restores().firstAmbiguous(copy));
+                              });
+                    }));
+  }
+
+  private static Open.Builder at(Services services, Conversation document, long version) {
+    Reads.checkVersion(version, document);
+    return Open.newBuilder()
+        .setVersion(version)
+        .setHash(HeldVersions.hashAt(services.ledger(), document.id(), version));
+  }
+
+  private static boolean isLost(Ledger ledger, Conversation document, EventId last) {
+    ConversationCopy copy = ledger.conversation(document.id());
+    if (last.witness() > document.version() && ledger.cache().restores().any()) {
+      if (!copy.hosted() || ledger.isRecovering()) {
+        throw new UnavailableException("the server is catching up after a restore");
+      }
+      return true;
+    }
+    if (last.hash().isEmpty()) {
+      return last.version() >= ledger.cache().restores().firstAmbiguous(copy);
+    }
+    return last.witness() > document.version()
+        || !last.equals(
+            EventId.of(
+                last.version(), last.witness(), ledger.histories().hashAt(copy, last.witness())));
+  }
+}

@@ -1,0 +1,62 @@
+package org.lattice.domain.program;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import org.lattice.document.Conversation;
+import org.lattice.domain.inbox.InboxPage;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.ReadMarks;
+import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
+
+/** One account's conversations. Bad arguments throw {@link IllegalArgumentException}. */
+public final class Inbox {
+  private static final int MOST_COUNTED = 1000;
+
+  private final DomainAccess domain;
+  private final String address;
+
+  /** {@code more} says that the counting stopped early. */
+  public record Unread(int conversations, long messages, boolean more) {}
+
+  public Inbox(DomainAccess domain, String address) {
+    this.domain = domain;
+    this.address = address;
+  }
+
+  /** The most recently changed first. */
+  public CompletableFuture<InboxPage> list(InboxQuery query) {
+    return domain.call(services -> services.inboxes().list(address, query));
+  }
+
+  public CompletableFuture<Unread> unread() {
+    return list(new InboxQuery("", null, true, "", MOST_COUNTED))
+        .thenApply(
+            page ->
+                new Unread(
+                    page.conversations().size(),
+                    page.conversations().stream().mapToLong(Summary::unread).sum(),
+                    page.next() != null));
+  }
+
+  /** Marking an earlier version than before changes nothing. */
+  public CompletableFuture<Void> markRead(String conversation, long version) {
+    return new Reads(domain, address)
+        .document(conversation, Conversation::version)
+        .thenCompose(
+            head -> {
+              checkArgument(version >= 0 && version <= head, "version must be 0 to %s", head);
+              return domain.call(services -> raiseMark(services, conversation, version));
+            });
+  }
+
+  private CompletableFuture<Void> raiseMark(Services services, String conversation, long version) {
+    if (version <= ReadMarks.version(services.ledger().store(), address, conversation)) {
+      return completedFuture(null);
+    }
+    return services.leadership().request(ReadMarks.write(address, conversation, version));
+  }
+}

@@ -1,0 +1,120 @@
+package org.lattice.domain.rewind;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.FrozenConversation;
+import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.Checkpoints;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Store;
+
+/**
+ * Rebuilds documents at earlier versions, by playing history from a checkpoint. The loop only reads
+ * the store; the playing is done aside. The last playback is kept for a while, so stepping forward
+ * through versions plays each once.
+ */
+public final class Rewinds {
+  /** Each holds a whole document. */
+  private static final int MOST_AT_ONCE = 4;
+
+  private static final int BLOCKS_PER_STEP = 8;
+  private static final int NEARBY_VERSIONS = 8192;
+  private static final long KEEP_NANOS = 30 * SECOND;
+
+  private final Ledger ledger;
+  private final PendingCalls calls;
+  private final Alarm forget;
+  private @Nullable Playback last;
+  private int running;
+
+  public Rewinds(Loop loop, Ledger ledger, PendingCalls calls) {
+    this.ledger = ledger;
+    this.calls = calls;
+    this.forget = new Alarm(loop, () -> last = null);
+  }
+
+  /** The version must have been checked. */
+  public CompletableFuture<FrozenConversation> to(String conversation, long version, Aside aside) {
+    if (running == MOST_AT_ONCE) {
+      throw new UnavailableException("this node is rebuilding too many earlier versions");
+    }
+    ByteString hash = HeldVersions.hashAt(ledger, conversation, version);
+    CompletableFuture<Playback> started = start(conversation, version, aside);
+    last = null;
+    running++;
+    return started
+        .thenCompose(playback -> play(playback, version, new Store.Batch(), aside))
+        .whenComplete((_, _) -> running--)
+        .thenApply(
+            playback -> {
+              FrozenConversation frozen = playback.freeze();
+              if (!frozen.hash().equals(hash)) {
+                throw HeldVersions.historyCut();
+              }
+              last = playback;
+              forget.after(KEEP_NANOS);
+              return frozen;
+            });
+  }
+
+  private CompletableFuture<Playback> start(String conversation, long version, Aside aside) {
+    if (last != null
+        && last.conversation().equals(conversation)
+        && last.version() <= version
+        && version - last.version() < NEARBY_VERSIONS) {
+      return completedFuture(last);
+    }
+    ConversationCopy copy = ledger.conversation(conversation);
+    Optional<ByteString> saved = Checkpoints.before(ledger, copy, version);
+    return aside.run(
+        () -> new Playback(saved.map(Conversation::load).orElse(Conversation.empty(conversation))));
+  }
+
+  /** Stores what the last stretch left, and plays the next. */
+  private CompletableFuture<Playback> play(
+      Playback playback, long target, Store.Batch checkpoint, Aside aside) {
+    return calls
+        .<List<ByteString>>inSteps(
+            result -> {
+              if (checkpoint.size() > 0) {
+                ledger.store().write(checkpoint);
+              }
+              ConversationCopy copy = ledger.conversation(playback.conversation());
+              if (copy.version() < target) {
+                result.completeExceptionally(HeldVersions.historyCut());
+              } else {
+                result.complete(blocks(copy, playback.version(), target));
+              }
+            })
+        .thenCompose(
+            blocks ->
+                blocks.isEmpty()
+                    ? completedFuture(playback)
+                    : aside
+                        .run(() -> playback.play(blocks, target))
+                        .thenCompose(next -> play(playback, target, next, aside)));
+  }
+
+  private List<ByteString> blocks(ConversationCopy copy, long after, long through) {
+    List<ByteString> blocks = new ArrayList<>();
+    for (long at = after; at < through && blocks.size() < BLOCKS_PER_STEP; ) {
+      Histories.Block block = ledger.histories().blockAfter(copy, at);
+      blocks.add(block.bytes());
+      at = block.end();
+    }
+    return blocks;
+  }
+}

@@ -1,0 +1,2 @@
+/** Documents at earlier versions. */
+package org.lattice.domain.rewind;

@@ -1,0 +1,30 @@
+package org.lattice.domain.service;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.session.ClientInput;
+import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.setup.Settings;
+import org.lattice.replication.ReplicatedLog;
+
+/**
+ * How a call reaches a node's {@link Services}, which come and go with its store. Used on the loop.
+ */
+public interface DomainAccess {
+  /**
+   * Makes a call, or fails it at once with {@link UnavailableException} if this node may not
+   * answer.
+   */
+  <T> CompletableFuture<T> call(Function<Services, CompletableFuture<T>> call);
+
+  /** Null while the store is being rebuilt. */
+  @Nullable Services services();
+
+  Settings settings();
+
+  ReplicatedLog.Status logStatus();
+
+  ClientInput connect(ClientLink link);
+}

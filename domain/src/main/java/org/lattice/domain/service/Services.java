@@ -1,0 +1,171 @@
+package org.lattice.domain.service;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.inbox.Inboxes;
+import org.lattice.domain.lead.Leader;
+import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.ledger.Auditor;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.SignerPrechecks;
+import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.rewind.Rewinds;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.session.Balance;
+import org.lattice.domain.session.SessionParts;
+import org.lattice.domain.session.Sessions;
+import org.lattice.domain.session.Views;
+import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Settings;
+import org.lattice.domain.standing.Standings;
+import org.lattice.platform.Loop;
+import org.lattice.replication.ReplicatedLog;
+
+/** Everything that a node builds on its store. It is thrown away whole if the store is replaced. */
+public final class Services {
+  private static final double BACKGROUND_SHARE = 0.75;
+
+  private final ScopedLoop scope;
+  private final PendingCalls calls;
+  private final Ledger ledger;
+  private final Leadership leadership;
+  private final Views views;
+  private final Sessions sessions;
+  private final Balance balance;
+  private final Inboxes inboxes;
+  private final Rewinds rewinds;
+  private final Standings standings;
+
+  public Services(Settings settings, Environment environment) {
+    scope = new ScopedLoop(environment.loop());
+    ledger =
+        new Ledger(
+            settings,
+            scope,
+            environment.aside(),
+            environment.store(),
+            environment.keyring(),
+            environment.log()::settled);
+    leadership = new Leadership(settings, environment.on(scope), ledger);
+    BackgroundWork background = new BackgroundWork(scope, BACKGROUND_SHARE);
+    calls = new PendingCalls(scope, environment.log(), background);
+    SessionParts parts = new SessionParts(scope, ledger, environment.log(), leadership, background);
+    views = new Views(parts, settings.budget());
+    inboxes = new Inboxes(scope, background, calls, ledger, leadership::send);
+    sessions = new Sessions(settings, parts, views, inboxes);
+    balance =
+        new Balance(
+            settings,
+            scope,
+            sessions,
+            nodeLoad -> leadership.tellSiblings(Note.newBuilder().setNodeLoad(nodeLoad)));
+    rewinds = new Rewinds(scope, ledger, calls);
+    scope.execute(ledger.keyClock()::keepSaving);
+    standings = new Standings(scope, ledger, leadership::send);
+    leadership.listen(views);
+
+    ledger.listen(views);
+    ledger.listen(sessions);
+    ledger.listen(inboxes);
+    ledger.listen(standings);
+    ledger.listen(new Auditor(scope, ledger, leadership::send));
+    // With the signers in memory, a new leader seals its first frames without waiting for hellos.
+    ledger.listen(
+        new SignerPrechecks(
+            scope,
+            environment.store(),
+            environment.keyring(),
+            signer -> ledger.signers().find(signer.id())));
+  }
+
+  public Loop loop() {
+    return scope;
+  }
+
+  public PendingCalls calls() {
+    return calls;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public Leadership leadership() {
+    return leadership;
+  }
+
+  public Views views() {
+    return views;
+  }
+
+  public Sessions sessions() {
+    return sessions;
+  }
+
+  public Inboxes inboxes() {
+    return inboxes;
+  }
+
+  public Rewinds rewinds() {
+    return rewinds;
+  }
+
+  /** Completes once {@link Views#status} knows which of these the leader knows to be behind. */
+  public CompletableFuture<Void> learnTargets(List<String> conversations) {
+    CompletableFuture<Void> result = calls.start();
+    Loop.Timer timeout = calls.failWithoutLeader(result);
+    Runnable done =
+        () -> {
+          timeout.cancel();
+          result.complete(null);
+        };
+    views.targets().learn(conversations, () -> !result.isDone(), done);
+    return result;
+  }
+
+  /** Completes once no deposed leader acts on what it knew. That is at once, but for a failover. */
+  public CompletableFuture<Void> outlastEarlierLeaders() {
+    CompletableFuture<Void> result = calls.start();
+    long nanos = leadership.overlapNanos();
+    if (nanos == 0) {
+      result.complete(null);
+    } else {
+      scope.schedule(nanos, () -> result.complete(null));
+    }
+    return result;
+  }
+
+  public void apply(long index, byte[] entry) {
+    Leader leader = leadership.leader();
+    ledger.apply(index, entry);
+    if (leader != null) {
+      leader.roundApplied();
+    }
+  }
+
+  public void changed(ReplicatedLog.Status status) {
+    leadership.changed(status);
+    standings.setLeading(status.leading());
+    sessions.setServing(status.serving());
+    balance.changed(status.serving(), status.leading());
+  }
+
+  public void receive(int sibling, Note note) {
+    if (note.hasNodeLoad()) {
+      balance.heard(sibling, note.getNodeLoad());
+    } else if (note.hasTargetQuestion() || note.hasTargetAnswer()) {
+      views.targets().receive(note);
+    } else {
+      leadership.receive(sibling, note);
+    }
+  }
+
+  public void close() {
+    scope.close();
+    sessions.setServing(false);
+    leadership.close();
+    calls.close();
+  }
+}

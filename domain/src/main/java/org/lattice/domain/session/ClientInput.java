@@ -1,0 +1,11 @@
+package org.lattice.domain.session;
+
+import com.google.protobuf.ByteString;
+
+/** What one client sends. */
+public interface ClientInput {
+  /** Takes a ClientFrame. */
+  void receive(ByteString frame);
+
+  void closed();
+}

@@ -1,0 +1,23 @@
+package org.lattice.domain.session;
+
+import com.google.protobuf.ByteString;
+
+/** The way to one client. Neither call reaches back into the domain before it returns. */
+public interface ClientLink {
+  /** Sends a ServerFrame. */
+  void send(ByteString frame);
+
+  /** Closes the connection, after what is queued. */
+  void close();
+
+  /** How much the client has not read yet. */
+  long queuedBytes();
+
+  /** What the connection holds now counts against this account's share. */
+  default void signedIn(String address) {}
+
+  /** Sets aside room for a large frame, until the next is sent. False if it must wait. */
+  default boolean reserve(long bytes) {
+    return true;
+  }
+}

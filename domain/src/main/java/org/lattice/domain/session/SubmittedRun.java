@@ -1,0 +1,375 @@
+package org.lattice.domain.session;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Hold;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.schedule.Nanos;
+import org.lattice.platform.meter.Stage;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto.Deferred;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Held;
+import org.lattice.protocol.proto.ClientProto.Refused;
+import org.lattice.protocol.proto.ClientProto.Saved;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+
+/**
+ * A run of one writer's unanswered deltas from one connection.
+ *
+ * <p>Every answer is read from committed state: Held from the outbox, Saved from checked history,
+ * Refused from the host's refusal. So a repeat gets the same answer from any node at any time, and
+ * passing a delta to the leader needs no reply, only repeating until the state shows it.
+ */
+final class SubmittedRun {
+  private static final int WINDOW_DELTAS = 1024;
+  private static final int WINDOW_BYTES = 1 << 20;
+  private static final long RESEND_NANOS = 500 * MILLI;
+  private static final long LONGEST_RESEND_NANOS = 4 * SECOND;
+  private static final long ORPHAN_NANOS = 3 * SECOND;
+  private static final int DEFER_MILLIS = 1000;
+
+  /** Holding a delta reads the history that this node has not checked yet. */
+  private static final int MOST_UNCHECKED = 2048;
+
+  private static final String TO_HELD = "submit_to_held";
+  private static final String TO_SAVED = "submit_to_saved";
+
+  final Session session;
+  final WriterId writer;
+  private final SessionParts parts;
+  private final Quotas quotas;
+  private final View view;
+  private final ConversationCopy copy;
+  private final TreeMap<Long, Delta> pending = new TreeMap<>();
+
+  /** The last number that is in the history or the outbox. */
+  private long known;
+
+  private long sent;
+  private long held;
+  private long progressNanos;
+  private int resends;
+
+  /** The first pending delta is not at or before this version. */
+  private long searched;
+
+  /** The delta whose wait is being measured, and when that began. */
+  private long timed;
+
+  private long timedNanos;
+
+  private boolean searching;
+  private boolean closed;
+
+  SubmittedRun(SessionParts parts, Quotas quotas, View view, Session session, WriterId writer) {
+    this.parts = parts;
+    this.quotas = quotas;
+    this.view = view;
+    this.copy = view.copy();
+    this.session = session;
+    this.writer = writer;
+    this.progressNanos = parts.loop().nanos();
+  }
+
+  boolean takes(long number) {
+    return !pending.isEmpty() && number >= pending.firstKey() && number <= pending.lastKey() + 1;
+  }
+
+  void add(Delta delta) {
+    Delta same = pending.get(delta.number());
+    if (same != null) {
+      if (same.bytes().equals(delta.bytes())) {
+        held = Math.min(held, delta.number() - 1);
+        pump();
+      } else {
+        conflict(delta);
+      }
+      return;
+    }
+    String limit = quotas.take(session, delta);
+    if (limit != null) {
+      defer(delta.number(), limit);
+      return;
+    }
+    if (pending.isEmpty() || sent <= known) {
+      progressNanos = parts.loop().nanos();
+    }
+    pending.put(delta.number(), delta);
+    stage(TO_SAVED).begin(writer.id() + delta.number());
+    if (!copy.hosted()) {
+      stage(TO_HELD).begin(writer.id() + delta.number());
+    }
+    pump();
+  }
+
+  /** One of the writer's entries. */
+  void found(Version version) {
+    Delta entered = version.entry().delta();
+    if (pending.isEmpty() || pending.firstKey() != entered.number()) {
+      return;
+    }
+    Delta delta = pending.pollFirstEntry().getValue();
+    quotas.release(session, delta);
+    stage(TO_SAVED).end(writer.id() + delta.number());
+    searched = version.number();
+    if (!delta.bytes().equals(entered.bytes())) {
+      conflict(delta);
+      return;
+    }
+    Saved.Builder saved =
+        Saved.newBuilder()
+            .setConversation(copy.id())
+            .setWriter(writer.id())
+            .setNumber(delta.number())
+            .setVersion(version.number())
+            .setHash(version.hash())
+            .setGatherMs(parts.leadership().gatherMillis(copy.host()));
+    session.send(ServerMessage.newBuilder().setSaved(saved));
+  }
+
+  /** Gives the answers that are due, and passes on what the leader has not been sent. */
+  void pump() {
+    if (closed || pending.isEmpty() || session.isClosed()) {
+      close();
+      return;
+    }
+    Conversation document = view.document();
+    if (document == null || copy.version() - document.version() > MOST_UNCHECKED) {
+      view.submissions().postpone(this);
+      return;
+    }
+    long saved = document.lastNumber(writer);
+    if (pending.firstKey() <= saved && !searching) {
+      searching = true;
+      parts.background().add(() -> searching = search());
+    }
+    Refusal refusal = parts.ledger().refusals().of(copy, writer);
+    if (refusal != null) {
+      if (pending.firstKey() >= refusal.getNumber()) {
+        refuse(refusal, document);
+      }
+      return;
+    }
+    long now = Math.max(saved, copy.outbox().lastNumber(writer));
+    if (now > known) {
+      resends = 0;
+      progressNanos = parts.loop().nanos();
+    }
+    known = now;
+    if (known > saved) {
+      reportHeld();
+    }
+    forward(document);
+  }
+
+  /** Gives the host, and how long one delta has been pending, as far as earlier calls have seen. */
+  void reportWait(ObjLongConsumer<String> waits) {
+    if (!pending.isEmpty()) {
+      long now = parts.loop().nanos();
+      if (!pending.containsKey(timed)) {
+        timed = pending.lastKey();
+        timedNanos = now;
+      }
+      waits.accept(copy.host(), now - timedNanos);
+    }
+  }
+
+  void sendAgain() {
+    sent = 0;
+    pump();
+  }
+
+  void retry() {
+    if (closed || pending.isEmpty()) {
+      close();
+      return;
+    }
+    long idle = parts.loop().nanos() - progressNanos;
+    if (pending.firstKey() > known + 1
+        && idle > ORPHAN_NANOS
+        && view.document() != null
+        && copy.unchecked() == 0) {
+      defer(pending.firstKey(), "the writer's earlier deltas are missing");
+    } else if (sent > known && idle > Nanos.backoff(RESEND_NANOS, resends, LONGEST_RESEND_NANOS)) {
+      resends++; // A leader that is only slow would be slowed further.
+      progressNanos = parts.loop().nanos();
+      sendAgain();
+    } else {
+      pump();
+    }
+  }
+
+  /** Hands every delta back. */
+  void defer(String reason) {
+    if (!pending.isEmpty()) {
+      defer(pending.firstKey(), reason);
+    }
+    close();
+  }
+
+  /** Drops the deltas from this number on, for the client to send again. */
+  void defer(long number, String reason) {
+    var dropped = pending.tailMap(number, true);
+    dropped.values().forEach(delta -> quotas.release(session, delta));
+    dropped.clear();
+    Deferred.Builder deferred =
+        Deferred.newBuilder()
+            .setConversation(copy.id())
+            .setWriter(writer.id())
+            .setNumber(number)
+            .setReason(reason)
+            .setRetryMs(DEFER_MILLIS);
+    session.send(ServerMessage.newBuilder().setDeferred(deferred));
+    if (pending.isEmpty()) {
+      close();
+    }
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      pending.values().forEach(delta -> quotas.release(session, delta));
+      pending.clear();
+      session.runs.remove(this);
+      view.submissions().remove(this);
+    }
+  }
+
+  private void forward(Conversation document) {
+    long from = Math.max(sent, known);
+    if (pending.firstKey() > from + 1 || pending.lastKey() <= from) {
+      return;
+    }
+    if (!copy.hosted() && copy.version() == 0) {
+      parts.leadership().want(copy.id());
+      defer(pending.firstKey(), "this server does not hold the conversation");
+      return;
+    }
+    String full =
+        copy.hosted()
+            ? null
+            : parts
+                .ledger()
+                .cache()
+                .outboxShares()
+                .refusal(copy, pending.higherEntry(from).getValue());
+    if (full != null) {
+      defer(from + 1, full);
+      return;
+    }
+    // The outbox's limits see only what has been committed, so little more may be on its way.
+    int bytes = 0;
+    if (!copy.hosted() && from > known) {
+      for (Delta delta : pending.subMap(known, false, from, true).values()) {
+        bytes += delta.bytes().size();
+      }
+    }
+    for (Delta delta : pending.tailMap(from, false).values()) {
+      if (delta.number() > known + WINDOW_DELTAS || bytes > WINDOW_BYTES) {
+        break;
+      }
+      send(delta, document);
+      bytes += delta.bytes().size();
+    }
+  }
+
+  private void send(Delta delta, Conversation document) {
+    Command.Builder command =
+        Command.newBuilder().setConversation(copy.id()).setToken(session.tokenKey());
+    if (copy.hosted()) {
+      command.setOrder(Order.newBuilder().setDelta(delta.bytes()));
+    } else {
+      command.setHold(
+          Hold.newBuilder()
+              .setDelta(delta.bytes())
+              .setSeenVersion(document.version())
+              .setSeenNumber(document.lastNumber(writer))
+              .setTimeMs(parts.loop().wallMillis()));
+    }
+    sent = delta.number();
+    parts.leadership().send(command.build());
+  }
+
+  private void reportHeld() {
+    long number = Math.min(known, pending.lastKey());
+    Delta ours = pending.get(number);
+    if (number <= held || ours == null) {
+      return;
+    }
+    // Each delta names the one before it, so one comparison covers them all.
+    Delta theirs = copy.outbox().find(writer, number);
+    if (theirs != null && !theirs.bytes().equals(ours.bytes())) {
+      conflict(ours);
+    } else if (theirs != null) {
+      held = number;
+      stage(TO_HELD).end(writer.id() + number);
+      Held.Builder answer =
+          Held.newBuilder().setConversation(copy.id()).setWriter(writer.id()).setNumber(number);
+      answer.setGatherMs(parts.leadership().gatherMillis(copy.host()));
+      session.send(ServerMessage.newBuilder().setHeld(answer));
+    }
+  }
+
+  /** Looks through one more segment for deltas that were saved before they were sent again. */
+  private boolean search() {
+    Conversation document = closed ? null : view.document();
+    if (document == null || pending.isEmpty() || pending.firstKey() > document.lastNumber(writer)) {
+      parts.loop().execute(this::pump);
+      return false;
+    }
+    Delta first = pending.firstEntry().getValue();
+    searched = Math.max(searched, first.baseVersion());
+    if (first.number() == document.lastNumber(writer)) {
+      searched = Math.max(searched, document.lastVersion(writer) - 1);
+    }
+    if (searched >= document.version()) {
+      conflict(first);
+      return false;
+    }
+    Segment segment = parts.ledger().histories().after(copy, searched);
+    for (Version version : segment.versionsAfter(searched)) {
+      if (version.number() <= document.version()) {
+        if (version.writer().equals(writer)) {
+          found(version);
+        }
+        searched = version.number();
+      }
+    }
+    return true;
+  }
+
+  private void refuse(Refusal refusal, Conversation document) {
+    // The ledger keeps the text of those that it has not seen.
+    pending.tailMap(sent, false).values().forEach(delta -> send(delta, document));
+    Refused.Builder refused =
+        Refused.newBuilder()
+            .setConversation(copy.id())
+            .setWriter(writer.id())
+            .setNumber(refusal.getNumber())
+            .setCode(refusal.getCode())
+            .setReason(refusal.getReason());
+    session.send(ServerMessage.newBuilder().setRefused(refused));
+    close();
+  }
+
+  private Stage stage(String name) {
+    return parts.loop().meters().stage(name);
+  }
+
+  private void conflict(Delta delta) {
+    session.goodbye(
+        Goodbye.Cause.BAD_REQUEST,
+        "delta " + delta.number() + " of this writer was submitted before with other content");
+  }
+}

@@ -1,0 +1,31 @@
+package org.lattice.domain.setup;
+
+import java.util.List;
+import org.lattice.platform.Loop;
+import org.lattice.platform.RelayPort;
+import org.lattice.platform.Siblings;
+import org.lattice.platform.Store;
+import org.lattice.platform.Worker;
+import org.lattice.replication.ReplicatedLog;
+import org.lattice.trust.Keyring;
+
+/**
+ * A node's sockets, clocks, disks and threads, real or simulated.
+ *
+ * @param aside for computing that nobody waits for
+ * @param siblings a channel apart from the log's
+ * @param spareCores if there are any, they parse and check what peers send
+ */
+public record Environment(
+    Loop loop,
+    Worker aside,
+    Store store,
+    ReplicatedLog log,
+    Siblings siblings,
+    RelayPort relay,
+    Keyring keyring,
+    List<Worker> spareCores) {
+  public Environment on(Loop other) {
+    return new Environment(other, aside, store, log, siblings, relay, keyring, spareCores);
+  }
+}

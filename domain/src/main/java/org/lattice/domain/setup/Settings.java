@@ -1,0 +1,76 @@
+package org.lattice.domain.setup;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.List;
+import org.lattice.domain.budget.Budget;
+
+/**
+ * Who a node is, and how it trades time for work.
+ *
+ * @param node this node's number in its domain
+ * @param nodeUrls where clients reach each node
+ * @param roundNanos the least gap between log entries
+ * @param flushNanos how long a changed conversation waits before it is written to the store
+ * @param cacheBytes the memory for conversations that nobody has open
+ * @param crowd the fewest clients of the domain that are worth spreading over its nodes
+ * @param socketThreads how many other threads write to clients, or 0 if the loop does
+ */
+public record Settings(
+    String domain,
+    int node,
+    List<String> nodeUrls,
+    long roundNanos,
+    long flushNanos,
+    long cacheBytes,
+    int crowd,
+    int socketThreads,
+    Budget budget) {
+
+  public static Settings of(String domain, int node, List<String> nodeUrls) {
+    return new Settings(
+        domain,
+        node,
+        List.copyOf(nodeUrls),
+        5 * MILLI,
+        5 * SECOND,
+        Budget.USUAL.cacheBytes(),
+        200,
+        0,
+        Budget.USUAL);
+  }
+
+  public Settings withRoundNanos(long nanos) {
+    return new Settings(
+        domain, node, nodeUrls, nanos, flushNanos, cacheBytes, crowd, socketThreads, budget);
+  }
+
+  public Settings withCache(long bytes, long flushAfterNanos) {
+    return new Settings(
+        domain, node, nodeUrls, roundNanos, flushAfterNanos, bytes, crowd, socketThreads, budget);
+  }
+
+  public Settings withBudget(Budget other) {
+    return new Settings(
+        domain,
+        node,
+        nodeUrls,
+        roundNanos,
+        flushNanos,
+        other.cacheBytes(),
+        crowd,
+        socketThreads,
+        other);
+  }
+
+  public Settings withCrowd(int clients) {
+    return new Settings(
+        domain, node, nodeUrls, roundNanos, flushNanos, cacheBytes, clients, socketThreads, budget);
+  }
+
+  public Settings withSocketThreads(int threads) {
+    return new Settings(
+        domain, node, nodeUrls, roundNanos, flushNanos, cacheBytes, crowd, threads, budget);
+  }
+}

@@ -1,0 +1,174 @@
+package org.lattice.replication.raft;
+
+import com.google.protobuf.ByteString;
+import org.lattice.replication.log.DiskLog;
+import org.lattice.replication.log.Entry;
+import org.lattice.replication.proto.ReplicationProto.Append;
+import org.lattice.replication.proto.ReplicationProto.Appended;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Refused;
+
+/**
+ * What a leader sends one follower. Entries go out as they come, without waiting for answers, up to
+ * a window of bytes. A refusal says where to go back to.
+ */
+final class EntryFeed {
+  private static final long LIVE_WINDOW_BYTES = 8 << 20;
+
+  /** Smaller, because a follower that catches up makes the leader's loop read from disk. */
+  private static final long CATCH_UP_WINDOW_BYTES = 1 << 20;
+
+  private static final long BATCH_BYTES = 256 << 10;
+  private static final int BATCH_ENTRIES = 512;
+
+  private final Parts parts;
+  private final DiskLog log;
+  private final Leading leadership;
+  private final int follower;
+  private long match;
+  private long sent;
+  private long windowStart;
+  private long commitSent;
+  private long durableSent;
+  private boolean commitsItself;
+  private long heardNanos;
+  private long rebuildingNanos;
+  private int attempt;
+  private boolean absent;
+
+  EntryFeed(Parts parts, Leading leadership, int follower, long sent) {
+    this.parts = parts;
+    this.leadership = leadership;
+    this.follower = follower;
+    this.sent = sent;
+    log = parts.log();
+    windowStart = sent;
+    heardNanos = parts.scope().nanos();
+    rebuildingNanos = heardNanos;
+  }
+
+  long match() {
+    return match;
+  }
+
+  long heardNanos() {
+    return heardNanos;
+  }
+
+  /** Whether the follower has lately been taking entries, or getting ready to. */
+  boolean isExpected() {
+    long now = parts.scope().nanos();
+    return Math.min(now - heardNanos, now - rebuildingNanos) < Timing.EXPECTED;
+  }
+
+  void onRebuilding() {
+    rebuildingNanos = parts.scope().nanos();
+  }
+
+  void sendEntries() {
+    while (!absent && sent < log.last() && hasRoom()) {
+      Append.Builder append = begin();
+      long bytes = 0;
+      while (sent < log.last() && bytes < BATCH_BYTES && append.getEntriesCount() < BATCH_ENTRIES) {
+        bytes += log.bytesBetween(sent, sent + 1);
+        if (bytes > BATCH_BYTES && append.getEntriesCount() > 0) {
+          break;
+        }
+        append.addEntries(encode(log.read(++sent)));
+      }
+      send(append);
+    }
+  }
+
+  private boolean hasRoom() {
+    long window = log.isCached(sent + 1) ? LIVE_WINDOW_BYTES : CATCH_UP_WINDOW_BYTES;
+    return log.bytesBetween(windowStart, sent) < window;
+  }
+
+  private static Append.Entry.Builder encode(Entry entry) {
+    Append.Entry.Builder encoded = Append.Entry.newBuilder().setTerm(entry.term());
+    ByteString payload = entry.payload();
+    return payload == null ? encoded : encoded.setPayload(payload);
+  }
+
+  /**
+   * Tells the follower what it needs to commit, if no entry has carried that. It gets no answer.
+   */
+  void sendNotice() {
+    long committed = parts.core().commitIndex();
+    boolean news =
+        commitsItself
+            ? Math.min(Math.max(committed, log.durable()), sent) > Math.max(commitSent, durableSent)
+            : Math.min(committed, sent) > commitSent;
+    if (!absent && news) {
+      send(begin());
+    }
+  }
+
+  /** Sends a heartbeat, unless the follower is answering entries. Its answer reveals any loss. */
+  void tick() {
+    long silentNanos = parts.scope().nanos() - heardNanos;
+    absent |= silentNanos > Timing.CONTACT;
+    if (!leadership.isBrisk() || silentNanos >= Timing.BUSY_HEARTBEAT / 2) {
+      send(begin().setHeartbeat(true));
+    }
+  }
+
+  void disconnected() {
+    absent = true;
+  }
+
+  void onAppended(Appended appended) {
+    heard();
+    commitsItself = appended.getCommitsItself();
+    long index = appended.getIndex();
+    if (index > match) {
+      match = index;
+      parts.core().matched(follower, index);
+    }
+    sent = Math.max(sent, index);
+    windowStart = Math.max(windowStart, index);
+  }
+
+  void onRefused(Refused refusal) {
+    heard();
+    if (refusal.getAttempt() == attempt) {
+      attempt++;
+      sent = Math.min(sent, refusal.getRetryAfterIndex());
+      windowStart = sent;
+      commitSent = 0;
+      durableSent = 0;
+      if (sent < match) {
+        match = sent;
+        parts.core().unmatched(follower, match);
+      }
+    }
+  }
+
+  private void heard() {
+    heardNanos = parts.scope().nanos();
+    absent = false;
+  }
+
+  private Append.Builder begin() {
+    // A follower that lacks even the first entry will see that it must rebuild.
+    sent = Math.max(sent, log.first());
+    return Append.newBuilder()
+        .setPreviousIndex(sent)
+        .setPreviousTerm(log.position(sent).term())
+        .setCommitIndex(parts.core().commitIndex())
+        .setDurableIndex(log.durable())
+        .setFirstIndex(log.first())
+        .setEverywhereIndex(leadership.everywhereIndex())
+        .setAttempt(attempt)
+        .setBacked(leadership.isBacked())
+        .setWarm(leadership.isWarm())
+        .setBrisk(leadership.isBrisk());
+  }
+
+  private void send(Append.Builder append) {
+    commitSent = Math.min(append.getCommitIndex(), sent);
+    durableSent = Math.min(append.getDurableIndex(), sent);
+    parts.send(follower, Envelope.newBuilder().setAppend(append));
+  }
+}

@@ -1,0 +1,157 @@
+package org.lattice.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.TreeMap;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Load;
+import org.lattice.replication.log.DiskLog;
+
+/** One term as leader. */
+final class Leading {
+  /** The most that may wait to be committed, applied or written to this node's disk. */
+  private static final long MAX_BACKLOG_BYTES = 32 << 20;
+
+  /** A leader that is this busy will stall, and so would any that replaced it. */
+  private static final double STRAINED_SHARE = 0.85;
+
+  private final Parts parts;
+  private final DiskLog log;
+  private final int term;
+  private final long openingIndex;
+  private final Map<Integer, EntryFeed> feeds = new TreeMap<>();
+  private final Alarm heartbeat;
+  private final Runnable unfit;
+  private final Runnable unanswered;
+  private final Load load;
+  private long steadyFromNanos;
+  private long proposedNanos;
+  private long frozenNanos;
+  private boolean brisk;
+
+  /**
+   * @param unfit runs if the leader has lost its majority, or its disk is far behind the others
+   * @param unanswered runs while its followers are silent for long enough to be electing another
+   */
+  Leading(Parts parts, Runnable unfit, Runnable unanswered) {
+    this.parts = parts;
+    this.unfit = unfit;
+    this.unanswered = unanswered;
+    load = parts.scope().newLoad();
+    proposedNanos = parts.scope().nanos();
+    steadyFromNanos = proposedNanos + Timing.WARM_UP;
+    log = parts.log();
+    term = parts.core().term();
+    openingIndex = log.last();
+    heartbeat = new Alarm(parts.scope(), this::tick);
+    for (int peer : parts.scope().peers()) {
+      feeds.put(peer, new EntryFeed(parts, this, peer, openingIndex - 1));
+      heartbeat.after(Timing.HEARTBEAT);
+    }
+  }
+
+  int term() {
+    return term;
+  }
+
+  /** The entry that opened the term. */
+  long openingIndex() {
+    return openingIndex;
+  }
+
+  EntryFeed feed(int follower) {
+    return requireNonNull(feeds.get(follower));
+  }
+
+  /** No later entry has been committed, by this leader, an earlier one, or a follower. */
+  long readIndex() {
+    return Math.max(openingIndex, Math.max(parts.core().commitIndex(), log.durable()));
+  }
+
+  long everywhereIndex() {
+    long index = log.durable();
+    for (EntryFeed feed : feeds.values()) {
+      index = Math.min(index, feed.match());
+    }
+    return index;
+  }
+
+  boolean expectsEveryone() {
+    return feeds.values().stream().allMatch(EntryFeed::isExpected);
+  }
+
+  /** For how long no follower has answered. */
+  long silentNanos() {
+    long now = parts.scope().nanos();
+    long least = feeds.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (EntryFeed feed : feeds.values()) {
+      least = Math.min(least, now - feed.heardNanos());
+    }
+    return least;
+  }
+
+  boolean isBacked() {
+    return silentNanos() < Timing.SUSPICION;
+  }
+
+  boolean isWarm() {
+    return parts.scope().nanos() - steadyFromNanos >= 0;
+  }
+
+  boolean isBrisk() {
+    return brisk;
+  }
+
+  boolean propose(ByteString payload, long applied) {
+    if (log.last() - parts.core().commitIndex() >= RaftCore.MAX_UNCOMMITTED_ENTRIES
+        || log.bytesBetween(Math.min(applied, log.durable()), log.last()) >= MAX_BACKLOG_BYTES) {
+      return false;
+    }
+    proposedNanos = parts.scope().nanos();
+    if (!brisk) {
+      brisk = true;
+      heartbeat.after(Timing.BUSY_HEARTBEAT);
+    }
+    parts.core().propose(payload);
+    feeds.values().forEach(EntryFeed::sendEntries);
+    parts.scope().flush();
+    return true;
+  }
+
+  void sendNews() {
+    for (EntryFeed feed : feeds.values()) {
+      feed.sendEntries();
+      feed.sendNotice();
+    }
+  }
+
+  void end() {
+    heartbeat.cancel();
+  }
+
+  private void tick() {
+    long strainEndNanos = parts.scope().nanos() + Timing.STRAIN;
+    if (load.share() > STRAINED_SHARE && strainEndNanos - steadyFromNanos > 0) {
+      steadyFromNanos = strainEndNanos;
+    }
+    long committed = parts.core().commitIndex();
+    // Time for which this node was frozen itself says nothing about its followers.
+    long silent = silentNanos();
+    frozenNanos = Math.min(silent, frozenNanos + heartbeat.lateNanos());
+    silent -= silent < Timing.LONGEST_FREEZE ? frozenNanos : 0;
+    if (silent >= Timing.CONTACT
+        || log.bytesBetween(log.durable(), committed) >= MAX_BACKLOG_BYTES / 2) {
+      unfit.run();
+    } else {
+      if (silent >= Timing.LEAST_SUSPICION) {
+        unanswered.run();
+      }
+      brisk = parts.scope().nanos() - proposedNanos < Timing.CONTACT;
+      feeds.values().forEach(EntryFeed::tick);
+      parts.scope().flush();
+      heartbeat.after(brisk ? Timing.BUSY_HEARTBEAT : Timing.HEARTBEAT);
+    }
+  }
+}
