@@ -5,8 +5,8 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Alarm;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 
@@ -25,13 +25,14 @@ public final class PacedSender {
 
   private static final long URGENT_LEAD_NANOS = 15 * MILLI;
 
-  /** A peer says itself what is urgent, so that must not shut out everything else. */
-  private static final long BULK_EVERY_NANOS = 100 * MILLI;
+  /** However much is urgent, bulk may send a byte for each so many of those. */
+  private static final int URGENT_BYTES_PER_BULK_BYTE = 2;
 
   private static final int LEAST_PACKET_BYTES = 4 << 10;
   private static final int MOST_PACKET_BYTES = 48 << 10;
   private static final int PACKETS_PER_SECOND = 400;
   private static final long SLICE_NANOS = 2 * MILLI;
+  private static final long LONGEST_SLICE_NANOS = 20 * MILLI;
 
   private final Loop loop;
   private final BackgroundWork background;
@@ -40,8 +41,9 @@ public final class PacedSender {
   private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> bulk = new LinkedHashSet<>();
   private boolean sliceScheduled;
+  private long sliceDueNanos;
   private boolean workAdded;
-  private long lastBulkNanos;
+  private long bulkEarnedBytes;
 
   /** Makes packets only when they can go, so that each holds the most that it can. */
   public interface Source {
@@ -68,7 +70,6 @@ public final class PacedSender {
     this.background = background;
     this.shared = new Pacer(FIRST_BYTES_PER_SECOND, loop.nanos());
     this.wake = new Alarm(loop, this::schedule);
-    this.lastBulkNanos = loop.nanos();
   }
 
   /** Whether work that will make urgent traffic may go ahead without delaying what follows it. */
@@ -117,37 +118,44 @@ public final class PacedSender {
 
   private void schedule() {
     if (!sliceScheduled && !urgent.isEmpty()) {
-      sliceScheduled = true;
-      loop.execute(this::urgentSlice);
+      scheduleSlice();
     }
+    scheduleBulk();
+  }
+
+  private void scheduleBulk() {
     if (!workAdded && !bulk.isEmpty()) {
       workAdded = true;
       background.add(() -> workAdded = bulkStep());
     }
   }
 
+  private void scheduleSlice() {
+    sliceScheduled = true;
+    sliceDueNanos = loop.nanos();
+    loop.execute(this::urgentSlice);
+  }
+
   private void urgentSlice() {
     long start = loop.nanos();
+    // A full loop has few turns, and live packets take what they need of each.
+    long slice = Math.clamp((start - sliceDueNanos) / 2, SLICE_NANOS, LONGEST_SLICE_NANOS);
     boolean more = true;
-    for (int steps = urgent.size() + 1; more && steps > 0; steps--) {
+    for (long steps = (urgent.size() + 1) * slice / SLICE_NANOS; more && steps > 0; steps--) {
       more = step(urgent, URGENT_LEAD_NANOS);
-      if (loop.nanos() - start >= SLICE_NANOS) {
+      if (loop.nanos() - start >= slice) {
         break;
       }
     }
-    sliceScheduled = more;
+    sliceScheduled = false;
     if (more) {
-      loop.execute(this::urgentSlice);
+      scheduleSlice();
     }
+    scheduleBulk(); // Bulk may have earned a turn.
   }
 
   private boolean bulkStep() {
-    long starving = loop.nanos() - lastBulkNanos - BULK_EVERY_NANOS;
-    boolean sent = step(bulk, starving >= 0 ? 2 * URGENT_LEAD_NANOS : 0);
-    if (sent) {
-      lastBulkNanos = loop.nanos();
-    }
-    return sent;
+    return step(bulk, bulkEarnedBytes > 0 ? 2 * URGENT_LEAD_NANOS : 0);
   }
 
   private boolean step(SequencedSet<Queue> turns, long leadNanos) {
@@ -160,9 +168,13 @@ public final class PacedSender {
     loop.meters().queue("pace_bytes_per_second").holds((long) shared.bytesPerSecond());
     turns.remove(queue);
     Source source = queue.sources.removeFirst();
+    long before = shared.sentBytes();
     if (source.sendNext(bytes) && queue.link.isConnected()) {
       queue.sources.add(source);
     }
+    long sent = shared.sentBytes() - before;
+    long earned = queue.traffic == Traffic.BULK ? -sent : sent / URGENT_BYTES_PER_BULK_BYTE;
+    bulkEarnedBytes = Math.clamp(bulkEarnedBytes + earned, -MOST_PACKET_BYTES, MOST_PACKET_BYTES);
     if (!queue.sources.isEmpty()) {
       turns.add(queue);
     }

@@ -41,6 +41,7 @@ final class Pacer {
 
   private double rate;
   private double rateAtCut;
+  private long sentBytes;
   private long readyNanos;
   private long lastLimitedNanos;
   private long lastCutNanos;
@@ -101,8 +102,12 @@ final class Pacer {
     }
   }
 
-  void sent(long bytes, long now) {
+  long sentBytes() {
+    return sentBytes;
+  }
 
+  void sent(long bytes, long now) {
+    sentBytes += bytes;
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
   }
