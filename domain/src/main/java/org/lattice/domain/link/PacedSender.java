@@ -5,8 +5,8 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import org.lattice.platform.Alarm;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 

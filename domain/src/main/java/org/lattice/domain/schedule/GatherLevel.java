@@ -6,12 +6,18 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import org.lattice.protocol.Protocols;
 
 /**
- * The gathering time that {@link Pressure} asks for. One stall must not slow typists for long, and
- * a lasting overload must not keep coming back. So it falls quickly, except below a level at which
- * a queue has lately come back.
+ * The gathering time that {@link Pressure} asks for. A stall's queue drains by itself, so it rises
+ * only for one that lasts. It falls quickly, except below a level at which a queue has lately come
+ * back.
  */
 final class GatherLevel {
   private static final long STANDING_NANOS = 50 * MILLI;
+
+  /** A queue lasts once it has stood for this much longer than it has been gone. */
+  private static final long LASTING_NANOS = 300 * MILLI;
+
+  /** A sample counts for no more, since a longer gap between two is itself a stall. */
+  private static final long LONGEST_SAMPLE_NANOS = 50 * MILLI;
 
   /** Gathering takes about this long to thin out what arrives. */
   private static final long FELT_NANOS = 300 * MILLI;
@@ -26,10 +32,13 @@ final class GatherLevel {
 
   private int millis;
   private int neededMillis;
+  private long sampledNanos;
+  private long lastedNanos;
   private long stoodNanos;
   private long doubledNanos;
 
   GatherLevel(long now) {
+    this.sampledNanos = now;
     this.stoodNanos = now - RELAPSE_NANOS;
   }
 
@@ -42,9 +51,13 @@ final class GatherLevel {
    * @param share how busy the loop is
    */
   void sample(long queueNanos, double share, long now) {
-    if (queueNanos >= STANDING_NANOS) {
+    boolean stands = queueNanos >= STANDING_NANOS;
+    long passed = Math.min(now - sampledNanos, LONGEST_SAMPLE_NANOS);
+    sampledNanos = now;
+    lastedNanos = Math.clamp(lastedNanos + (stands ? passed : -passed), 0, 2 * LASTING_NANOS);
+    if (stands && lastedNanos >= LASTING_NANOS) {
       rise(queueNanos, now);
-    } else {
+    } else if (!stands) {
       int step = share < IDLE_SHARE ? 25 : share < EASY_SHARE ? 8 : share < FULL_SHARE ? 3 : 1;
       int quick = millis > neededMillis ? 2 + (millis - neededMillis) / QUICK_FALL_FRACTION : 0;
       millis = Math.max(0, millis - Math.max(step, quick));

@@ -19,8 +19,17 @@ class GatherLevelTest {
   }
 
   @Test
-  void oneStallIsSoonForgottenThoughTheLoopStaysFull() {
-    pass(200, 150);
+  void stallsThatDrainByThemselvesAskForNothing() {
+    for (int i = 0; i < 10; i++) {
+      pass(200, 150);
+      assertThat(level.millis()).isZero();
+      pass(500, 0);
+    }
+  }
+
+  @Test
+  void oneLongStallIsSoonForgottenThoughTheLoopStaysFull() {
+    pass(400, 150);
     assertThat(level.millis()).isEqualTo(300);
     pass(1000, 0);
     assertThat(level.millis()).isZero();
@@ -28,16 +37,16 @@ class GatherLevelTest {
 
   @Test
   void aQueueThatStaysRaisesItToTheLimit() {
-    pass(1000, 60);
+    pass(1500, 60);
     assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
   }
 
   @Test
   void itFallsSlowlyOnceAQueueHasComeBack() {
-    pass(200, 150);
+    pass(400, 150);
     pass(400, 0);
     int tooLow = level.millis();
-    pass(100, 60);
+    pass(350, 60);
     pass(2000, 0);
     assertThat(level.millis()).isGreaterThan(tooLow);
   }
