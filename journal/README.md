@@ -41,6 +41,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | Entry | Overturned |
 |---|---|
 | [One way to send history](one-way-to-send-history.md) | |
+| [Sending by interest](sending-by-interest.md) | |
+| [Credit, and gathering under pressure](credit-and-pressure.md) | |
 | [Pacing, by the frames that time the queue](pacing-by-timed-frames.md) | |
 | [Which copies are behind](which-copies-are-behind.md) | |
 | [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [one-way-to-send-history](one-way-to-send-history.md). |

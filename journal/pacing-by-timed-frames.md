@@ -30,3 +30,7 @@ link's rate from the delay that the receiver reports.
 - **A delay means that the link is full.** At the start of `surge.json` the delay is a busy leader's, on a link of 1 Gbit/s. The counters showed
   cuts of the pace in those seconds, and then urgent history waiting seconds for it. After a cut the rate grew cautiously for 120 round trips. Now, once it has passed 1.3 times the rate at the cut with no queue, the cut
   is taken as refuted and quick growth resumes.
+- **Ten packets a second keep bulk alive.** That was its guarantee while urgent history used the whole pace. It was enough for every test with four domains.
+  In the full federation the incident's host had 199 peers to serve, its unwatched conversations fell over a minute behind, and the run missed a deadline.
+  Bulk now earns a byte for every two urgent ones. With the focus on that host, one run each, bulk's wait fell from a p99 of 14 s to 4.5 ms
+  (with the change to urgent slices in [credit-and-pressure](credit-and-pressure.md)). One byte in four failed `SharedLinkTest`.
