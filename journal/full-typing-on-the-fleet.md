@@ -36,3 +36,21 @@ c5acf38 and c92cb64 answer the first three. Neither has run at this size.
 - Set-up cost 55 core-hours. For half of it the whole fleet waited for domain 0's history, which 64 fillers write at about 2,400 deltas a second.
 
 We could not pay for a second run.
+
+## The backfill
+
+`backfill.json` ran on 656e802, with the host on four-core machines and 477 nodes on 240 cores. It kept every promise and **missed all four targets**.
+
+| | 69a23e1, on other machines | 656e802 | Target |
+|---|---|---|---|
+| Caught up | 324 s | 497 s | 300 s |
+| `live` p99 | 1.1 s | 470 ms | 150 ms |
+| `returning` p99 | 5.9 s | 5.2 s | 1 s |
+| From opening to holding the host's version, p99 | | 6.2 s | 1 s |
+
+- **The catch-up got slower.** The host's loop was 65% busy, and it sent 31 MB/s through a link of 125. Its pace stood at 98 MB/s in set-up and at 11-18 late in the backfill.
+  We did not find what cut it. One receivers' machine lost 28% of its processors to its host, and the leader's 8%, which the pace may take for a queue.
+  Try a pace that needs most peers to agree before it falls, on a run in which a few receivers stall.
+- **The waits of seconds are all in the first 11 s.** The fill stretched the outage to 391 s, and that backlog of keystrokes arrived at once: `wait_to_be_ordered` had a p99 of 13.7 s.
+  The median second's p99 was 132 ms.
+- In set-up the host changed leader four times, while it created conversations of 151 members. We did not find why.
