@@ -144,6 +144,12 @@ final class Presence {
     if (own == null) {
       return;
     }
+    long gathering = writer.gatheringNanos();
+    if (gathering > 0) {
+      // Sending it now would take the draft along, and so undo the gathering.
+      announcement = loop.schedule(gathering, this::announce);
+      return;
+    }
     Cursor.Builder cursor = Cursor.newBuilder().setMessage(own.message);
     if (!own.ends.isEmpty()) {
       cursor.setAnchor(own.ends.getFirst().itemPosition());

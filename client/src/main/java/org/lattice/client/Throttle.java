@@ -26,6 +26,7 @@ final class Throttle {
   private long quickestNanos = Long.MAX_VALUE;
   private long askedNanos;
   private long lastSentNanos;
+  private long dueNanos;
   private Loop.@Nullable Timer timer;
 
   /** {@code due} runs when edits have gathered for as long as they may. */
@@ -54,7 +55,8 @@ final class Throttle {
   boolean holdsBack(int unsaved, long oldestSentNanos) {
     boolean queueing =
         unsaved >= MOST_UNSAVED || (unsaved > 0 && lastSentNanos - oldestSentNanos > quickestNanos);
-    long left = lastSentNanos + Math.max(askedNanos, queueing ? LONGEST_NANOS : 0) - loop.nanos();
+    dueNanos = lastSentNanos + Math.max(askedNanos, queueing ? LONGEST_NANOS : 0);
+    long left = leftNanos();
     if (left <= 0) {
       return false;
     }
@@ -68,5 +70,10 @@ final class Throttle {
               });
     }
     return true;
+  }
+
+  /** For how much longer, after {@link #holdsBack} has said that it does. */
+  long leftNanos() {
+    return dueNanos - loop.nanos();
   }
 }

@@ -147,6 +147,11 @@ final class Writer {
     }
   }
 
+  /** For how much longer the draft gathers, or 0. */
+  long gatheringNanos() {
+    return isThrottled() ? throttle.leftNanos() : 0;
+  }
+
   /** Only while all earlier deltas are on their way: otherwise the draft can go with those. */
   private boolean isThrottled() {
     return !draft.isEmpty()

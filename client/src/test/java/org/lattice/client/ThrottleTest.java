@@ -59,6 +59,20 @@ final class ThrottleTest {
   }
 
   @Test
+  void showingTheCursorAfterEachKeyDoesNotUndoTheGathering() {
+    world.server.hostReachable = false;
+    for (int key = 1; key <= 100; key++) {
+      bob.append("b");
+      bob.conversation.showCursor(0, 0, 0);
+      world.pass(10);
+    }
+    world.pass(270);
+    world.server.healHost();
+    world.assertEveryoneSees("b".repeat(100));
+    assertThat(world.server.history).hasSizeLessThan(15);
+  }
+
+  @Test
   void closingSendsWhatWasGathering() {
     world.server.hostReachable = false;
     for (int key = 0; key < 10; key++) {
