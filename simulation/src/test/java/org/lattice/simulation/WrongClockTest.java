@@ -18,6 +18,7 @@ import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.program.Inbox;
+import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.protocol.export.ExportPages;
 import org.lattice.trust.Signer;
@@ -95,6 +96,26 @@ class WrongClockTest extends Story {
     for (String domain : List.of(A, B)) {
       assertThat(audit(domain, now() + 20 * YEAR).document().hash()).isEqualTo(pad.hash());
     }
+  }
+
+  @Test
+  void anEmptyDiskDoesNotMakeAWrongClockBelieved() throws Exception {
+    federation.trust().expire(C, now() + YEAR);
+    whileWrong(
+        A,
+        2 * YEAR,
+        () -> {
+          for (SimulatedNode node : federation.domain(A).nodes()) {
+            node.restart(new SimulatedStorage(federation.scheduler()));
+            federation.await("it serves", ofSeconds(30), node::isServing);
+            federation.runFor(ofSeconds(3));
+          }
+          post(pad, 2);
+        });
+    post(federation.user(CAROL).open(PAD), 3);
+    converge();
+
+    assertThat(audit(B, now() + 20 * YEAR).document().hash()).isEqualTo(pad.hash());
   }
 
   @Test

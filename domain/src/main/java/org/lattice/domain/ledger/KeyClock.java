@@ -33,14 +33,11 @@ public final class KeyClock {
     this.loop = loop;
     this.store = store;
     byte[] saved = store.get(Keys.KEY_CLOCK.of());
-    long wall = wallMillis();
-    if (saved != null) {
-      steadyMillis = Longs.fromByteArray(saved);
-    } else if (keyring.vouches(keyring.own(), wall)) {
-      steadyMillis = wall;
-    } else {
-      steadyMillis = Math.min(wall, keyring.own().notBeforeMillis());
-    }
+    // An empty disk may meet a wrong clock, so it starts from a time that has surely come.
+    steadyMillis =
+        saved != null
+            ? Longs.fromByteArray(saved)
+            : Math.min(wallMillis(), keyring.own().notBeforeMillis());
     readNanos = loop.nanos();
   }
 
