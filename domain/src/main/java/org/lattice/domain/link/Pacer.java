@@ -46,6 +46,7 @@ final class Pacer {
   private long lastLimitedNanos;
   private long lastCutNanos;
   private long lastReportNanos;
+  private long lastClearNanos;
 
   Pacer(double firstBytesPerSecond, long now) {
     this.firstRate = firstBytesPerSecond;
@@ -53,6 +54,7 @@ final class Pacer {
     this.delivered = new Throughput(150 * MILLI, now);
     this.readyNanos = now - SECOND;
     this.lastReportNanos = now;
+    this.lastClearNanos = now - SECOND;
     this.lastLimitedNanos = now - LONG_AGO_NANOS;
     this.lastCutNanos = now - LONG_AGO_NANOS;
   }
@@ -125,7 +127,11 @@ final class Pacer {
     // Jitter may pass for a short queue in a few reports, but not for a long one.
     long queue = leastOfLast(2) > 4 * tolerated ? leastOfLast(2) : leastOfLast(queues.length);
     boolean limiting = isLimiting(roundTripNanos, now);
-    if (queue > tolerated) {
+    if (queueNanos <= tolerated) {
+      lastClearNanos = now;
+    }
+    // Among many peers a few are always slow themselves. A queue on the link delays every one.
+    if (queue > tolerated && now - lastClearNanos >= roundTrip / 8) {
       // A pace that holds nothing back is the cause only of a long queue, and only if much is sent.
       if ((limiting || (queue > 4 * tolerated && delivered.bytesPerSecond(now) > rate / 4))
           && hasFeltLastCut(queue, roundTrip, now)) {

@@ -60,6 +60,21 @@ class PacerTest {
   }
 
   @Test
+  void aFewSlowPeersAmongManyDoNotLowerThePace() {
+    double first = 50 << 20;
+    var random = new SplittableRandom(1);
+    Pacer pacer = new Pacer(first, 0);
+    for (long now = 0; now < 10 * SECOND; now += 500 * MICRO) {
+      while (pacer.waitNanos(0, now) == 0) {
+        pacer.sent(16 << 10, now);
+      }
+      pacer.delivered((long) (first / 2000), now);
+      pacer.reported(random.nextInt(10) == 0 ? 100 * MILLI : MILLI, 80 * MILLI, now);
+    }
+    assertThat(pacer.bytesPerSecond()).isGreaterThanOrEqualTo(first);
+  }
+
+  @Test
   void doesNotBankARateThatASlowSenderNeverTried() {
     Pacer pacer = new Pacer(1 << 20, 0);
 
