@@ -33,6 +33,11 @@ Nearly all of the gain is from making fewer deltas. Credit bounds a receiver's m
 | Fall quickly, except below a level at which a queue came back | On 36 one-core machines `everyday.json` had a p99 of 617 and 717 ms, against the old design's 216-277. The loops were 60% busy. Stalls of the collector and the host came often enough to look like relapses. |
 | **Also rise only once a queue has lasted 300 ms** | Chosen. A stall's queue drains by itself, and gathering cannot shorten it. It delays the answer to a real surge by 300 ms. |
 
+With the last rule that p99 was 323 ms, against 201 for the old design on the same machines, one run each. Hardly anything was gathered in it, so that gap has another cause.
+The busiest followers' collectors ran for 25 s of the 60.
+
+The Java client at first sent its gathered edits before each cursor, so a program that showed its cursor never gathered. The cursor now waits for them.
+
 Neither failure showed on machines with cores to spare, where we had developed the rule.
 
 ## What is left: the first ten seconds
@@ -47,6 +52,8 @@ and the p99 of the whole phase is set there. The stages showed urgent history wa
 | Also send short runs from the store without pacing | 0.3 s | 4.7 s | No |
 | Also ignore an overloaded peer's reports of delay | 0.9 s | 5.0 s | No |
 | None, but heaps of 1 GiB touched at the start, as a node on its own machine has | 4.8 s | 2.1 s | The tool starts nodes that share a machine at 256 MiB |
+
+With the final rule for gathering, seeds 911-913 gave `steady` p99s of 5.5, 5.9 and 5.3 s, recoveries of 5.2-6.0 s, and one leader change. So waiting 300 ms may cost a surge about a second.
 
 Removing the largest measured wait gained nothing, and the stages that remain do not add up to the 10 s between a submission and its saving.
 Our next guess, untested: a follower parks a live segment behind a bulk packet for the same conversation, and a full loop is slow to handle bulk.

@@ -56,3 +56,10 @@ conversation's last place and the top.
 that last two, and every seed ends by auditing each domain's exports five years on. Its first 400 seeds had 15 failures,
 all in the harness: a restart set a simulated clock right, so the correction made it wrong for good, and the audit did
 not ask again after a read uncovered a damaged row.
+
+## An empty disk
+
+A node with no stored key time believed its wall clock, if its own key was valid then. We thought that this was only a first start.
+Three of 100,000 seeds showed that it is also any node that lost its store. With its clock years ahead it led, and stamped entries that never verified again.
+It now starts from its key's first day, until a peer's clock agrees with its own. So a domain that has never heard a peer keeps an early key time.
+The other option was to document the limit, which fixes nothing.

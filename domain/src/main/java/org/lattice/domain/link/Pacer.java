@@ -23,7 +23,7 @@ final class Pacer {
   private static final double HARSHEST_CUT = 0.6;
   private static final double GROWTH_PER_ROUND_TRIP = 0.2;
   private static final double FIRST_GROWTH_PER_ROUND_TRIP = 0.6;
-  private static final double REFUTED_AT = 1.3;
+  private static final double REFUTED_AT = 2.5;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
   /** The rate stays near what has arrived, which bounds the queue before any report shows it. */
