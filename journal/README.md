@@ -100,6 +100,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 |---|---|
 | [The baseline](baseline.md) | |
 | [Release 0.1.0 on one machine](first-release-on-one-machine.md) | |
+| [Timed by turns with the last release](by-turns-with-5a9cb20.md) | |
 | [Release 0.1.0 on separate machines](first-release-on-separate-machines.md) | |
 | [Release 0.1.0: every call, and the browser's frames](first-release-calls-and-frames.md) | |
 | [One conversation on thirty domains](hot-conversation.md) | Stores were not the main cause of the spikes: [stalls-in-step](stalls-in-step.md). The browser now gathers too: [web-typing-after-held-text](web-typing-after-held-text.md). |
