@@ -100,6 +100,52 @@ it before the command is applied. In 5086973 a stranger was made an owner meanwh
 change had shown that race. In 5016408 and 5073911 a participant was removed meanwhile, and still got `exists`. Those two fail only
 because we had just asked for the simulation's checker to accept `exists` for participants alone, and had missed this mirror image.
 
+## Checking 0.2.0
+
+Everything ran once on c5acf38, and once on 1a741704, which fixes what the seeds found and changes the pace and the Java
+client's cursors. The same seeds were used both times, so the second 100,320 are not fresh.
+
+| Run | c5acf38 | 1a741704 |
+|---|---|---|
+| `faults.json`, seed 7303, full typing: 1.49 million deltas | Passed | Passed |
+| Its longest wait under a fault of one node | 1.8 s | 1.6 s |
+| Its `host-back` caught up in | 3 s | 2.6 s |
+| Its p99 in `before` and `after` (the goal is 150 ms) | 236 and **341** ms | 127 and 133 ms |
+| `smoke-long.json --seed 7304 --typists 5`, with power cuts and partitions | Passed | Passed |
+| The upgrade from 0.1.0, under churn | Passed | Passed |
+| Churn, seed 12, with over 30 kills and pauses | Passed | Passed |
+| 100,320 seeds, from 73,000,000 | **Three failed** | Passed |
+| The 23 planted bugs | All caught | All caught |
+
+`faults.json` had six 8-core machines for its nodes, two for the load and one for the relay, with TLS. On ef4662e it had missed
+the deadline of `host-back`, on machines that other work starved. Both the machines and the code have changed since, so we cannot say
+which cured it. Nor can one run each say why the two p99s differ: the first was high before any fault.
+
+**The three seeds** (73004022, 73078827, 73089369) have one cause. A node with no stored key time believed its wall clock if its
+own key was valid then. That was meant for a first start, but a repaired store has none either. In 73078827 a node came back 28 years
+ahead, led, and stamped an entry with that key time, so another domain's later edits there never verified. The simulation's
+rotated keys never end, which made it likelier; with real keys the clock must be ahead by less than two years.
+[The fix](three-times-for-an-entry.md) starts from the key's start date.
+
+**One churn run was void.** The relay could not listen again after a kill, and the rehearsal did not notice. Its port lay in that machine's
+range for outgoing connections, so one of those had probably taken it. The runs above had Linux's usual range.
+
+**The tests that replaced protocol 1's** were tried against eight bugs put in by hand.
+
+| Test | Caught | Missed |
+|---|---|---|
+| `DeposedHostTest` | A deposed leader answers wants | |
+| `SlowAnswersTest` | A repeated want is answered twice; a repeated subscription is listed twice | |
+| `PacketQueueTest` | No total bound; a third of the bound; no room for a new peer | |
+| `SharedLinkTest` | Unwatched history earns no share | Writers' backlogs ignore the pace |
+
+So `SharedLinkTest` is weaker than the `BulkTest` that it replaced, which also required the whole pace to be used. Four other tests of heavy
+traffic missed that bug too.
+
+**What none of the three checkers checks.** That a read of a copy that is behind says so, that members compare heads, and
+revocation: these have only stories. That all three nodes hold the same is checked in full only in the simulation. No run under load has a
+node run out of memory, or an account exceed its share.
+
 ## Where the docs left us to guess
 
 The first five and the removal entry are now in the docs.
