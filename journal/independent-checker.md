@@ -121,6 +121,8 @@ client's cursors. The same seeds were used both times, so the second 100,320 are
 the deadline of `host-back`, on machines that other work starved. Both the machines and the code have changed since, so we cannot say
 which cured it. Nor can one run each say why the two p99s differ: the first was high before any fault.
 
+4ed5af9 then changed one constant of the pace. It passed 10,080 fresh seeds, from 75,000,000. The other runs were not repeated on it.
+
 **The three seeds** (73004022, 73078827, 73089369) have one cause. A node with no stored key time believed its wall clock if its
 own key was valid then. That was meant for a first start, but a repaired store has none either. In 73078827 a node came back 28 years
 ahead, led, and stamped an entry with that key time, so another domain's later edits there never verified. The simulation's
