@@ -8,7 +8,7 @@ MAX_EXAMPLES = 5
 
 
 class Promise(StrEnum):
-    """docs/checker.md defines each."""
+    """checker/README.md defines each."""
 
     SAVED_STAYS = auto()
     ONE_ORDER = auto()

@@ -103,6 +103,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Timed by turns with the last release](by-turns-with-5a9cb20.md) | |
 | [Release 0.1.0 on separate machines](first-release-on-separate-machines.md) | |
 | [Release 0.1.0: every call, and the browser's frames](first-release-calls-and-frames.md) | |
+| [Each part, timed alone](parts-timed-alone.md) | |
 | [One conversation on thirty domains](hot-conversation.md) | Stores were not the main cause of the spikes: [stalls-in-step](stalls-in-step.md). The browser now gathers too: [web-typing-after-held-text](web-typing-after-held-text.md). |
 | [What real one-core machines changed](one-core-machines.md) | The guess about a killed leader: [failover-storm](failover-storm.md). |
 | [The largest domain's leader was not the limit](largest-domain.md) | With 199 peers the leader is the limit: [spare-cores](spare-cores.md). |
@@ -149,6 +150,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 |---|---|
 | [What the simulation's checker listens to](simulation-checker.md) | |
 | [Conversations that nobody touches again](quiet-conversations-in-the-simulation.md) | |
+| [What the simulation catches](planted-bugs.md) | |
 | [The independent checker](independent-checker.md) | |
 | [Tests that give the same answer every time](tests-that-repeat.md) | |
 | [The code, read against what it relies on](reading-the-libraries.md) | RocksDB does stop the loop: [heartbeats-and-crowds](heartbeats-and-crowds.md). |

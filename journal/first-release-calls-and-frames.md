@@ -1,6 +1,6 @@
 # Release 0.1.0: every call, and the browser's frames
 
-[docs/http-api.md](../docs/http-api.md#speed) and [docs/web-app.md](../docs/web-app.md#responsiveness) have the commands.
+[docs/http-api.md](parts-timed-alone.md#the-http-api) and [docs/web-app.md](parts-timed-alone.md#the-web-app) have the commands.
 
 ## The HTTP and admin APIs
 

@@ -108,7 +108,7 @@ Four domains and 580 actions/s, by turns with 6defae7 on the Zen 3 machine, seed
 
 `faults.json` is the everyday load with one fault at a time. Seeds 601-604 ran on 9edd078, and 605, which is plotted, on
 152215d. All had the slow machine, recorded every message, and most shared it with a checker or a build. The last column is one run of a63bb69 on the
-quick machine. [The independent checker](../docs/checker.md) passed on all five recordings.
+quick machine. [The independent checker](../checker/README.md) passed on all five recordings.
 
 ![The p99 of each second of faults.json](faults-p99.svg)
 

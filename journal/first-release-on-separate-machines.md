@@ -178,7 +178,7 @@ In `failover.json` another node led within 0.6 s. The rest is handshakes and col
 take about 250 clients a second, the most lately active first. Two nodes of its smallest domain shared
 the load tool's machine.
 
-The power cuts dropped every write that had not been synced. [The independent checker](../docs/checker.md)
+The power cuts dropped every write that had not been synced. [The independent checker](../checker/README.md)
 also passed on that run's recording.
 
 ## Cost of a keystroke

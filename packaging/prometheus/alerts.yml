@@ -1,4 +1,5 @@
 # Alerts for Lattice's nodes and relays. docs/operations.md has the jobs that they expect.
+# In a checkout, `promtool test rules cli/src/test/prometheus/alerts-test.yml` tests them.
 groups:
   - name: lattice
     rules:

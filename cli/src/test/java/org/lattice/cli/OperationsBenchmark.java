@@ -26,7 +26,7 @@ import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
 
-/** Times the operator's commands on one domain, for docs/operations.md. */
+/** Times the operator's commands on one domain. See benchmarks/README.md. */
 final class OperationsBenchmark {
   private static final String SECRET = ".0123456789abcdefghij";
   private static final String GUEST = "u1@alpha.test";

@@ -17,7 +17,7 @@ import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.TlsKeys;
 import org.lattice.trust.pki.Subject;
 
-/** The settings of one relay process. docs/relay.md describes the file. */
+/** The settings of one relay process. docs/configuration.md describes the file. */
 public record RelayConfig(
     Shards shards,
     Placement placement,

@@ -17,7 +17,7 @@ import org.lattice.trust.folder.TlsKeys;
 import org.lattice.trust.proto.TrustProto.Proof;
 import org.lattice.trust.testing.TestFederation;
 
-/** Prints the costs that docs/trust.md states: {@code generate|start|steady DIR}. */
+/** Prints what keys and seals cost: {@code generate|start|steady DIR}. */
 final class TrustBenchmark {
   private static final List<String> DOMAINS =
       IntStream.range(0, 200).mapToObj(i -> "d" + i + ".example").toList();

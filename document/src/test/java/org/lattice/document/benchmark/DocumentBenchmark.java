@@ -22,7 +22,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Step;
 import org.lattice.document.Transform;
 
-/** Prints the figures in docs/documents.md. Each time is a median of the thread's CPU time. */
+/** Times the work on documents. Each time is a median of the thread's CPU time. */
 public final class DocumentBenchmark {
   private static final int RUNS = 9;
   private static final List<String> PARTS =

@@ -1,2 +1,2 @@
-/** The JSON Lines files of {@code --record}, which docs/load-tool.md describes. */
+/** The JSON Lines files of {@code --record}, which scenarios/RECORDING.md describes. */
 package org.lattice.load.recording;

@@ -16,7 +16,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The report of scenarios/REPORT.md, with the further fields that docs/load-tool.md describes. */
+/** The report of scenarios/REPORT.md. */
 public record Report(
     int format,
     boolean passed,
