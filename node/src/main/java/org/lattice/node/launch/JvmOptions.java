@@ -34,7 +34,6 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>();
     if (nodes > 1) {
       options.addAll(confinedTo(1));
-      options.addAll(List.of("-Xms" + LEAST_HEAP_MIB + "m", "-XX:-AlwaysPreTouch"));
     }
     if (nodes > 2 * Runtime.getRuntime().availableProcessors()) {
       // The optimising compiler takes each node some 15 CPU-seconds, which they cannot spare.
@@ -44,8 +43,18 @@ public final class JvmOptions {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long heapMib = (memory / 3 / nodes) >> 20;
     if (heapMib < ROOMY_HEAP_MIB) {
+      String size = Math.max(LEAST_HEAP_MIB, heapMib) + "m";
       // The collector otherwise lets every heap grow to its limit.
-      options.add("-XX:SoftMaxHeapSize=" + Math.max(LEAST_HEAP_MIB, heapMib) + "m");
+      options.addAll(List.of("-Xms" + size, "-XX:SoftMaxHeapSize=" + size));
+    }
+    return options;
+  }
+
+  /** For nodes that are tried by hand: they start sooner, and stall if a load grows their heaps. */
+  static List<String> sharingLightly(int nodes) {
+    List<String> options = new ArrayList<>(sharing(nodes));
+    if (nodes > 1) {
+      options.addAll(List.of("-Xms" + LEAST_HEAP_MIB + "m", "-XX:-AlwaysPreTouch"));
     }
     return options;
   }

@@ -35,7 +35,7 @@ public final class LocalFederation implements AutoCloseable {
       relay.add(ManagedProcess.relay(deployment.shardConfig(shard), List.of()));
     }
     List<String> sharing =
-        JvmOptions.sharing(
+        JvmOptions.sharingLightly(
             layout.domains().stream().mapToInt(domain -> domain.nodes().size()).sum());
     for (Layout.Domain domain : layout.domains()) {
       List<LocalNode> nodes = new ArrayList<>();
