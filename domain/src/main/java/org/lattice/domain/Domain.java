@@ -10,6 +10,7 @@ import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.Operator;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.lead.Leader;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.service.DomainAccess;
@@ -134,6 +135,12 @@ public final class Domain implements DomainAccess {
       if (services != null) {
         services.changed(status);
       }
+    }
+
+    @Override
+    public boolean isCostlyToReplace() {
+      Leader leader = services == null ? null : services.leadership().leader();
+      return leader != null && leader.isCostlyToReplace();
     }
 
     @Override

@@ -69,6 +69,11 @@ public interface ReplicatedLog {
     /** An early warning, often repeated and sometimes false: neither sibling answers. */
     void seemsCutOff();
 
+    /** Whether a successor would take longer to do this leader's work than a stall lasts. */
+    default boolean isCostlyToReplace() {
+      return false;
+    }
+
     /** The store is about to be replaced. Forget everything; waiting barriers are dropped. */
     void close();
   }

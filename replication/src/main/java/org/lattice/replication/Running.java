@@ -148,6 +148,11 @@ final class Running implements Member.Owner {
   }
 
   @Override
+  public boolean isCostlyToReplace() {
+    return machine.isCostlyToReplace();
+  }
+
+  @Override
   public void seemsCutOff() {
     machine.seemsCutOff();
   }

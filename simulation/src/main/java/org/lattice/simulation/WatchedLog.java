@@ -25,6 +25,11 @@ record WatchedLog(ReplicatedLog log, Runnable opened) implements ReplicatedLog {
           }
 
           @Override
+          public boolean isCostlyToReplace() {
+            return machine.isCostlyToReplace();
+          }
+
+          @Override
           public void seemsCutOff() {
             machine.seemsCutOff();
           }

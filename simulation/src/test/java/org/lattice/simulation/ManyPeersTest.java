@@ -82,6 +82,28 @@ class ManyPeersTest {
         () -> readers.stream().allMatch(reader -> User.text(reader).length() == 1 + 32 * 900));
   }
 
+  @Test
+  void aLeaderWithManyPeersOutlastsAStallButNotAFreeze() {
+    List<OpenConversation> readers = openEverywhere();
+    federation.runFor(Duration.ofSeconds(30));
+    typeSlowly();
+    SimulatedNode leader = federation.domain("d0.test").leader();
+    long term = leader.domain().logStatus().term();
+
+    leader.process().pause();
+    federation.runFor(Duration.ofMillis(500));
+    leader.process().resume();
+    typeSlowly();
+    assertThat(leader.domain().logStatus().term()).isEqualTo(term);
+
+    leader.process().pause();
+    User.type(readers.getFirst(), "!");
+    federation.await(
+        "all have it",
+        Duration.ofMillis(1500),
+        () -> readers.stream().allMatch(reader -> User.text(reader).contains("!")));
+  }
+
   private List<OpenConversation> openEverywhere() {
     return names.stream()
         .skip(1)

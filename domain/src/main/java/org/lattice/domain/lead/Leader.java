@@ -40,6 +40,9 @@ import org.lattice.protocol.proto.FederationProto.Position;
 public final class Leader implements Ledger.Listener {
   private static final double BACKGROUND_SHARE = 0.5;
 
+  /** A successor must meet each peer again, and catch up with it. */
+  private static final int MANY_PEERS = 32;
+
   private final ScopedLoop scope;
   private final RelayPort relay;
   private final Ledger ledger;
@@ -116,6 +119,10 @@ public final class Leader implements Ledger.Listener {
 
   public Exchange exchange() {
     return peers.exchange();
+  }
+
+  public boolean isCostlyToReplace() {
+    return peers.links().all().size() >= MANY_PEERS;
   }
 
   /** How long the oldest live work has waited for the loop or the log. */

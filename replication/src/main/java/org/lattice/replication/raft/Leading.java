@@ -24,7 +24,7 @@ final class Leading {
   private final Map<Integer, EntryFeed> feeds = new TreeMap<>();
   private final Alarm heartbeat;
   private final Runnable unfit;
-  private final Runnable unanswered;
+  private final Member.Owner owner;
   private final Load load;
   private long steadyFromNanos;
   private long proposedNanos;
@@ -33,12 +33,11 @@ final class Leading {
 
   /**
    * @param unfit runs if the leader has lost its majority, or its disk is far behind the others
-   * @param unanswered runs while its followers are silent for long enough to be electing another
    */
-  Leading(Parts parts, Runnable unfit, Runnable unanswered) {
+  Leading(Parts parts, Member.Owner owner, Runnable unfit) {
     this.parts = parts;
     this.unfit = unfit;
-    this.unanswered = unanswered;
+    this.owner = owner;
     load = parts.scope().newLoad();
     proposedNanos = parts.scope().nanos();
     steadyFromNanos = proposedNanos + Timing.WARM_UP;
@@ -96,8 +95,9 @@ final class Leading {
     return silentNanos() < Timing.SUSPICION;
   }
 
+  /** Whether followers should miss this leader soon. */
   boolean isWarm() {
-    return parts.scope().nanos() - steadyFromNanos >= 0;
+    return parts.scope().nanos() - steadyFromNanos >= 0 && !owner.isCostlyToReplace();
   }
 
   boolean isBrisk() {
@@ -146,7 +146,7 @@ final class Leading {
       unfit.run();
     } else {
       if (silent >= Timing.LEAST_SUSPICION) {
-        unanswered.run();
+        owner.seemsCutOff();
       }
       brisk = parts.scope().nanos() - proposedNanos < Timing.CONTACT;
       feeds.values().forEach(EntryFeed::tick);

@@ -27,6 +27,8 @@ public final class Member {
     /** Neither sibling answers. */
     void seemsCutOff();
 
+    boolean isCostlyToReplace();
+
     /** The leader's log no longer reaches this node, or belongs to a later era. */
     void needRebuild(int leader, long minIndex, int minEra);
   }
@@ -297,7 +299,7 @@ public final class Member {
       endLeadership();
     }
     if (leadership == null && core.isLeader()) {
-      leadership = new Leading(parts, this::resign, owner::seemsCutOff);
+      leadership = new Leading(parts, owner, this::resign);
       election.won();
       standing.aimAt(parts.log().position(parts.log().last()));
       standing.leadsIn(NodeState.eraOf(core.term()));
