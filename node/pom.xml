@@ -34,10 +34,8 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <!-- The JDK's client tries only the first address of a name. -->
       <groupId>org.apache.httpcomponents.client5</groupId>
       <artifactId>httpclient5</artifactId>
-      <version>5.6.6</version>
     </dependency>
     <dependency>
       <groupId>org.commonmark</groupId>

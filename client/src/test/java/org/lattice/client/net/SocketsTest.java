@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,6 +29,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +105,45 @@ class SocketsTest {
   @Test
   void signsInOrSaysWhyNot() throws Exception {
     HttpServer node = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
+    answerSignIns(node);
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      URI url = url("http", node.getAddress().getPort());
+      assertThat(SignIn.withPassword(http, url, "ann", "a \"b\""))
+          .isEqualTo(new Credentials("ann@a.test", "ann.secret"));
+      assertThatThrownBy(() -> SignIn.withPassword(http, url, "ann", "guess"))
+          .hasMessageEndingWith("(HTTP 401): Wrong name or password.");
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
+  void signsInAtANamesSecondAddressAndOnlyUnderThatName() throws Exception {
+    X509Bundle certificate = certificate().addSanDnsName("two-addresses.test").buildSelfSigned();
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(
+        certificate.toKeyManagerFactory().getKeyManagers(),
+        new TrustManager[] {certificate.toTrustManager()},
+        null);
+    HttpsServer node = HttpsServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
+    node.setHttpsConfigurator(new HttpsConfigurator(tls));
+    answerSignIns(node);
+    int port = node.getAddress().getPort();
+    URI url = URI.create("https://two-addresses.test:" + port);
+    try (HttpClient trusting = HttpClient.newBuilder().sslContext(tls).build();
+        HttpClient other = HttpClient.newHttpClient()) {
+      assertThat(SignIn.withPassword(trusting, url, "ann", "a \"b\""))
+          .isEqualTo(new Credentials("ann@a.test", "ann.secret"));
+      assertThatThrownBy(() -> SignIn.withPassword(trusting, url("https", port), "ann", "guess"))
+          .isInstanceOf(SSLException.class);
+      assertThatThrownBy(() -> SignIn.withPassword(other, url, "ann", "guess"))
+          .isInstanceOf(SSLException.class);
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private static void answerSignIns(HttpServer node) {
     node.createContext(
         "/v1/sign-in",
         exchange -> {
@@ -114,15 +158,6 @@ class SocketsTest {
           exchange.close();
         });
     node.start();
-    try (HttpClient http = HttpClient.newHttpClient()) {
-      URI url = url("http", node.getAddress().getPort());
-      assertThat(SignIn.withPassword(http, url, "ann", "a \"b\""))
-          .isEqualTo(new Credentials("ann@a.test", "ann.secret"));
-      assertThatThrownBy(() -> SignIn.withPassword(http, url, "ann", "guess"))
-          .hasMessageEndingWith("(HTTP 401): Wrong name or password.");
-    } finally {
-      node.stop(0);
-    }
   }
 
   private void pasteAndReload(
