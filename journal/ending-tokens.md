@@ -34,6 +34,16 @@ A token that is valid when its list comes again stays valid, even if the list al
 
 A restore leaves no such key for tokens that were valid in the backup, since posting the list again is how an operator gets programs going.
 
+### Tokens that 0.1.0 revoked
+
+They left no key, and only hashes were ever stored, so the store cannot tell one of them from a token that is new.
+
+- *Refuse every unknown token for an account that 0.1.0 made.* It needs no operator, but it ends the replacing of tokens by list, which
+  0.1.0 documented, for ever and for all old accounts. It would protect few, since under 0.1.0 each posting revived such tokens already.
+- *Tell the operator to take them out of the lists.* Nothing says which they are, and another copy of the list undoes it.
+- *The operator posts each old list once, to `/admin/ended-tokens`* (chosen). Whatever in it is not valid then gets its key, so every copy of that
+  list is harmless afterwards. A list that is never posted there can still revive its tokens.
+
 ## Connections that are already open
 
 Such a connection could still submit until its node had caught up. There were two ways in, and `EndedTokenTest` plays both.

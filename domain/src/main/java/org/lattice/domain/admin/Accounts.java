@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
@@ -23,7 +21,6 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
-import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -35,7 +32,6 @@ public final class Accounts {
   private static final int ACCOUNTS_PER_STEP = 64;
   private static final int SECRET_BYTES = 24;
   private static final int LEAST_SECRET_LENGTH = 16;
-  private static final int ID_BYTES = 8;
   private static final int MOST_LABEL_LENGTH = 200;
 
   private final DomainAccess domain;
@@ -76,26 +72,57 @@ public final class Accounts {
   }
 
   public CompletableFuture<LeftAlone> put(List<NewAccount> accounts, boolean keepTokens) {
+    LeftAlone leftAlone = new LeftAlone(new ArrayList<>(), new ArrayList<>());
+    return changeEach(
+            accounts,
+            (services, account, change) -> put(services, account, keepTokens, change, leftAlone))
+        .thenCompose(done -> done ? completedFuture(leftAlone) : put(accounts, keepTokens));
+  }
+
+  /**
+   * Records each token of a list that is not valid now as ended, so that {@link #put} never grants
+   * it. Release 0.1.0 kept no trace of a token that it revoked, so only the list can name them.
+   * Returns the accounts whose tokens those are. See journal/ending-tokens.md.
+   */
+  public CompletableFuture<List<String>> endInvalidTokens(List<NewAccount> accounts) {
+    List<String> names = new ArrayList<>();
+    return changeEach(
+            accounts,
+            (services, account, change) -> {
+              if (account.token() == null) {
+                return;
+              }
+              ByteString key = Tokens.key(account.token());
+              if (Tokens.owner(row -> change.read(services, row), key) == null) {
+                change.write(TokenRows.ended(key.toByteArray()));
+                names.add(account.name());
+              }
+            })
+        .thenCompose(done -> done ? completedFuture(names) : endInvalidTokens(accounts));
+  }
+
+  private interface Step {
+    void take(Services services, NewAccount account, AccountChange change);
+  }
+
+  /** Makes one change from a whole list, and says whether it took effect. */
+  private CompletableFuture<Boolean> changeEach(List<NewAccount> accounts, Step step) {
     check(accounts);
     Iterator<NewAccount> left = accounts.iterator();
     AccountChange change = new AccountChange();
-    LeftAlone leftAlone = new LeftAlone(new ArrayList<>(), new ArrayList<>());
-    return domain
-        .call(
-            services ->
-                services
-                    .calls()
-                    .<AccountChange>readInSteps(
-                        result -> {
-                          Iterators.limit(left, ACCOUNTS_PER_STEP)
-                              .forEachRemaining(
-                                  account -> put(services, account, keepTokens, change, leftAlone));
-                          if (!left.hasNext()) {
-                            result.complete(change);
-                          }
-                        })
-                    .thenCompose(_ -> change.commit(services)))
-        .thenCompose(done -> done ? completedFuture(leftAlone) : put(accounts, keepTokens));
+    return domain.call(
+        services ->
+            services
+                .calls()
+                .<AccountChange>readInSteps(
+                    result -> {
+                      Iterators.limit(left, ACCOUNTS_PER_STEP)
+                          .forEachRemaining(account -> step.take(services, account, change));
+                      if (!left.hasNext()) {
+                        result.complete(change);
+                      }
+                    })
+                .thenCompose(_ -> change.commit(services)));
   }
 
   /** Throws as {@link #put} would, so that a caller need not hash passwords in vain. */
@@ -216,8 +243,8 @@ public final class Accounts {
               checkArgument(
                   !change.hasEnded(services, token),
                   "that secret's token has ended: choose another");
-              sweep(services, account.name()).forEach(change::write);
-              change.write(tokenRow(services, token, label, account.generation()));
+              TokenRows.sweep(services, account.name()).forEach(change::write);
+              change.write(TokenRows.grant(services, token, label, account.generation()));
               return change.commit(services);
             })
         .thenCompose(
@@ -233,12 +260,13 @@ public final class Accounts {
                     () -> {
                       List<Token> tokens = new ArrayList<>();
                       AccountRow account = Tokens.account(services.ledger().store(), name);
-                      eachToken(
+                      TokenRows.forEach(
                           services,
                           name,
                           (key, row) -> {
                             if (Tokens.isValid(row, account)) {
-                              tokens.add(new Token(id(key), row.getLabel(), row.getCreatedMs()));
+                              tokens.add(
+                                  new Token(TokenRows.id(key), row.getLabel(), row.getCreatedMs()));
                             }
                           });
                       return tokens;
@@ -247,7 +275,7 @@ public final class Accounts {
 
   /** The id that {@link #tokens} gives this token. */
   public static String tokenId(String token) {
-    return id(Tokens.key(token).toByteArray());
+    return TokenRows.id(Tokens.key(token).toByteArray());
   }
 
   /** Also ends the token's sessions. Returns whether there was such a token. */
@@ -256,7 +284,10 @@ public final class Accounts {
         services ->
             services
                 .calls()
-                .read(() -> deletions(services, name, (key, _) -> id.equals(id(key))))
+                .read(
+                    () ->
+                        TokenRows.deletions(
+                            services, name, (key, _) -> id.equals(TokenRows.id(key))))
                 .thenCompose(
                     rows ->
                         services
@@ -355,44 +386,8 @@ public final class Accounts {
     if (token != null && change.hasEnded(services, token)) {
       leftAlone.endedTokens().add(account.name());
     } else if (token != null) {
-      change.write(tokenRow(services, token, "", row.getGeneration()));
+      change.write(TokenRows.grant(services, token, "", row.getGeneration()));
     }
-  }
-
-  /** Rows that delete the tokens of earlier generations, which are invalid already. */
-  private static List<Row> sweep(Services services, String name) {
-    long generation = Tokens.account(services.ledger().store(), name).getGeneration();
-    return deletions(services, name, (_, token) -> token.getGeneration() < generation);
-  }
-
-  private static List<Row> deletions(
-      Services services, String name, BiPredicate<byte[], TokenRow> which) {
-    List<Row> rows = new ArrayList<>();
-    eachToken(
-        services,
-        name,
-        (key, token) -> {
-          if (which.test(key, token)) {
-            rows.add(Stored.delete(key));
-            rows.add(Stored.put(Tokens.endedKey(key), ByteString.EMPTY));
-          }
-        });
-    return rows;
-  }
-
-  private static void eachToken(
-      Services services, String name, BiConsumer<byte[], TokenRow> visitor) {
-    byte[] prefix = Keys.TOKEN.of(name);
-    services
-        .ledger()
-        .store()
-        .scan(
-            prefix,
-            Keys.end(prefix),
-            (key, value) -> {
-              visitor.accept(key, Stored.parse(TokenRow.parser(), value));
-              return true;
-            });
   }
 
   private static Optional<Account> account(Services services, String name) {
@@ -407,19 +402,5 @@ public final class Accounts {
   private static Account account(String name, AccountRow row) {
     return new Account(
         name, Strings.emptyToNull(row.getPasswordHash()), row.getDisabled(), row.getGeneration());
-  }
-
-  private static Row tokenRow(Services services, String token, String label, long generation) {
-    TokenRow row =
-        TokenRow.newBuilder()
-            .setLabel(label)
-            .setCreatedMs(services.loop().wallMillis())
-            .setGeneration(generation)
-            .build();
-    return Stored.put(Tokens.key(token).toByteArray(), row.toByteString());
-  }
-
-  private static String id(byte[] key) {
-    return BaseEncoding.base16().lowerCase().encode(key, key.length - ID_BYTES, ID_BYTES);
   }
 }

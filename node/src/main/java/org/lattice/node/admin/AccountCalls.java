@@ -75,8 +75,7 @@ final class AccountCalls {
         PasswordHasher.checkLength(account.password(), "The password of " + account.name());
       }
     }
-    accounts.check(
-        given.stream().map(a -> new Accounts.NewAccount(a.name(), null, a.token())).toList());
+    accounts.check(withoutPasswords(given));
     // One after another, so that users' sign-ins get their turns in between.
     CompletableFuture<?> done = completedFuture(true);
     for (Admin.NewAccount account : given) {
@@ -88,6 +87,17 @@ final class AccountCalls {
                       hashed.add(new Accounts.NewAccount(account.name(), hash, account.token())));
     }
     return done.thenCompose(_ -> accounts.put(hashed, keepTokens));
+  }
+
+  CompletableFuture<Response> endInvalidTokens(Request request) {
+    return worker
+        .run(() -> Batches.read(request, Admin.NewAccount[].class))
+        .thenCompose(given -> accounts.endInvalidTokens(withoutPasswords(given)))
+        .thenApply(Response::json);
+  }
+
+  private static List<Accounts.NewAccount> withoutPasswords(List<Admin.NewAccount> given) {
+    return given.stream().map(a -> new Accounts.NewAccount(a.name(), null, a.token())).toList();
   }
 
   CompletableFuture<Response> list(Request request) {

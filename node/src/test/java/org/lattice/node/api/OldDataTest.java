@@ -2,6 +2,11 @@ package org.lattice.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -11,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.api.Program.Answer;
+import org.lattice.node.http.Json;
 import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
 import org.lattice.protocol.export.ExportAudit;
@@ -93,6 +99,36 @@ class OldDataTest {
         .singleElement()
         .satisfies(b -> assertThat(b.outbox()).isEqualTo(1));
     assertThat(alice.call("GET conversations?q=Friday").all("readVersion")).containsExactly("2");
+  }
+
+  /** 0.1.0 left nothing of a token that it revoked, so one that it never had is the same. */
+  @Test
+  void aListPostedAsAnOldOneNeverRevivesItsRevokedTokens() throws Exception {
+    String revoked = "carol.revoked-under-the-first-release";
+    List<Admin.NewAccount> list =
+        List.of(
+            new Admin.NewAccount("alice", null, "alice.a-secret-for-the-tests"),
+            new Admin.NewAccount("carol", null, revoked));
+    String json = Json.MAPPER.writeValueAsString(list);
+    assertThat(admin("/admin/ended-tokens", json)).isEqualTo("[\"carol\"]");
+
+    assertThat(admin("/admin/accounts", json)).contains("\"tokens_still_ended\":[\"carol\"]");
+    Program thief = new Program(node.url(), "carol@a.test", revoked);
+    assertThat(thief.call("GET tokens").status()).isEqualTo(401);
+    alice.call("GET tokens").ok();
+    assertThat(admin("/admin/ended-tokens", "[{\"name\":\"alice\"}]")).isEqualTo("[]");
+  }
+
+  private static String admin(String path, String json) throws Exception {
+    String secret = Files.readString(node.config().paths().adminSecret()).strip();
+    HttpRequest request =
+        HttpRequest.newBuilder(node.url().resolve(path))
+            .header("Authorization", "Bearer " + secret)
+            .POST(BodyPublishers.ofString(json))
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(request, BodyHandlers.ofString()).body();
+    }
   }
 
   @Test
