@@ -34,18 +34,29 @@ final class MeteredPort implements RelayPort {
   }
 
   @Override
+  public void send(String domain, Draft draft, int copies) {
+    framesSent.add(copies);
+    bytesSent.add((long) copies * draft.bytes());
+    port.send(domain, draft, copies);
+  }
+
+  @Override
   public void claim(long term, Receiver receiver) {
     port.claim(
         term,
         new Receiver() {
           @Override
-          public void receive(String domain, byte[] frame) {
-            framesReceived.add(1);
-            bytesReceived.add(frame.length);
-            long key = framesReceived.value();
-            handling.begin(key);
-            receiver.receive(domain, frame);
-            handling.end(key);
+          public Runnable receive(String domain, byte[] frame) {
+            Runnable rest = receiver.receive(domain, frame);
+            int bytes = frame.length;
+            return () -> {
+              framesReceived.add(1);
+              bytesReceived.add(bytes);
+              long key = framesReceived.value();
+              handling.begin(key);
+              rest.run();
+              handling.end(key);
+            };
           }
 
           @Override

@@ -1,5 +1,7 @@
 package org.lattice.platform;
 
+import org.jspecify.annotations.Nullable;
+
 /** A node's way to other domains. Frames may be lost, repeated, reordered, altered or forged. */
 public interface RelayPort {
   /** The largest frame that a relay carries. */
@@ -8,16 +10,34 @@ public interface RelayPort {
   /** The caller does not change the frame afterwards. */
   void send(String domain, byte[] frame);
 
+  /** Makes a frame on the port's own thread, if it has one, and sends it this often. */
+  default void send(String domain, Draft draft, int copies) {
+    byte[] frame = draft.frame();
+    for (int i = 0; frame != null && i < copies; i++) {
+      send(domain, frame);
+    }
+  }
+
   /** Asks for the domain's frames. Of the connected nodes that ask, the highest term gets them. */
   void claim(long term, Receiver receiver);
 
   void release();
 
-  /** Called on the loop. */
-  interface Receiver {
-    void receive(String domain, byte[] frame);
+  /** A frame that is still to be made. */
+  interface Draft {
+    /** The frame's size. */
+    int bytes();
 
-    /** The connection to the relay is new, so frames have probably been lost. */
+    /** On the port's thread. The same at each call, or null if it cannot be made. */
+    byte @Nullable [] frame();
+  }
+
+  /** Whoever claimed the frames. */
+  interface Receiver {
+    /** Called on the port's thread. Returns the rest of the work, which runs on the loop. */
+    Runnable receive(String domain, byte[] frame);
+
+    /** On the loop. The connection to the relay is new, so frames have probably been lost. */
     void reconnected();
   }
 }

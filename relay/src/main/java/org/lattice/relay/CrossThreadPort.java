@@ -7,7 +7,7 @@ import org.lattice.platform.RelayPort;
 
 /**
  * Lets one loop use a port that runs on another. A leader with a spare core thus leaves the relay's
- * socket and TLS to that core.
+ * socket, its TLS and the sealing of frames to that core.
  */
 public final class CrossThreadPort implements RelayPort {
   static final long MOST_WAITING_BYTES = 16 << 20;
@@ -25,7 +25,16 @@ public final class CrossThreadPort implements RelayPort {
 
   @Override
   public void send(String domain, byte[] frame) {
-    passFrame(outward, frame, () -> port.send(domain, frame));
+    if (hasRoom(outward)) {
+      outward.pass(() -> port.send(domain, frame), frame.length);
+    }
+  }
+
+  @Override
+  public void send(String domain, Draft draft, int copies) {
+    if (hasRoom(outward)) {
+      outward.pass(() -> port.send(domain, draft, copies), draft.bytes());
+    }
   }
 
   @Override
@@ -41,11 +50,9 @@ public final class CrossThreadPort implements RelayPort {
     outward.pass(port::release);
   }
 
-  /** While the other loop is far behind the frame is dropped, as a full socket would drop it. */
-  private static void passFrame(Handover handover, byte[] frame, Runnable task) {
-    if (handover.waitingBytes() < MOST_WAITING_BYTES) {
-      handover.pass(task, frame.length);
-    }
+  /** While the other loop is far behind a frame is dropped, as a full socket would drop it. */
+  private static boolean hasRoom(Handover handover) {
+    return handover.waitingBytes() < MOST_WAITING_BYTES;
   }
 
   /** Called on the port's loop. What is still on its way when the claim ends is dropped. */
@@ -57,25 +64,25 @@ public final class CrossThreadPort implements RelayPort {
     }
 
     @Override
-    public void receive(String domain, byte[] frame) {
-      passFrame(
-          inward,
-          frame,
-          () -> {
-            if (equals(current)) {
-              receiver.receive(domain, frame);
-            }
-          });
+    public Runnable receive(String domain, byte[] frame) {
+      if (!hasRoom(inward)) {
+        return () -> {};
+      }
+      Runnable rest = receiver.receive(domain, frame);
+      return () -> inward.pass(whileCurrent(rest), frame.length);
     }
 
     @Override
     public void reconnected() {
-      inward.pass(
-          () -> {
-            if (equals(current)) {
-              receiver.reconnected();
-            }
-          });
+      inward.pass(whileCurrent(receiver::reconnected));
+    }
+
+    private Runnable whileCurrent(Runnable task) {
+      return () -> {
+        if (equals(current)) {
+          task.run();
+        }
+      };
     }
   }
 }

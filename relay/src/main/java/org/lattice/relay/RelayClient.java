@@ -140,7 +140,7 @@ public final class RelayClient implements RelayPort {
       switch (kind) {
         case Wire.DELIVER -> {
           if (receiver != null) {
-            receiver.receive(Wire.readName(message), Wire.readFrame(message));
+            receiver.receive(Wire.readName(message), Wire.readFrame(message)).run();
           }
         }
         case Wire.REFUSE ->

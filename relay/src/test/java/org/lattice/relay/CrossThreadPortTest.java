@@ -43,15 +43,41 @@ class CrossThreadPortTest {
   }
 
   @Test
+  void aDraftIsMadeOnThePortsThreadAndSentAsOftenAsAsked() throws InterruptedException {
+    RelayPort.Draft draft =
+        new RelayPort.Draft() {
+          @Override
+          public int bytes() {
+            return 1;
+          }
+
+          @Override
+          public byte[] frame() {
+            atPort.add(on(portLoop, "make"));
+            return new byte[1];
+          }
+        };
+
+    userLoop.execute(
+        () -> {
+          port.send("a.test", draft, 2);
+          port.release();
+        });
+
+    assertThat(List.of(atPort.take(), atPort.take(), atPort.take(), atPort.take()))
+        .containsExactly("make", "send a.test", "send a.test", "release");
+  }
+
+  @Test
   void aFrameForAnEndedClaimReachesNobody() throws InterruptedException {
     RelayPort.Receiver first = claim("first");
     RelayPort.Receiver second = claim("second");
 
     portLoop.execute(
         () -> {
-          first.receive("late.test", new byte[1]);
+          first.receive("late.test", new byte[1]).run();
           first.reconnected();
-          second.receive("a.test", new byte[1]);
+          second.receive("a.test", new byte[1]).run();
         });
 
     assertThat(atUser.take()).isEqualTo("second got a.test");
@@ -67,7 +93,7 @@ class CrossThreadPortTest {
     portLoop.execute(
         () -> {
           for (int i = 0; i < 10; i++) {
-            receiver.receive("a.test", quarter);
+            receiver.receive("a.test", quarter).run();
           }
           receiver.reconnected();
           stall.release();
@@ -77,7 +103,7 @@ class CrossThreadPortTest {
       assertThat(atUser.take()).isEqualTo("user got a.test");
     }
     assertThat(atUser.take()).isEqualTo("user reconnected");
-    portLoop.execute(() -> receiver.receive("b.test", quarter));
+    portLoop.execute(() -> receiver.receive("b.test", quarter).run());
     assertThat(atUser.take()).isEqualTo("user got b.test");
   }
 
@@ -119,8 +145,9 @@ class CrossThreadPortTest {
     }
 
     @Override
-    public void receive(String domain, byte[] frame) {
-      atUser.add(on(userLoop, name + " got " + domain));
+    public Runnable receive(String domain, byte[] frame) {
+      String event = on(portLoop, name + " got " + domain);
+      return () -> atUser.add(on(userLoop, event));
     }
 
     @Override

@@ -202,7 +202,11 @@ public final class RelayBenchmark {
     }
 
     @Override
-    public void receive(String domain, byte[] frame) {
+    public Runnable receive(String domain, byte[] frame) {
+      return () -> measure(frame);
+    }
+
+    private void measure(byte[] frame) {
       if (measuring) {
         long late = loop.nanos() - ByteBuffer.wrap(frame).getLong() - MILLISECONDS.toNanos(delayMs);
         long bucket = Math.floorDiv(late, BUCKET_NANOS) + 1;

@@ -129,8 +129,8 @@ final class TestRelay implements AutoCloseable {
     }
 
     @Override
-    public void receive(String domain, byte[] frame) {
-      inbox.add(domain + ":" + new String(frame, UTF_8));
+    public Runnable receive(String domain, byte[] frame) {
+      return () -> inbox.add(domain + ":" + new String(frame, UTF_8));
     }
 
     @Override

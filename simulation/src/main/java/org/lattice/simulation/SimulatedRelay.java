@@ -67,7 +67,8 @@ public final class SimulatedRelay {
     ports.removeIf(port -> !port.process.isAlive());
     ports.stream()
         .max((a, b) -> Long.compare(a.term, b.term))
-        .ifPresent(port -> port.tell(receiver -> receiver.receive(parcel.from(), parcel.frame())));
+        .ifPresent(
+            port -> port.tell(receiver -> receiver.receive(parcel.from(), parcel.frame()).run()));
   }
 
   private final class Port implements RelayPort {

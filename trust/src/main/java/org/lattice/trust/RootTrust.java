@@ -17,6 +17,9 @@ public final class RootTrust implements Trust {
 
   private record Admitted(Signer signer, Validity validity) {}
 
+  /** How long one set of roots vouches for a signer. */
+  record Verdict(Roots roots, Validity validity) {}
+
   private final Roots roots;
   private final Map<ByteString, Admitted> admitted = cache(MAX_ADMITTED);
 
@@ -44,11 +47,17 @@ public final class RootTrust implements Trust {
 
   @Override
   public boolean vouches(Signer signer, long atMillis) {
-    try {
-      return judge(signer.info()).validity().lastsUntil(atMillis);
-    } catch (UntrustedException e) {
-      return false;
+    // Every frame and every segment asks, so the usual answer takes no lock and no look-up.
+    Verdict verdict = signer.lastVerdict;
+    if (verdict == null || !roots.isSame(verdict.roots())) {
+      try {
+        verdict = new Verdict(roots, judge(signer.info()).validity());
+      } catch (UntrustedException e) {
+        return false;
+      }
+      signer.lastVerdict = verdict;
     }
+    return verdict.validity().lastsUntil(atMillis);
   }
 
   /** Judges now the signers that an earlier instance knew, so that live traffic need not wait. */

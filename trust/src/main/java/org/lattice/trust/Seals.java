@@ -14,7 +14,7 @@ import org.lattice.trust.pki.Certificates;
 /**
  * Seals frames to other domains and opens theirs, so that the relay can neither read nor forge.
  * There is no handshake: knowing the peer's signer info is enough. One instance for each
- * leadership, on one thread.
+ * leadership. Thread-safe.
  *
  * <p>Replay windows live only as long as the instance, so an old authentic frame can be opened
  * again later. Payloads must be safe to repeat.
@@ -65,7 +65,7 @@ public final class Seals {
   }
 
   /** Adds a peer's signer that was admitted earlier. Their order does not matter. */
-  public void learn(Signer signer) {
+  public synchronized void learn(Signer signer) {
     long now = wallMillis.getAsLong();
     peers
         .computeIfAbsent(signer.domain(), _ -> new Peer())
@@ -75,7 +75,7 @@ public final class Seals {
   /**
    * Null if the peer is blocked, or until we have met or learned a key of its that is valid now.
    */
-  public byte @Nullable [] seal(String domain, ByteString payload) {
+  public synchronized byte @Nullable [] seal(String domain, ByteString payload) {
     Peer peer = peers.get(domain);
     Signer theirs = peer == null || keyring.blocked(domain) ? null : newestValid(peer);
     if (peer == null || theirs == null) {
@@ -127,13 +127,17 @@ public final class Seals {
     if (!keyring.vouches(signer, now)) {
       return lapsed(signer, now);
     }
-    learn(signer);
-    Peer peer = peers.get(from);
-    Signer newest = peer == null ? null : newestValid(peer);
-    return new Opened.Met(newest == null ? signer : newest, frame[0] == Frames.HELLO_WANTING_REPLY);
+    return new Opened.Met(learnNewest(signer), frame[0] == Frames.HELLO_WANTING_REPLY);
   }
 
-  private Opened unseal(String from, byte[] frame) {
+  private synchronized Signer learnNewest(Signer signer) {
+    learn(signer);
+    Peer peer = peers.get(signer.domain());
+    Signer newest = peer == null ? null : newestValid(peer);
+    return newest == null ? signer : newest;
+  }
+
+  private synchronized Opened unseal(String from, byte[] frame) {
     if (frame.length < OVERHEAD_BYTES) {
       return new Opened.Rejected("a frame is cut short");
     }

@@ -40,6 +40,11 @@ public final class Signer {
   private final ByteString sealingKey;
   private final Ed25519.Verifying signingKey;
 
+  /**
+   * Kept for {@link RootTrust}. Threads may race for it: each value is whole, and names its roots.
+   */
+  RootTrust.@Nullable Verdict lastVerdict;
+
   private Signer(ByteString info, SignerInfo fields)
       throws GeneralSecurityException, UntrustedException {
     List<X509Certificate> certificates = new ArrayList<>();

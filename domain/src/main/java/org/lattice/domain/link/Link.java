@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.platform.Loop;
+import org.lattice.platform.RelayPort;
 import org.lattice.protocol.Packets;
 import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.FederationProto.Envelope;
@@ -447,20 +448,14 @@ public final class Link {
     delays.stamp(header, loop.nanos());
     Envelope.Builder envelope =
         Envelope.newBuilder().setProtocol(Protocols.FEDERATION).setHeader(header).setPacket(packet);
-    byte[] frame = links.seal(peer, envelope.build());
-    if (frame == null) {
-      return;
-    }
-    links.send(peer, frame);
-    if (times >= 2) {
-      links.send(peer, frame);
-    }
+    RelayPort.Draft frame = links.seal(peer, envelope.build());
+    links.send(peer, frame, Math.min(times, 2));
     // Both still arrive before a repair would, which begins only when the burst is over.
     if (times >= 3) {
-      loop.schedule(roundTripNanos() / 2, () -> links.send(peer, frame));
+      loop.schedule(roundTripNanos() / 2, () -> links.send(peer, frame, 1));
     }
     if (times >= 4) {
-      loop.schedule(roundTripNanos() * 5 / 4, () -> links.send(peer, frame));
+      loop.schedule(roundTripNanos() * 5 / 4, () -> links.send(peer, frame, 1));
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -150,19 +149,22 @@ public final class Links implements RelayPort.Receiver {
   }
 
   @Override
-  public void receive(String from, byte[] frame) {
+  public Runnable receive(String from, byte[] frame) {
     if (!Seals.isHello(frame)) {
-      open(from, frame);
-    } else if (waitingHellos < MOST_WAITING_HELLOS && frame.length <= LONGEST_HELLO_BYTES) {
-      // A new key takes milliseconds to check, and hundreds may come at once.
-      waitingHellos++;
-      background.add(
-          () -> {
-            waitingHellos--;
-            open(from, frame);
-            return false;
-          });
+      return open(from, frame);
     }
+    return () -> {
+      if (waitingHellos < MOST_WAITING_HELLOS && frame.length <= LONGEST_HELLO_BYTES) {
+        // A new key takes milliseconds to check, and hundreds may come at once.
+        waitingHellos++;
+        background.add(
+            () -> {
+              waitingHellos--;
+              open(from, frame).run();
+              return false;
+            });
+      }
+    };
   }
 
   @Override
@@ -211,12 +213,13 @@ public final class Links implements RelayPort.Receiver {
     }
   }
 
-  byte @Nullable [] seal(String peer, Envelope envelope) {
-    return seals.seal(peer, envelope.toByteString());
+  /** It is sealed when it is first sent, and dropped if no key of the peer's is known then. */
+  RelayPort.Draft seal(String peer, Envelope envelope) {
+    return new Sealed(seals, peer, envelope);
   }
 
-  void send(String peer, byte[] frame) {
-    relay.send(peer, frame);
+  void send(String peer, RelayPort.Draft frame, int copies) {
+    relay.send(peer, frame, copies);
   }
 
   void log(String peer, String error) {
@@ -225,48 +228,57 @@ public final class Links implements RelayPort.Receiver {
     }
   }
 
-  private void open(String from, byte[] frame) {
-    Link known = links.get(from);
-    if (known == null && (!Names.isDomain(from) || from.equals(domain))) {
-      return;
+  /** On any thread. Returns the rest, for the loop. */
+  private Runnable open(String from, byte[] frame) {
+    if (from.equals(domain) || !Names.isDomain(from)) {
+      return () -> {};
     }
-    switch (seals.open(from, frame)) {
-      case Opened.Payload payload -> receive(known != null ? known : to(from), payload);
-      case Opened.Repeat repeat -> {
-        meters.copies().add(1);
-        if (known != null) {
-          known.repeated(repeat.session(), repeat.sequence());
-        }
-      }
-      case Opened.Met met -> {
-        handler.met(met.signer());
-        if (met.wantsReply()) {
-          sendTwice(from, seals.hello(false));
-        }
-        to(from).check();
-      }
-      case Opened.Stranger _ -> greet(from);
-      case Opened.Rejected refusal -> {
-        if (known != null) {
-          known.blame(refusal.reason());
-        } else if (!refusal.reason().equals(rejected.put(from, refusal.reason()))) {
-          log(from, refusal.reason());
-        }
-      }
-    }
+    return switch (seals.open(from, frame)) {
+      case Opened.Payload payload -> read(from, payload);
+      case Opened.Repeat(long session, long sequence) -> () -> repeated(from, session, sequence);
+      case Opened.Met met -> () -> met(from, met);
+      case Opened.Stranger _ -> () -> greet(from);
+      case Opened.Rejected(String reason) -> () -> reject(from, reason);
+    };
   }
 
-  private static void receive(Link link, Opened.Payload payload) {
-    Envelope envelope;
+  /** On any thread. */
+  private Runnable read(String from, Opened.Payload payload) {
+    long session = payload.session();
+    long sequence = payload.sequence();
     try {
       CodedInputStream in = payload.bytes().newCodedInput();
       in.enableAliasing(true);
-      envelope = Envelope.parseFrom(in);
+      Envelope envelope = Envelope.parseFrom(in);
+      return () -> to(from).receive(session, sequence, envelope);
     } catch (IOException e) {
-      link.blame("sent a frame that cannot be read");
-      return;
+      return () -> to(from).blame("sent a frame that cannot be read");
     }
-    link.receive(payload.session(), payload.sequence(), envelope);
+  }
+
+  private void repeated(String from, long session, long sequence) {
+    meters.copies().add(1);
+    Link known = links.get(from);
+    if (known != null) {
+      known.repeated(session, sequence);
+    }
+  }
+
+  private void met(String from, Opened.Met met) {
+    handler.met(met.signer());
+    if (met.wantsReply()) {
+      sendTwice(from, seals.hello(false));
+    }
+    to(from).check();
+  }
+
+  private void reject(String from, String reason) {
+    Link known = links.get(from);
+    if (known != null) {
+      known.blame(reason);
+    } else if (!reason.equals(rejected.put(from, reason))) {
+      log(from, reason);
+    }
   }
 
   private void sendTwice(String peer, byte[] frame) {

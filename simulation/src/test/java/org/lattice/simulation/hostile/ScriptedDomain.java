@@ -195,7 +195,11 @@ final class ScriptedDomain implements RelayPort.Receiver {
   }
 
   @Override
-  public void receive(String from, byte[] frame) {
+  public Runnable receive(String from, byte[] frame) {
+    return () -> open(from, frame);
+  }
+
+  private void open(String from, byte[] frame) {
     switch (seals.open(from, frame)) {
       case Seals.Opened.Payload payload ->
           receive(from, Stored.parse(Envelope.parser(), payload.bytes().toByteArray()));
