@@ -84,6 +84,11 @@ public final class Names {
     return conversation.substring(0, conversation.indexOf('/'));
   }
 
+  /** Whether a valid conversation id is of this host. */
+  public static boolean isHostedBy(String conversation, String host) {
+    return conversation.startsWith(host) && conversation.startsWith("/", host.length());
+  }
+
   /** Whether the text from {@code start} is 1 to {@code maxLength} of {@code [A-Za-z0-9._-]}. */
   static boolean isWord(String text, int start, int maxLength) {
     if (text.length() == start || text.length() - start > maxLength) {

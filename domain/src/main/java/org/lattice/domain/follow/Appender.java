@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.lattice.document.Names;
 import org.lattice.domain.ledger.Appends;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
-import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.protocol.BadHistoryException;
@@ -77,9 +77,9 @@ final class Appender {
   }
 
   void appended(ConversationCopy copy) {
-    Segment last = unapplied.get(copy.id());
-    if (last != null && last.end() <= copy.version()) {
-      unapplied.remove(copy.id());
+    Segment last = unapplied.remove(copy.id());
+    if (last != null && last.end() > copy.version()) {
+      unapplied.put(copy.id(), last);
     }
   }
 
@@ -111,7 +111,7 @@ final class Appender {
     if (agrees && !fresh) {
       return Outcome.KNOWN;
     }
-    List<Signatures.Claim> unknown = screening.keys(segment, inStep);
+    List<Signatures.Claim> unknown = screening.keys(copy, received, inStep);
     if (!unknown.isEmpty()) {
       return new Outcome.NeedsSigners(unknown);
     }
@@ -129,14 +129,22 @@ final class Appender {
     if (verified && !received.verified()) {
       term.ledger().signers().signatures().verify(segment);
     }
-    Command command = Appends.command(copy, segment, verified, time.recency(copy, segment));
-    if (hurried) {
-      term.rounds().add(command);
-    } else {
-      term.rounds().addUnhurried(command, null);
+    ByteString command = received.command();
+    if (command == null || verified != received.verified()) {
+      command = encode(segment, verified, term.ledger().domain(), time);
     }
+    time.reserve();
+    term.rounds().addEncoded(command, hurried);
+    Appends.proposed(copy, segment);
     unapplied.put(copy.id(), segment);
     return Outcome.LOGGED;
+  }
+
+  /** The command that logs a segment. For any thread. */
+  static ByteString encode(Segment segment, boolean verified, String ownDomain, Timekeeper time) {
+    long recency =
+        time.recency(Names.hostOf(segment.conversation()), segment.outline().timeMillis());
+    return Appends.command(ownDomain, segment, verified, recency).toByteString();
   }
 
   /** Whether the head names a version that we hold, with another hash. */

@@ -118,11 +118,13 @@ final class Fetcher {
   void segment(ReceivedSegment received, boolean bulk) {
     Segment segment = received.segment();
     ConversationCopy copy =
-        belongs(segment.conversation()) ? term.ledger().conversation(segment.conversation()) : null;
+        isOfHost(segment.conversation())
+            ? term.ledger().conversation(segment.conversation())
+            : null;
     if (copy == null || copy.forked()) {
       return;
     }
-    Fetch fetch = fetches.get(copy.id());
+    Fetch fetch = fetches.isEmpty() ? null : fetches.get(copy.id());
     boolean inStep = fetch == null && link.connectedNanos() > SETTLING_NANOS;
     long proposed = appender.proposed(copy);
     if (fetch == null
@@ -382,7 +384,12 @@ final class Fetcher {
   }
 
   private boolean belongs(String conversation) {
-    if (Names.isConversation(conversation) && Names.hostOf(conversation).equals(host)) {
+    return isOfHost(Names.isConversation(conversation) ? conversation : "");
+  }
+
+  /** Of a well-formed id. */
+  private boolean isOfHost(String conversation) {
+    if (Names.isHostedBy(conversation, host)) {
       return true;
     }
     link.blame("sent history of a conversation that it does not host");

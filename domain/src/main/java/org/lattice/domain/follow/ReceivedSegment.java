@@ -10,8 +10,11 @@ import org.lattice.protocol.Signatures;
  * A segment from a peer, after the work that any thread can do.
  *
  * @param verified its signatures are good. Whether their keys are trusted is still to be judged.
+ * @param keysCountUntilMillis up to this time its keys are known to pass {@link Screening}
+ * @param command what logs it, encoded, if a spare core has made that
  */
-public record ReceivedSegment(Segment segment, boolean verified) {
+public record ReceivedSegment(
+    Segment segment, boolean verified, long keysCountUntilMillis, @Nullable ByteString command) {
 
   /** With {@code signatures}, it also checks them, which then no node of the domain need do. */
   public static ReceivedSegment parse(ByteString bytes, @Nullable Signatures signatures)
@@ -22,10 +25,27 @@ public record ReceivedSegment(Segment segment, boolean verified) {
       if (signatures != null) {
         signatures.verify(segment);
       }
-      return new ReceivedSegment(segment, signatures != null);
+      return new ReceivedSegment(segment, signatures != null, 0, null);
     } catch (BadHistoryException _) {
       // A signer may only be unknown as yet. Anything worse is found again, and acted on, later.
-      return new ReceivedSegment(segment, false);
+      return new ReceivedSegment(segment, false, 0, null);
     }
+  }
+
+  /** Without what would only take memory while it waits. */
+  ReceivedSegment unprepared() {
+    return new ReceivedSegment(segment, verified, 0, null);
+  }
+
+  /**
+   * With the work done that the loop would do for a segment that continues its conversation. The
+   * loop then reads none of its entries, each of which it would have to fetch from this core.
+   */
+  public ReceivedSegment prepared(FetchParts fetching, String ownDomain, long wallMillis) {
+    return new ReceivedSegment(
+        segment,
+        verified,
+        Screening.keysCountUntil(segment, fetching.signerGate(), wallMillis),
+        Appender.encode(segment, verified, ownDomain, fetching.time()));
   }
 }

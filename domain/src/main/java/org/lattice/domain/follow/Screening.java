@@ -22,6 +22,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * wait until a node shows the history.
  */
 final class Screening {
+  /** For how long a verdict on keys stands, whatever the operator does meanwhile. */
+  private static final long VERDICT_MILLIS = 1000;
+
   private final Loop loop;
   private final Ledger ledger;
   private final SignerGate signerGate;
@@ -33,21 +36,49 @@ final class Screening {
   }
 
   /**
+   * For any thread. Returns a time until which {@link #keys} would find nothing to ask, record or
+   * turn down, or 0. That never judges a key at a later time than the present, and a key that
+   * counts at one time counts at all earlier ones.
+   */
+  static long keysCountUntil(Segment segment, SignerGate signerGate, long wallMillis) {
+    long until = wallMillis + VERDICT_MILLIS;
+    try {
+      for (Signatures.Claim claim : Signatures.claims(segment)) {
+        Signer signer = signerGate.findLogged(claim.proof().getSigner());
+        if (signer == null) {
+          return 0;
+        }
+        claim.checkKey(signer, signerGate.trust(), until);
+      }
+      return until;
+    } catch (BadHistoryException _) {
+      return 0;
+    }
+  }
+
+  /**
    * Returns the claims whose signers must be asked of the host before the segment can be judged.
    *
    * @param inStep whether this domain knew of nothing missing when the segment came
    */
-  List<Signatures.Claim> keys(Segment segment, boolean inStep) throws BadHistoryException {
+  List<Signatures.Claim> keys(ConversationCopy copy, ReceivedSegment received, boolean inStep)
+      throws BadHistoryException {
+    long now = loop.wallMillis();
+    long steady = ledger.keyClock().steadyMillis();
+    long until = received.keysCountUntilMillis();
+    if (Math.max(now, steady) <= until && until - now <= VERDICT_MILLIS) {
+      return List.of();
+    }
+
     List<Signatures.Claim> unknown = new ArrayList<>(0);
     List<Signer> vouched = new ArrayList<>(0);
 
     Trust trust = signerGate.trust();
-    ConversationCopy copy = ledger.conversation(segment.conversation());
     // What a newcomer is sent is old, however promptly it comes.
     boolean continues = inStep && !copy.locals().isEmpty() && copy.stop() == null;
-    for (Signatures.Claim claim : Signatures.claims(segment)) {
+    for (Signatures.Claim claim : Signatures.claims(received.segment())) {
       ByteString id = claim.proof().getSigner();
-      long at = judgedMillis(claim, continues);
+      long at = judgedMillis(claim, continues, now, steady);
       if (claim.head() || copy.hosted() || trust.domains().contains(claim.domain())) {
         Signer signer = signerGate.find(id);
         if (signer == null) {
@@ -72,9 +103,8 @@ final class Screening {
   }
 
   /** An entry is live if it came to a copy that was complete, or is dated about now. */
-  private long judgedMillis(Signatures.Claim claim, boolean continues) {
-    long now = loop.wallMillis();
-    long steady = ledger.keyClock().steadyMillis();
+  private static long judgedMillis(
+      Signatures.Claim claim, boolean continues, long now, long steady) {
     long written = claim.writtenMillis(Math.max(now, steady));
     boolean live =
         continues

@@ -2,8 +2,6 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,9 +24,7 @@ import org.lattice.domain.schedule.Nanos;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Leaves;
-import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
-import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.proto.FederationProto.Submission;
@@ -58,9 +54,6 @@ public final class Submitter {
   private final Signing signing;
   private final Link link;
   private final Map<Key, Progress> writers = new LinkedHashMap<>();
-
-  /** The writers' conversations. */
-  private final Multiset<String> conversations = HashMultiset.create();
 
   private final LinkedHashSet<Progress> awaitingCredit = new LinkedHashSet<>();
   private final LinkedHashSet<Progress> backlog = new LinkedHashSet<>();
@@ -157,22 +150,19 @@ public final class Submitter {
     }
   }
 
-  public void appended(ConversationCopy copy, Segment segment) {
-    if (!conversations.contains(copy.id())) {
-      return; // Most history answers nobody here, and need not be decoded.
-    }
-    for (Version version : segment.versions()) {
-      Progress writer = writers.get(new Key(copy.id(), version.writer()));
+  public void answered(ConversationCopy copy, List<Delta> deltas) {
+    for (Delta delta : deltas) {
+      Progress writer = writers.get(new Key(copy.id(), delta.writer()));
       if (writer == null) {
         continue;
       }
-      long number = version.entry().delta().number();
-      long last = copy.outbox().lastNumber(version.writer());
+      long number = delta.number();
+      long last = copy.outbox().lastNumber(delta.writer());
       writer.sent = Math.max(writer.sent, number);
       writer.attempts = 0;
       writer.waitingSinceNanos = term.loop().nanos();
       if (last == 0 && writer.sent == number) {
-        remove(writer);
+        writers.remove(writer.key, writer);
       } else if (last > writer.sent) {
         send(writer);
       }
@@ -240,17 +230,7 @@ public final class Submitter {
   private Progress progress(String conversation, WriterId writer) {
     retry.roughlyWithin(PATIENCE_NANOS);
     return writers.computeIfAbsent(
-        new Key(conversation, writer),
-        key -> {
-          conversations.add(conversation);
-          return new Progress(key, term.loop().nanos());
-        });
-  }
-
-  private void remove(Progress writer) {
-    if (writers.remove(writer.key, writer)) {
-      conversations.remove(writer.key.conversation());
-    }
+        new Key(conversation, writer), key -> new Progress(key, term.loop().nanos()));
   }
 
   /** Sends the outbox's deltas after the last one sent. */
@@ -345,7 +325,7 @@ public final class Submitter {
 
   private void startAgain(Progress writer) {
     if (outbox(writer).count(writer.key.writer()) == 0) {
-      remove(writer);
+      writers.remove(writer.key, writer);
       return;
     }
     writer.sent = 0;

@@ -33,7 +33,8 @@ public final class WaitingHistory {
   }
 
   Fetch.Arrival hold(String peer, ReceivedSegment received, boolean inStep) {
-    Fetch.Arrival arrival = new Fetch.Arrival(received, inStep, received.segment().weight());
+    Fetch.Arrival arrival =
+        new Fetch.Arrival(received.unprepared(), inStep, received.segment().weight());
     count(peer, arrival.weight());
     meter.park(arrival.weight());
     return arrival;

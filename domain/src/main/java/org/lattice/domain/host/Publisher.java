@@ -153,9 +153,12 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
+    if (!copy.hosted()) {
+      return;
+    }
     // The host itself need not be a member: a creator may leave in the very first delta.
     Set<String> members = copy.members().domains();
-    if (copy.hosted() && members.size() > (members.contains(copy.host()) ? 1 : 0)) {
+    if (members.size() > (members.contains(copy.host()) ? 1 : 0)) {
       if (unsigned.isEmpty()) {
         signing.now(this);
       }

@@ -196,10 +196,13 @@ public final class Leader implements Ledger.Listener {
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
     if (!copy.hosted()) {
-      Peers.Host host = peers.host(copy.host());
-      host.subscription().appended(copy);
-      host.submitter().appended(copy, segment);
+      subscription(copy).appended(copy);
     }
+  }
+
+  @Override
+  public void answered(ConversationCopy copy, List<Delta> deltas) {
+    peers.host(copy.host()).submitter().answered(copy, deltas);
   }
 
   @Override

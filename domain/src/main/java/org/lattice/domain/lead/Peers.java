@@ -178,7 +178,11 @@ final class Peers implements Links.Handler {
     List<ReceivedSegment> segments = new ArrayList<>(packet.getSegmentsCount());
     try {
       for (ByteString bytes : packet.getSegmentsList()) {
-        segments.add(ReceivedSegment.parse(bytes, bulk ? null : signatures));
+        ReceivedSegment segment = ReceivedSegment.parse(bytes, bulk ? null : signatures);
+        segments.add(
+            onSpareCore
+                ? segment.prepared(fetching, ledger.domain(), term.loop().wallMillis())
+                : segment);
       }
     } catch (BadHistoryException e) {
       return () -> {
@@ -206,7 +210,7 @@ final class Peers implements Links.Handler {
     for (ReceivedSegment segment : segments) {
       boolean ours =
           !recovery.takesEdits()
-              && Names.hostOf(segment.segment().conversation()).equals(ledger.domain());
+              && Names.isHostedBy(segment.segment().conversation(), ledger.domain());
       if (!ours || !recovery.segment(link, segment)) {
         host.subscription().segment(segment, bulk);
       }

@@ -1,5 +1,6 @@
 package org.lattice.domain.ledger;
 
+import org.lattice.document.Names;
 import org.lattice.domain.proto.LedgerProto.Append;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.Outline;
@@ -12,14 +13,8 @@ public final class Appends {
 
   private Appends() {}
 
-  public static Command command(
-      ConversationCopy copy, Segment segment, boolean verified, long recency) {
-    if (copy.pinned()) {
-      if (copy.proposed.size() == MOST_KEPT_DECODED) {
-        copy.proposed.removeFirst();
-      }
-      copy.proposed.add(segment);
-    }
+  /** For any thread. */
+  public static Command command(String ownDomain, Segment segment, boolean verified, long recency) {
     Outline outline = segment.outline();
     Append append =
         Append.newBuilder()
@@ -33,14 +28,24 @@ public final class Appends {
             .setRecency(recency)
             .setEntryBytes(outline.entryBytes())
             .setMessagesOnly(outline.messagesOnly())
-            .setOthersOnly(!hasLocalAuthor(copy, segment))
+            .setOthersOnly(!hasAuthorAt(ownDomain, segment))
             .build();
     return Command.newBuilder().setConversation(segment.conversation()).setAppend(append).build();
   }
 
-  private static boolean hasLocalAuthor(ConversationCopy copy, Segment segment) {
+  /** The leader has proposed the segment. If it will show it too, it keeps it decoded. */
+  public static void proposed(ConversationCopy copy, Segment segment) {
+    if (copy.pinned()) {
+      if (copy.proposed.size() == MOST_KEPT_DECODED) {
+        copy.proposed.removeFirst();
+      }
+      copy.proposed.add(segment);
+    }
+  }
+
+  private static boolean hasAuthorAt(String domain, Segment segment) {
     for (Version version : segment.versions()) {
-      if (copy.isLocal(version.writer().author())) {
+      if (Names.isAt(version.writer().author(), domain)) {
         return true;
       }
     }

@@ -250,6 +250,7 @@ final class Application {
     extend(segment);
     if (!append.getOthersOnly()) {
       answerHeld(segment);
+      ledger.cache().weigh(copy);
     }
     if (copy.stop != null) {
       setStop(null);
@@ -262,6 +263,7 @@ final class Application {
       copy.lastOwnDeltas.startAfter(segment.end());
       return;
     }
+    List<Delta> own = new ArrayList<>(segment.size());
     long version = segment.after();
     // A reader needs it all decoded, and keeps that.
     for (Entry entry :
@@ -269,12 +271,14 @@ final class Application {
       version++;
       Delta delta = entry.delta();
       if (isLocal(delta.writer().author())) {
+        own.add(delta);
         copy.lastOwnDeltas.add(version, delta);
         for (Delta displaced : copy.outbox.saved(delta)) {
           ledger.refusals().keepText(copy, displaced, DISPLACED, copy.timeMillis);
         }
       }
     }
+    announce(listener -> listener.answered(copy, own));
   }
 
   /** Our key signed this segment. If it does not replay, that key was in other hands. */
@@ -347,6 +351,7 @@ final class Application {
     }
     if (locals != null) {
       copy.locals = ImmutableSortedSet.copyOf(locals);
+      ledger.cache().weigh(copy);
       ledger.meet(copy.host());
     }
   }

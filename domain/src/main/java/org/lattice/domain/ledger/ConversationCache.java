@@ -179,7 +179,7 @@ public final class ConversationCache {
   /** Writes the copy that has been dirty for longest, if there is one. */
   public void flushOldest() {
     if (!dirty.isEmpty()) {
-      flush(dirty.getFirst());
+      flush(List.of(dirty.getFirst()));
     }
   }
 
@@ -234,9 +234,12 @@ public final class ConversationCache {
   void applied(long index, Collection<ConversationCopy> changed) {
     appliedIndex = index;
     for (ConversationCopy copy : changed) {
-      weigh(copy);
+      // Others' edits to a followed copy that nobody reads add only to its tail.
+      if (copy.hosted() || copy.document != null) {
+        weigh(copy);
+      }
       if (Segment.isFull(copy.tailEntries, copy.tailBytes)) {
-        flush(copy);
+        flush(List.of(copy));
       } else {
         copy.tail.compact();
       }
@@ -266,6 +269,7 @@ public final class ConversationCache {
       copy.storedDocumentVersion = 0;
       batch.delete(Keys.DOCUMENT.of(copy.id()));
     }
+    weigh(copy);
     write(copy, batch);
   }
 
@@ -284,13 +288,28 @@ public final class ConversationCache {
     return copy;
   }
 
-  private void flush(ConversationCopy copy) {
-    boolean busy = Segment.isFull(copy.tailEntries, copy.tailBytes);
-    write(copy, new Store.Batch());
-    saver.flushed(copy, busy);
+  /** In one write, since much of a write's cost is fixed. */
+  private void flush(List<ConversationCopy> due) {
+    Store.Batch batch = new Store.Batch();
+    boolean[] busy = new boolean[due.size()];
+    for (int i = 0; i < busy.length; i++) {
+      ConversationCopy copy = due.get(i);
+      busy[i] = Segment.isFull(copy.tailEntries, copy.tailBytes);
+      moveInto(batch, copy);
+    }
+    store.write(batch);
+    for (int i = 0; i < busy.length; i++) {
+      saver.flushed(due.get(i), busy[i]);
+    }
   }
 
   private void write(ConversationCopy copy, Store.Batch batch) {
+    moveInto(batch, copy);
+    store.write(batch);
+  }
+
+  /** The copy is then clean, so the batch must be written before anything is read. */
+  private void moveInto(Store.Batch batch, ConversationCopy copy) {
     dirtyBytes -= copy.tailBytes;
     histories.flush(copy, batch);
     copy.outbox.flush(batch);
@@ -304,7 +323,7 @@ public final class ConversationCache {
     copy.storedIndex = Math.max(copy.storedIndex, copy.lastDirtyIndex);
     copy.firstDirtyIndex = 0;
     dirty.remove(copy);
-    store.write(batch.put(Keys.CONVERSATION.of(copy.id()), copy.row().toByteArray()));
+    batch.put(Keys.CONVERSATION.of(copy.id()), copy.row().toByteArray());
   }
 
   private boolean isDirtierThan(double share) {
@@ -328,7 +347,7 @@ public final class ConversationCache {
   }
 
   private void built(List<ConversationCopy> due) {
-    due.stream().filter(ConversationCopy::dirty).forEach(this::flush);
+    flush(due.stream().filter(ConversationCopy::dirty).toList());
     settled.accept(settledIndex());
     if (due.size() == COPIES_PER_BUILD) {
       buildOldest();

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
@@ -62,6 +63,9 @@ public final class Ledger {
     default void applying(Round round) {}
 
     default void appended(ConversationCopy copy, Segment segment) {}
+
+    /** A followed history has brought these deltas of this domain's, while it had some held. */
+    default void answered(ConversationCopy copy, List<Delta> deltas) {}
 
     /** A logged segment did not continue the history, and was dropped. */
     default void misfit(ConversationCopy copy) {}

@@ -1,11 +1,11 @@
 package org.lattice.domain.ledger;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
@@ -55,7 +55,7 @@ public final class Rounds {
 
   private record Proposed(long nanos, List<Runnable> callbacks) {}
 
-  private record Waiting(Command command, @Nullable Runnable applied, long nanos) {}
+  private record Waiting(ByteString command, @Nullable Runnable applied, long nanos) {}
 
   /** Holds a backlog, and adds a slice of it to each round. */
   public interface Source {
@@ -82,13 +82,27 @@ public final class Rounds {
   }
 
   public void add(Command command, @Nullable Runnable applied) {
-    enqueue(command, applied);
+    enqueue(command.toByteString(), applied);
     request();
+  }
+
+  /** For a command that another thread has encoded. */
+  public void addEncoded(ByteString command, boolean hurried) {
+    enqueue(command, null);
+    if (hurried) {
+      request();
+    } else {
+      requestUnhurried();
+    }
   }
 
   /** For a command that no screen is waiting for. It lets a later one pay for the round. */
   public void addUnhurried(Command command, @Nullable Runnable applied) {
-    enqueue(command, applied);
+    enqueue(command.toByteString(), applied);
+    requestUnhurried();
+  }
+
+  private void requestUnhurried() {
     if (waitingBytes >= BULK_ROOM_BYTES / 4) {
       request();
     } else if (!wanted) {
@@ -154,9 +168,9 @@ public final class Rounds {
     }
   }
 
-  private void enqueue(Command command, @Nullable Runnable applied) {
+  private void enqueue(ByteString command, @Nullable Runnable applied) {
     waiting.add(new Waiting(command, applied, loop.nanos()));
-    waitingBytes += command.getSerializedSize();
+    waitingBytes += command.size();
   }
 
   private void propose() {
@@ -168,25 +182,25 @@ public final class Rounds {
     for (Source source : sources) {
       more |= source.addSlice();
     }
-    Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
+    List<ByteString> commands = new ArrayList<>(waiting.size());
     List<Runnable> callbacks = new ArrayList<>(0);
     long bytes = 0;
     for (Waiting next : waiting) {
       if (bytes >= ROUND_BYTES) {
         break;
       }
-      round.addCommands(next.command());
-      bytes += next.command().getSerializedSize();
+      commands.add(next.command());
+      bytes += next.command().size();
       if (next.applied() != null) {
         callbacks.add(next.applied());
       }
     }
-    if (bytes > 0 && log.propose(round.build().toByteArray())) {
+    if (bytes > 0 && log.propose(Stored.round(commands))) {
       unapplied.add(new Proposed(loop.nanos(), callbacks));
       waitingBytes -= bytes;
       Stage waits = loop.meters().stage("wait_for_round");
       long now = loop.nanos();
-      for (int i = round.getCommandsCount(); i > 0; i--) {
+      for (int i = commands.size(); i > 0; i--) {
         waits.record(now - waiting.remove().nanos());
       }
     }

@@ -37,7 +37,7 @@ public final class SignerGate {
   private final Signers signers;
   private final Keyring keyring;
   private final Rounds rounds;
-  private final Map<ByteString, Signer> logged = new LruMap<>(Signers.MOST_IN_MEMORY);
+  private final SignersById logged = new SignersById();
   private final Map<Offer, VouchedKey> vouched = new LruMap<>(Signers.MOST_IN_MEMORY);
   private final Map<Offer, Distrust> distrusted = new LruMap<>(Signers.MOST_IN_MEMORY);
   private final Map<Vouchings.Reliance, Boolean> relied = new LruMap<>(MOST_RELIANCES);
@@ -110,6 +110,11 @@ public final class SignerGate {
     return signer;
   }
 
+  /** For any thread. Null unless the log has been given the signer already. */
+  public @Nullable Signer findLogged(ByteString id) {
+    return logged.get(id);
+  }
+
   /** Null if the host must be asked to vouch for the signer first. */
   public @Nullable VouchedKey findVouched(String host, ByteString id) {
     Offer offer = new Offer(host, id);
@@ -163,8 +168,7 @@ public final class SignerGate {
 
   /** Takes a signer that the keyring has admitted, or a host has vouched for. */
   public void log(Signer signer) {
-    if (!logged.containsKey(signer.id())) {
-      logged.put(signer.id(), signer);
+    if (logged.add(signer)) {
       signers.keep(signer);
       rounds.add(Stored.write(Stored.put(Keys.SIGNER.of(signer.id()), signer.info())));
     }

@@ -2,12 +2,9 @@ package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
@@ -28,8 +25,7 @@ public final class Signers {
   private final Store store;
   private final Keyring keyring;
   private final LongSupplier steadyMillis;
-  private final Map<ByteString, Signer> known =
-      Collections.synchronizedMap(new LruMap<>(MOST_IN_MEMORY));
+  private final SignersById known = new SignersById();
   final Verifier verifier = new Verifier();
   private final Signatures signatures;
 
@@ -46,7 +42,7 @@ public final class Signers {
 
   /** Those that this node has used lately. */
   public Collection<Signer> inMemory() {
-    return List.copyOf(known.values());
+    return known.all();
   }
 
   /** Knows only the signers in memory. What it has verified, {@link #signatures} need not. */
@@ -66,15 +62,14 @@ public final class Signers {
       } catch (UntrustedException e) {
         throw new IllegalStateException(e);
       }
-      known.put(signer.id(), signer);
+      known.add(signer);
     }
     return signer;
   }
 
   /** Stores a signer on this node alone. The leader logs it before any history that needs it. */
   public void keep(Signer signer) {
-    if (!known.containsKey(signer.id())) {
-      known.put(signer.id(), signer);
+    if (known.add(signer)) {
       store.write(new Store.Batch().put(Keys.SIGNER.of(signer.id()), signer.info().toByteArray()));
     }
   }

@@ -1,14 +1,21 @@
 package org.lattice.domain.ledger;
 
+import static com.google.protobuf.CodedOutputStream.computeBytesSize;
+import static com.google.protobuf.CodedOutputStream.computeUInt32Size;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.Rows;
 import org.lattice.platform.Store;
@@ -72,6 +79,25 @@ public final class Stored {
 
   public static Row delete(byte[] key) {
     return Row.newBuilder().setKey(wrap(key)).build();
+  }
+
+  /** A log entry of commands that are already encoded. */
+  static byte[] round(List<ByteString> commands) {
+    int size = computeUInt32Size(Round.FORMAT_FIELD_NUMBER, FORMAT);
+    for (ByteString command : commands) {
+      size += computeBytesSize(Round.COMMANDS_FIELD_NUMBER, command);
+    }
+    byte[] entry = new byte[size];
+    CodedOutputStream out = CodedOutputStream.newInstance(entry);
+    try {
+      out.writeUInt32(Round.FORMAT_FIELD_NUMBER, FORMAT);
+      for (ByteString command : commands) {
+        out.writeBytes(Round.COMMANDS_FIELD_NUMBER, command);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return entry;
   }
 
   public static Command write(List<Row> rows) {

@@ -2,13 +2,12 @@ package org.lattice.domain.ledger;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.lattice.document.Limits;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.RecencyRow;
 import org.lattice.platform.Loop;
-import org.lattice.protocol.Segment;
 
 /**
  * The leader's times for what it logs. Inboxes sort by <i>recency</i>, which counts milliseconds on
@@ -30,7 +29,7 @@ public final class Timekeeper {
   private long reservedRecency;
 
   /** What to add to each peer's clock to get recency. Only trusted domains are heard. */
-  private final Map<String, Long> offsets = new HashMap<>();
+  private final Map<String, Long> offsets = new ConcurrentHashMap<>();
 
   public Timekeeper(Loop loop, Ledger ledger, Rounds rounds) {
     this.loop = loop;
@@ -60,14 +59,15 @@ public final class Timekeeper {
     return keyClock.stamp(order).setRecency(reserve());
   }
 
-  /** Of the last entry in a segment from the conversation's host. */
-  public long recency(ConversationCopy copy, Segment segment) {
-    long now = reserve();
-    Long offset = offsets.get(copy.host());
-    return offset == null ? now : Math.clamp(segment.outline().timeMillis() + offset, 1, now);
+  /** Of a host's entry, on any thread. Call {@link #reserve} between this and logging it. */
+  public long recency(String host, long timeMillis) {
+    long now = now();
+    Long offset = offsets.get(host);
+    return offset == null ? now : Math.clamp(timeMillis + offset, 1, now);
   }
 
-  private long reserve() {
+  /** Lets every recency up to the present one be logged, and returns that. */
+  public long reserve() {
     long now = now();
     if (now > reservedRecency) {
       reservedRecency = now + RESERVED_MILLIS;

@@ -123,7 +123,7 @@ class DocumentSaverTest {
     }
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
     for (var segment : history.segmentsAfter(copy().version(), keys)) {
-      round.addCommands(Appends.command(copy(), segment, true, 0));
+      round.addCommands(Appends.command(ledger.domain(), segment, true, 0));
     }
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
     while (ledger.documents().advance(copy())) {

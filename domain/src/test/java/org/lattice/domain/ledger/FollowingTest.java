@@ -50,7 +50,7 @@ class FollowingTest {
   void noNodeRepeatsTheChecksOfALeadersSpareCore() throws Exception {
     ReceivedSegment received = onSpareCore(type(3).getFirst());
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
-    round.addCommands(Appends.command(copy, received.segment(), received.verified(), 0));
+    round.addCommands(Appends.command(ledger.domain(), received.segment(), received.verified(), 0));
     ledger.apply(1, round.build().toByteArray());
     long checks = ledger.signers().verifier.signatureChecks();
 
@@ -110,7 +110,8 @@ class FollowingTest {
 
   private void log(List<Segment> segments) {
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
-    segments.forEach(segment -> round.addCommands(Appends.command(copy, segment, false, 0)));
+    segments.forEach(
+        segment -> round.addCommands(Appends.command(ledger.domain(), segment, false, 0)));
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
   }
 

@@ -94,7 +94,9 @@ class HoldingTest {
   }
 
   private void append() {
-    apply(Appends.command(copy, history.segment(copy.version(), history.version()), false, 0));
+    apply(
+        Appends.command(
+            ledger.domain(), history.segment(copy.version(), history.version()), false, 0));
   }
 
   private void apply(Command command) {

@@ -160,7 +160,8 @@ final class Traffic {
       Iterator<Proof> heads = sign(domain, own.stream().map(Leaves::head).toList());
       for (Segment segment : own) {
         ConversationCopy copy = cache.get(segment.conversation());
-        arriving.add(Appends.command(copy, segment.signed(heads.next()), false, nowMillis));
+        arriving.add(
+            Appends.command(DOMAINS.getFirst(), segment.signed(heads.next()), false, nowMillis));
       }
     }
     return round.build().toByteArray();
