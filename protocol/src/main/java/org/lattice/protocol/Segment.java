@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Entry;
-import org.lattice.protocol.SegmentParts.Signed;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -69,19 +68,22 @@ public final class Segment {
     if (parts.size() == 1) {
       return first;
     }
-    Proof head = parts.getLast().head();
-    if (parts.stream().allMatch(part -> part.versions != null)) {
+    Segment last = parts.getLast();
+    if (last.isDecoded() && parts.stream().allMatch(Segment::isDecoded)) {
       List<Version> all = new ArrayList<>();
       parts.forEach(part -> all.addAll(part.versions()));
-      return new Segment(first.conversation, first.outline.afterHash(), all, head);
+      return new Segment(first.conversation, first.outline.afterHash(), all, last.head);
     }
-    List<Signed> entries = new ArrayList<>();
-    parts.forEach(part -> entries.addAll(SegmentCodec.entries(part.bytes())));
-    Outline outline = parts.stream().map(Segment::outline).reduce(Outline::then).orElseThrow();
+
+    Outline outline = first.outline;
+    List<ByteString> encodings = new ArrayList<>(parts.size());
+    encodings.add(first.bytes());
+    for (Segment part : parts.subList(1, parts.size())) {
+      outline = outline.then(part.outline);
+      encodings.add(part.bytes());
+    }
     return new Segment(
-        first.conversation,
-        outline,
-        SegmentCodec.encode(first.conversation, outline, entries, SegmentCodec.bytes(head)));
+        first.conversation, outline, SegmentCodec.join(first.conversation, outline, encodings));
   }
 
   /** These consecutive segments, joined as far as they may be. */
@@ -202,6 +204,11 @@ public final class Segment {
     return versions == null
         ? new Segment(conversation, outline, SegmentCodec.withHead(bytes(), proof))
         : new Segment(conversation, outline.afterHash(), versions, proof);
+  }
+
+  /** The same, as a few objects instead of dozens. For one that is kept, to be sent or joined. */
+  public Segment encodedOnly() {
+    return new Segment(conversation, outline, bytes());
   }
 
   /** The part after a version that lies before the end. */

@@ -80,9 +80,19 @@ final class SegmentCodec {
     return entries;
   }
 
-  /** Of bytes that were decoded before. */
-  static List<Signed> entries(ByteString bytes) {
-    return again(() -> run(SegmentParts.read(bytes)));
+  /** Of consecutive segments' bytes that were decoded before. It keeps the last one's head. */
+  static ByteString join(String conversation, Outline outline, List<ByteString> parts) {
+    return again(
+        () -> {
+          List<Signed> entries = new ArrayList<>((int) (outline.end() - outline.after()));
+          ByteString head = ByteString.EMPTY;
+          for (ByteString bytes : parts) {
+            SegmentParts part = SegmentParts.read(bytes);
+            entries.addAll(run(part));
+            head = part.head();
+          }
+          return encode(conversation, outline, entries, head);
+        });
   }
 
   /** Of bytes that were decoded before. */

@@ -177,7 +177,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     List<HistoryFeed> due = new ArrayList<>();
     for (int i = 0; i < unsigned.size(); i++) {
       Change change = unsigned.get(i);
-      Segment segment = change.segment().signed(proofs.get(i));
+      Segment segment = change.segment().signed(proofs.get(i)).encodedOnly();
       RecentChanges.Kind kind = recent.add(segment);
       change
           .members()

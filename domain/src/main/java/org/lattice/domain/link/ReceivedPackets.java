@@ -39,7 +39,7 @@ final class ReceivedPackets {
   }
 
   boolean hasGap() {
-    return !arrived.beyond().isEmpty();
+    return arrived.hasGap();
   }
 
   /** Whether the peer keeps a gap open while it sends ever more that must wait for it. */
@@ -70,7 +70,7 @@ final class ReceivedPackets {
       header.addCredits(credit.grant(roundTripNanos, mostWindowBytes, now));
     }
     if (hasGap()) {
-      header.setReceivedBeyond(ByteString.copyFrom(arrived.beyond().toByteArray()));
+      header.setReceivedBeyond(ByteString.copyFrom(arrived.beyond()));
     }
   }
 }
