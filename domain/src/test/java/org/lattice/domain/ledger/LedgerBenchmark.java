@@ -35,7 +35,7 @@ public final class LedgerBenchmark {
   private long asideNanos;
 
   private LedgerBenchmark(int conversations, int typists, int perRound, int rounds) throws Refusal {
-    Traffic traffic = new Traffic(trust, ledger(new Scheduler(1)).cache(), conversations, typists);
+    Traffic traffic = new Traffic(trust, conversations, typists);
     log.add(traffic.creations());
     for (int i = 0; i < rounds; i++) {
       log.add(traffic.typing(perRound));

@@ -37,7 +37,6 @@ final class Traffic {
   private static final int LAG = 2;
 
   private final TestFederation trust;
-  private final ConversationCache cache;
   private final Random random = new Random(1);
   private final List<Typist> typists = new ArrayList<>();
   private final List<Talk> talks = new ArrayList<>();
@@ -71,10 +70,8 @@ final class Traffic {
 
   private record Key(Typist typist, Delta delta) {}
 
-  /** The cache is only asked for empty copies. */
-  Traffic(TestFederation trust, ConversationCache cache, int conversations, int typistCount) {
+  Traffic(TestFederation trust, int conversations, int typistCount) {
     this.trust = trust;
-    this.cache = cache;
     for (int i = 0; i < conversations; i++) {
       int host = random.nextInt(DOMAINS.size());
       talks.add(new Talk(DOMAINS.get(host) + "/conversation-" + i, host));
@@ -159,7 +156,6 @@ final class Traffic {
           pushes.values().stream().filter(s -> s.conversation().startsWith(prefix)).toList();
       Iterator<Proof> heads = sign(domain, own.stream().map(Leaves::head).toList());
       for (Segment segment : own) {
-        ConversationCopy copy = cache.get(segment.conversation());
         arriving.add(
             Appends.command(DOMAINS.getFirst(), segment.signed(heads.next()), false, nowMillis));
       }
