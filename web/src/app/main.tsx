@@ -5,6 +5,7 @@ import "./styles/base.css";
 import "./styles/controls.css";
 import "./styles/shell.css";
 import "./styles/conversation.css";
+import "./styles/messages.css";
 import "./styles/text.css";
 import { render } from "preact";
 import { App } from "./shell/app";

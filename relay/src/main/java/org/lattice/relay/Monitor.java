@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.Addresses;
@@ -114,31 +113,16 @@ final class Monitor {
           "certificate",
           Map.of("relay", keys.expiresMillis() / 1000));
     }
-    add(page, "lattice_relay_nodes", "Connected nodes.", all, Shard.Figures::nodes);
-    add(
-        page,
-        "lattice_relay_accepted_frames_total",
-        "From nodes.",
-        all,
-        s -> s.stats().getAcceptedFrames());
-    add(
-        page,
-        "lattice_relay_accepted_bytes_total",
-        "From nodes.",
-        all,
-        s -> s.stats().getAcceptedBytes());
-    add(
-        page,
-        "lattice_relay_delivered_frames_total",
-        "To nodes.",
-        all,
-        s -> s.stats().getDeliveredFrames());
-    add(
-        page,
-        "lattice_relay_delivered_bytes_total",
-        "To nodes.",
-        all,
-        s -> s.stats().getDeliveredBytes());
+    var byShard = page.by("shard", all, shard -> Integer.toString(shard.number()));
+    byShard.add("lattice_relay_nodes", "Connected nodes.", Shard.Figures::nodes);
+    byShard.add(
+        "lattice_relay_accepted_frames_total", "From nodes.", s -> s.stats().getAcceptedFrames());
+    byShard.add(
+        "lattice_relay_accepted_bytes_total", "From nodes.", s -> s.stats().getAcceptedBytes());
+    byShard.add(
+        "lattice_relay_delivered_frames_total", "To nodes.", s -> s.stats().getDeliveredFrames());
+    byShard.add(
+        "lattice_relay_delivered_bytes_total", "To nodes.", s -> s.stats().getDeliveredBytes());
     Map<String, Long> dropped = new TreeMap<>();
     for (Drop reason : Drop.values()) {
       String name = reason.name().toLowerCase(Locale.ROOT);
@@ -148,17 +132,6 @@ final class Monitor {
     Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     page.add("process_cpu_seconds_total", "User and system time.", cpu.toMillis() / 1000.0);
     return page.toBytes();
-  }
-
-  private static void add(
-      MetricsPage page,
-      String name,
-      String help,
-      List<Shard.Figures> shards,
-      ToLongFunction<Shard.Figures> value) {
-    Map<String, Long> values = new TreeMap<>();
-    shards.forEach(shard -> values.put(Integer.toString(shard.number()), value.applyAsLong(shard)));
-    page.add(name, help, "shard", values);
   }
 
   private static void send(HttpExchange exchange, int status, String type, byte[] body)

@@ -110,14 +110,7 @@ class StorageFaultTest {
     int leader = domain.awaitLeader();
     var store = domain.disks.get(leader).store();
     store.damage(domain.scheduler.random());
-    domain
-        .node(leader)
-        .process()
-        .execute(() -> store.scan(new byte[0], new byte[] {2}, (_, _) -> true));
-    domain.await("a rebuild", () -> domain.node(leader).machine().openings == 2);
-    domain.commit(1, 100);
-    domain.converge();
-    assertThat(store.isDamaged()).isFalse();
+    assertRebuildsOnReading(domain, leader);
   }
 
   @Test
@@ -163,15 +156,7 @@ class StorageFaultTest {
     var store = domain.disks.get(leader).store();
 
     store.loseSector(domain.scheduler.random());
-    domain
-        .node(leader)
-        .process()
-        .execute(() -> store.scan(new byte[0], new byte[] {2}, (_, _) -> true));
-    domain.await("a rebuild", () -> domain.node(leader).machine().openings == 2);
-    domain.commit(1, 100);
-    domain.converge();
-
-    assertThat(store.isDamaged()).isFalse();
+    assertRebuildsOnReading(domain, leader);
   }
 
   @ParameterizedTest
@@ -205,5 +190,17 @@ class StorageFaultTest {
     int emptyRecord = 36;
     file.write(header + emptyRecord + 8, ByteBuffer.allocate(4).putInt(0x00ff_0000).flip());
     file.sync();
+  }
+
+  private static void assertRebuildsOnReading(SimulatedDomain domain, int leader) {
+    var store = domain.disks.get(leader).store();
+    domain
+        .node(leader)
+        .process()
+        .execute(() -> store.scan(new byte[0], new byte[] {2}, (_, _) -> true));
+    domain.await("a rebuild", () -> domain.node(leader).machine().openings == 2);
+    domain.commit(1, 100);
+    domain.converge();
+    assertThat(store.isDamaged()).isFalse();
   }
 }

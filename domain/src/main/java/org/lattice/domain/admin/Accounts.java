@@ -173,34 +173,28 @@ public final class Accounts {
   }
 
   public CompletableFuture<Optional<Account>> find(String name) {
-    return domain.call(services -> services.calls().read(() -> account(services, name)));
+    return domain.read(services -> account(services, name));
   }
 
   /** In order of name. */
   public CompletableFuture<List<Account>> list(String after, int limit) {
     int most = Math.min(limit, MOST_PER_CALL);
     List<Account> page = new ArrayList<>();
-    return domain.call(
-        services ->
-            services
-                .calls()
-                .readInSteps(
-                    result -> {
-                      int goal = Math.min(most, page.size() + ACCOUNTS_PER_STEP);
-                      services
-                          .ledger()
-                          .store()
-                          .scan(
-                              Keys.next(
-                                  Keys.ACCOUNT.of(page.isEmpty() ? after : page.getLast().name())),
-                              Keys.end(Keys.ACCOUNT.of()),
-                              (key, value) ->
-                                  page.add(account(Keys.name(key, 1), value))
-                                      && page.size() < goal);
-                      if (page.size() != goal || goal == most) {
-                        result.complete(page);
-                      }
-                    }));
+    return domain.readInSteps(
+        (services, result) -> {
+          int goal = Math.min(most, page.size() + ACCOUNTS_PER_STEP);
+          services
+              .ledger()
+              .store()
+              .scan(
+                  Keys.next(Keys.ACCOUNT.of(page.isEmpty() ? after : page.getLast().name())),
+                  Keys.end(Keys.ACCOUNT.of()),
+                  (key, value) ->
+                      page.add(account(Keys.name(key, 1), value)) && page.size() < goal);
+          if (page.size() != goal || goal == most) {
+            result.complete(page);
+          }
+        });
   }
 
   /**
@@ -252,25 +246,20 @@ public final class Accounts {
   }
 
   public CompletableFuture<List<Token>> tokens(String name) {
-    return domain.call(
-        services ->
-            services
-                .calls()
-                .read(
-                    () -> {
-                      List<Token> tokens = new ArrayList<>();
-                      AccountRow account = Tokens.account(services.ledger().store(), name);
-                      TokenRows.forEach(
-                          services,
-                          name,
-                          (key, row) -> {
-                            if (Tokens.isValid(row, account)) {
-                              tokens.add(
-                                  new Token(TokenRows.id(key), row.getLabel(), row.getCreatedMs()));
-                            }
-                          });
-                      return tokens;
-                    }));
+    return domain.read(
+        services -> {
+          List<Token> tokens = new ArrayList<>();
+          AccountRow account = Tokens.account(services.ledger().store(), name);
+          TokenRows.forEach(
+              services,
+              name,
+              (key, row) -> {
+                if (Tokens.isValid(row, account)) {
+                  tokens.add(new Token(TokenRows.id(key), row.getLabel(), row.getCreatedMs()));
+                }
+              });
+          return tokens;
+        });
   }
 
   /** The id that {@link #tokens} gives this token. */
@@ -300,14 +289,10 @@ public final class Accounts {
   /** The account that a valid token belongs to. */
   public CompletableFuture<Optional<Account>> authenticate(String token) {
     ByteString key = Tokens.key(token);
-    return domain.call(
+    return domain.read(
         services ->
-            services
-                .calls()
-                .read(
-                    () ->
-                        Optional.ofNullable(Tokens.owner(services.ledger().store(), key))
-                            .flatMap(name -> account(services, name))));
+            Optional.ofNullable(Tokens.owner(services.ledger().store(), key))
+                .flatMap(name -> account(services, name)));
   }
 
   /** Takes away the password and every token. */

@@ -131,7 +131,7 @@ public final class Inspector {
 
   public CompletableFuture<Head> head(String conversation) {
     check(conversation);
-    return domain.call(services -> services.calls().read(() -> head(services, conversation)));
+    return domain.read(services -> head(services, conversation));
   }
 
   /** The conversations held, in order of id. Only an empty page means the end. */
@@ -139,27 +139,23 @@ public final class Inspector {
     int most = Math.clamp(limit, 1, MOST_HEADS);
     List<Head> heads = new ArrayList<>();
     String[] last = {after};
-    return domain.call(
-        services ->
-            services
-                .calls()
-                .readInSteps(
-                    result -> {
-                      List<String> ids =
-                          services
-                              .ledger()
-                              .cache()
-                              .ids("", last[0], Math.min(most - heads.size(), HEADS_PER_STEP));
-                      ids.stream()
-                          .map(id -> head(services, id))
-                          .filter(head -> head.version() > 0)
-                          .forEach(heads::add);
-                      if (ids.isEmpty() || heads.size() == most) {
-                        result.complete(heads);
-                      } else {
-                        last[0] = ids.getLast();
-                      }
-                    }));
+    return domain.readInSteps(
+        (services, result) -> {
+          List<String> ids =
+              services
+                  .ledger()
+                  .cache()
+                  .ids("", last[0], Math.min(most - heads.size(), HEADS_PER_STEP));
+          ids.stream()
+              .map(id -> head(services, id))
+              .filter(head -> head.version() > 0)
+              .forEach(heads::add);
+          if (ids.isEmpty() || heads.size() == most) {
+            result.complete(heads);
+          } else {
+            last[0] = ids.getLast();
+          }
+        });
   }
 
   /**

@@ -46,7 +46,7 @@ public final class People {
   public record Roster(long version, boolean orphaned, List<Person> participants) {}
 
   public static CompletableFuture<Status> lookUp(DomainAccess domain, String address) {
-    return domain.call(services -> services.calls().read(() -> status(services.ledger(), address)));
+    return domain.read(services -> status(services.ledger(), address));
   }
 
   public static CompletableFuture<Roster> roster(

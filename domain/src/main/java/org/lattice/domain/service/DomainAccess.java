@@ -1,6 +1,7 @@
 package org.lattice.domain.service;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.UnavailableException;
@@ -18,6 +19,16 @@ public interface DomainAccess {
    * answer.
    */
   <T> CompletableFuture<T> call(Function<Services, CompletableFuture<T>> call);
+
+  /** A call that reads state which includes the domain's latest commit. */
+  default <T> CompletableFuture<T> read(Function<Services, T> reader) {
+    return call(services -> services.calls().read(() -> reader.apply(services)));
+  }
+
+  /** As {@link #read}, but repeats a short step until it completes the result. */
+  default <T> CompletableFuture<T> readInSteps(BiConsumer<Services, CompletableFuture<T>> step) {
+    return call(services -> services.calls().readInSteps(result -> step.accept(services, result)));
+  }
 
   /** Null while the store is being rebuilt. */
   @Nullable Services services();

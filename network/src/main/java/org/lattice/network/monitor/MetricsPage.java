@@ -2,7 +2,10 @@ package org.lattice.network.monitor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Figures in Prometheus's text format. A name that ends in {@code _total} is a counter. */
 public final class MetricsPage {
@@ -24,6 +27,20 @@ public final class MetricsPage {
     describe(name, help);
     values.forEach(
         (key, value) -> text.append("%s{%s=\"%s\"} %s\n".formatted(name, label, key, value)));
+  }
+
+  /** For several figures of the same items, each of which gives the label one value. */
+  public <T> Labelled<T> by(String label, List<T> items, Function<T, String> key) {
+    return (name, help, value) -> {
+      Map<String, Number> values = new LinkedHashMap<>();
+      items.forEach(item -> values.put(key.apply(item), value.apply(item)));
+      add(name, help, label, values);
+    };
+  }
+
+  /** Adds a figure with one line for each item. */
+  public interface Labelled<T> {
+    void add(String name, String help, Function<T, Number> value);
   }
 
   /** Whole lines that are in this format already. */

@@ -10,11 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.network.monitor.MetricsPage;
 import org.lattice.node.http.Request;
@@ -89,56 +86,24 @@ final class Metrics implements Router.Handler {
 
   private void addPeers(MetricsPage page, List<PeerStatus> all) {
     var peers = all.stream().filter(peer -> node.keys().welcomes(peer.domain())).toList();
-    add(
-        page,
-        "lattice_peer_reachable",
-        "1 if the peer answers.",
-        peers,
-        p -> p.reachable() ? 1 : 0);
-    add(
-        page,
-        "lattice_peer_round_trip_seconds",
-        "Through the relay.",
-        peers,
-        p -> p.roundTripMillis() / 1000);
-    add(
-        page,
-        "lattice_peer_silent_seconds",
-        "Since it was last heard.",
-        peers,
-        p -> p.silentMillis() / 1000.0);
-    add(page, "lattice_peer_protocol", "The version that it speaks.", peers, PeerStatus::protocol);
-    add(
-        page,
+    var byPeer = page.by("peer", peers, PeerStatus::domain);
+    byPeer.add("lattice_peer_reachable", "1 if the peer answers.", p -> p.reachable() ? 1 : 0);
+    byPeer.add(
+        "lattice_peer_round_trip_seconds", "Through the relay.", p -> p.roundTripMillis() / 1000);
+    byPeer.add(
+        "lattice_peer_silent_seconds", "Since it was last heard.", p -> p.silentMillis() / 1000.0);
+    byPeer.add("lattice_peer_protocol", "The version that it speaks.", PeerStatus::protocol);
+    byPeer.add(
         "lattice_peer_unsent",
         "Our conversations with history yet to send it.",
-        peers,
         PeerStatus::unsent);
-    add(
-        page,
+    byPeer.add(
         "lattice_peer_stopped_copies",
         "Our conversations that it has stopped.",
-        peers,
         PeerStatus::stoppedCopies);
-    add(page, "lattice_peer_loss_ratio", "Of its recent frames.", peers, PeerStatus::loss);
-    add(page, "lattice_peer_outbox", "Edits that it has not answered.", peers, PeerStatus::outbox);
-    add(
-        page,
-        "lattice_peer_missing",
-        "Its conversations in which we lag.",
-        peers,
-        PeerStatus::missing);
-  }
-
-  private static void add(
-      MetricsPage page,
-      String name,
-      String help,
-      List<PeerStatus> peers,
-      Function<PeerStatus, Number> value) {
-    Map<String, Number> values = new LinkedHashMap<>();
-    peers.forEach(peer -> values.put(peer.domain(), value.apply(peer)));
-    page.add(name, help, "peer", values);
+    byPeer.add("lattice_peer_loss_ratio", "Of its recent frames.", PeerStatus::loss);
+    byPeer.add("lattice_peer_outbox", "Edits that it has not answered.", PeerStatus::outbox);
+    byPeer.add("lattice_peer_missing", "Its conversations in which we lag.", PeerStatus::missing);
   }
 
   private static void addTraffic(MetricsPage page, Traffic traffic) {
