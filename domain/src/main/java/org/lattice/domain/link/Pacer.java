@@ -23,6 +23,7 @@ final class Pacer {
   private static final double HARSHEST_CUT = 0.6;
   private static final double GROWTH_PER_ROUND_TRIP = 0.2;
   private static final double FIRST_GROWTH_PER_ROUND_TRIP = 0.6;
+  private static final double SAFE_SHARE = 0.85;
   private static final double REFUTED_AT = 2.5;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
 
@@ -33,11 +34,9 @@ final class Pacer {
   private double firstRate;
   private long lastCutQueueNanos;
 
-  /** A queue delays every frame and jitter only some, so the least of a few tells them apart. */
-  private final long[] queues = new long[8];
-
+  private final StandingQueue standing = new StandingQueue();
+  private final ProvenRate proven;
   private double lastDeliveryRate;
-  private int reports;
 
   private double rate;
   private double rateAtCut;
@@ -46,15 +45,14 @@ final class Pacer {
   private long lastLimitedNanos;
   private long lastCutNanos;
   private long lastReportNanos;
-  private long lastClearNanos;
 
   Pacer(double firstBytesPerSecond, long now) {
     this.firstRate = firstBytesPerSecond;
     this.rate = firstRate;
+    this.proven = new ProvenRate(now);
     this.delivered = new Throughput(150 * MILLI, now);
     this.readyNanos = now - SECOND;
     this.lastReportNanos = now;
-    this.lastClearNanos = now - SECOND;
     this.lastLimitedNanos = now - LONG_AGO_NANOS;
     this.lastCutNanos = now - LONG_AGO_NANOS;
   }
@@ -121,29 +119,27 @@ final class Pacer {
   }
 
   void reported(long queueNanos, long roundTripNanos, long now) {
-    queues[reports++ & (queues.length - 1)] = queueNanos;
     long roundTrip = Math.max(roundTripNanos, LEAST_ROUND_TRIP_NANOS);
     long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
-    // Jitter may pass for a short queue in a few reports, but not for a long one.
-    long queue = leastOfLast(2) > 4 * tolerated ? leastOfLast(2) : leastOfLast(queues.length);
+    proven.carried(queueNanos <= tolerated ? Math.min(rate, lastDeliveryRate) : 0, now);
+    // Well below what the link has just carried, a delay probably has another cause.
+    boolean safe = rate < SAFE_SHARE * proven.bytesPerSecond();
+    long patience = safe ? 2 * roundTrip : roundTrip / 2;
+    long excess = standing.reported(queueNanos - tolerated, patience, now);
     boolean limiting = isLimiting(roundTripNanos, now);
-    if (queueNanos <= tolerated) {
-      lastClearNanos = now;
-    }
-    // Among many peers a few are always slow themselves. A queue on the link delays every one.
-    if (queue > tolerated && now - lastClearNanos >= roundTrip / 8) {
+    if (excess > 0) {
       // A pace that holds nothing back is the cause only of a long queue, and only if much is sent.
-      if ((limiting || (queue > 4 * tolerated && delivered.bytesPerSecond(now) > rate / 4))
-          && hasFeltLastCut(queue, roundTrip, now)) {
-        lastCutQueueNanos = queue;
-        cut(queue - tolerated, roundTrip, now);
+      if ((limiting || (excess > 3 * tolerated && delivered.bytesPerSecond(now) > rate / 4))
+          && hasFeltLastCut(excess, roundTrip, now)) {
+        lastCutQueueNanos = excess;
+        cut(excess, roundTrip, now);
       }
     } else if (limiting
         && queueNanos <= 2 * tolerated
         && rate < MOST_AHEAD_OF_DELIVERY * lastDeliveryRate) {
       double calm = (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS;
       double growth =
-          isFirstGrowth(roundTrip, now)
+          safe || isFirstGrowth(roundTrip, now)
               ? FIRST_GROWTH_PER_ROUND_TRIP
               : GROWTH_PER_ROUND_TRIP * Math.min(1, calm);
       rate *= 1 + growth * Math.min(1, (double) (now - lastReportNanos) / roundTrip);
@@ -161,14 +157,6 @@ final class Pacer {
   private boolean isFirstGrowth(long roundTripNanos, long now) {
     return now - lastCutNanos > 2 * CAUTIOUS_ROUND_TRIPS * roundTripNanos
         || rate > REFUTED_AT * rateAtCut;
-  }
-
-  private long leastOfLast(int count) {
-    long least = Long.MAX_VALUE;
-    for (int back = 1; back <= count; back++) {
-      least = Math.min(least, queues[(reports - back) & (queues.length - 1)]);
-    }
-    return least;
   }
 
   private void cut(long excessNanos, long roundTripNanos, long now) {
