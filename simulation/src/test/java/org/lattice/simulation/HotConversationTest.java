@@ -7,6 +7,7 @@ import static org.lattice.simulation.User.type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.ConversationListener;
@@ -49,6 +50,29 @@ final class HotConversationTest {
 
     // With a round every 5 ms there would be about 150.
     assertThat(updates).hasSizeBetween(40, 90);
+  }
+
+  @Test
+  void aCrowdsKeystrokesDoNotWaitBehindAPasteElsewhere() {
+    List<String> members = DOMAINS.stream().map(domain -> "user@" + domain).toList();
+    OpenConversation log = federation.user("owner@d0.test").create("log", "", members);
+    members.forEach(member -> federation.user(member).open(log.id()));
+    List<OpenConversation> crowd =
+        members.stream().skip(2).map(member -> federation.user(member).open(pad.id())).toList();
+    federation.runFor(Duration.ofSeconds(5));
+
+    List<Integer> behind = new ArrayList<>();
+    for (int key = 0; key < 1500; key++) {
+      if (key == 500) {
+        type(log, new String(new Random(1).ints(200_000, '!', '~').toArray(), 0, 200_000));
+      }
+      type(crowd.get(key % crowd.size()), "x");
+      federation.runFor(Duration.ofMillis(2));
+      behind.add(key - text(reader).length());
+    }
+
+    // A hundred keystrokes are typed in the 200 ms that two hops and a repair may take.
+    assertThat(behind).allMatch(keys -> keys < 100);
   }
 
   @Test

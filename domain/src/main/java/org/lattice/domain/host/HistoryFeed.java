@@ -295,7 +295,7 @@ final class HistoryFeed {
     }
     Segment segment = recent.recentAfter(entry.conversation, entry.sent);
     if (segment == null
-        || segment.entryBytes() > LIVE_SEGMENT_BYTES
+        || (segment.entryBytes() > LIVE_SEGMENT_BYTES && !recent.hasCrowd(entry.conversation))
         || segment.end() > readable(copy, link.peer())) {
       move(entry, Urgency.URGENT, false);
       return 0;

@@ -31,7 +31,7 @@ final class RecentChanges {
   private static final int MOST_CONVERSATIONS = 65_536;
   private static final int SEGMENT_WEIGHT = 1000;
 
-  /** Several people typing stay below this. A crowd, a paste or an import does not. */
+  /** Several people typing stay below this. Past half of it, typing is told apart and is free. */
   private static final int LIGHT_BYTES_PER_SECOND = 8 << 10;
 
   private final Loop loop;
@@ -51,7 +51,7 @@ final class RecentChanges {
   enum Kind {
     /** It is small, and the first after a lull or a change of participants. */
     NEWS,
-    /** It is small, and its conversation sends little. */
+    /** Its conversation sends little, apart from what people type. */
     LIGHT,
     HEAVY
   }
@@ -66,6 +66,8 @@ final class RecentChanges {
 
     /** What it has sent above a light conversation's rate. */
     long excessBytes;
+
+    @Nullable Typists typists;
   }
 
   private record Kept(Activity activity, Segment segment, long nanos) {}
@@ -85,9 +87,13 @@ final class RecentChanges {
     activity = activity != null ? activity : new Activity();
     activities.put(segment.conversation(), activity);
     long drained = lull ? 0 : (now - activity.changedNanos) * LIGHT_BYTES_PER_SECOND / SECOND;
+    long excess = Math.clamp(activity.excessBytes - drained, 0, 2 * LIGHT_BYTES_PER_SECOND);
+    if (activity.typists == null && excess > LIGHT_BYTES_PER_SECOND / 2) {
+      activity.typists = new Typists();
+    }
+    Typists typists = activity.typists;
     activity.excessBytes =
-        Math.clamp(activity.excessBytes - drained, 0, 2 * LIGHT_BYTES_PER_SECOND)
-            + segment.entryBytes();
+        excess + (typists == null ? segment.entryBytes() : typists.untypedBytes(segment, now));
     activity.changedNanos = now;
     activity.segments.add(segment);
     kept.add(new Kept(activity, segment, now));
@@ -100,6 +106,12 @@ final class RecentChanges {
       return Kind.HEAVY;
     }
     return lull || !segment.outline().messagesOnly() ? Kind.NEWS : Kind.LIGHT;
+  }
+
+  /** Whether the conversation is busy, but only with typing. */
+  boolean hasCrowd(String conversation) {
+    Activity activity = activities.get(conversation);
+    return activity != null && activity.typists != null && activity.excessBytes <= LIGHT_BYTES_PER_SECOND;
   }
 
   /** The segments that are still here of those added since a time, newest first. */

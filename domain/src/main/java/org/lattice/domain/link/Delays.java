@@ -7,7 +7,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import org.lattice.protocol.proto.FederationProto.Header;
 
 /**
- * Header one link from the time stamps on its packets: the round trip, from which every timer
+ * Measures one link from the time stamps on its packets: the round trip, from which every timer
  * follows, and how much of the delay towards us is queueing. The two clocks need not agree.
  */
 final class Delays {
@@ -17,6 +17,7 @@ final class Delays {
 
   private static final int NONE = Integer.MAX_VALUE;
 
+  private final LoopLateness lateness;
   private boolean measured;
   private long roundTrip = UNMEASURED_NANOS;
   private long variation = UNMEASURED_NANOS / 4;
@@ -34,6 +35,10 @@ final class Delays {
   private int leastNow = NONE;
   private long periodStartNanos;
   private int leastUnreported = NONE;
+
+  Delays(LoopLateness lateness) {
+    this.lateness = lateness;
+  }
 
   long roundTripNanos() {
     return roundTrip;
@@ -94,8 +99,8 @@ final class Delays {
       header.setEchoUs(peerSentMicros + micros(now - peerSentAtNanos));
     }
     if (leastUnreported != NONE) {
-
-      header.setQueueUs(Math.max(0, leastUnreported - Math.min(leastBefore, leastNow)));
+      long queueNanos = (leastUnreported - Math.min(leastBefore, leastNow)) * MICRO;
+      header.setQueueUs(micros(lateness.without(queueNanos)));
       leastUnreported = NONE;
     }
   }

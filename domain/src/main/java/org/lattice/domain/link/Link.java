@@ -34,7 +34,7 @@ public final class Link {
   private final Links links;
   private final Loop loop;
   private final Handshake handshake;
-  private final Delays delays = new Delays();
+  private final Delays delays;
   private final Congestion congestion;
   private final LinkPace pace;
   private final PacedSender.Queue urgentSources;
@@ -64,6 +64,7 @@ public final class Link {
     this.loop = loop;
     long now = loop.nanos();
     this.handshake = new Handshake(loop.random());
+    this.delays = new Delays(links.lateness());
     this.congestion = new Congestion(now);
     this.pace = new LinkPace(links.paced().pacer(), now);
     this.inbound = links.inbound().newSender();
@@ -354,8 +355,7 @@ public final class Link {
     pace.delivered(current.pacedArrived() - pacedBefore, loop.nanos());
     if (header.hasQueueUs()) {
       long queueNanos = Integer.toUnsignedLong(header.getQueueUs()) * Nanos.MICRO;
-      int overloadedEnds = (gatherMillis > 0 ? 1 : 0) + (links.gatherMillis() > 0 ? 1 : 0);
-      pace.reported(queueNanos, overloadedEnds, roundTripNanos(), loop.nanos());
+      pace.reported(links.lateness().without(queueNanos), roundTripNanos(), loop.nanos());
     }
     if (blocked) {
       blocked = false;

@@ -1,7 +1,5 @@
 package org.lattice.domain.link;
 
-import static org.lattice.domain.schedule.Nanos.MILLI;
-
 /** One link's part in pacing: its own pace, and what it tells the pace that all links share. */
 final class LinkPace {
   private static final int FIRST_BYTES_PER_SECOND = 1 << 20;
@@ -10,7 +8,6 @@ final class LinkPace {
   private static final int REPORT_EVERY_BYTES = 16 << 10;
 
   private static final int MOST_REPORTS_OWED = 64;
-  private static final long OVERLOADED_TURN_NANOS = 75 * MILLI;
 
   private final Pacer own;
   private final Pacer shared;
@@ -53,9 +50,7 @@ final class LinkPace {
     }
   }
 
-  /** An overloaded end writes and reads its frames late, which says nothing about the link. */
-  void reported(long reportedNanos, int overloadedEnds, long roundTripNanos, long now) {
-    long queueNanos = Math.max(0, reportedNanos - overloadedEnds * OVERLOADED_TURN_NANOS);
+  void reported(long queueNanos, long roundTripNanos, long now) {
     own.reported(queueNanos, roundTripNanos, now);
     // Otherwise one peer's stream of false reports could slow what is sent to all the others.
     if (reportsOwed > 0) {

@@ -54,6 +54,7 @@ public final class Links implements RelayPort.Receiver {
   private final PacedSender paced;
   private final PacketQueue inbound;
   private final LinkMeters meters;
+  private final LoopLateness lateness;
   private final Batcher flusher;
   private final Allowance logLines;
   private final Map<String, Link> links = new LinkedHashMap<>();
@@ -104,6 +105,7 @@ public final class Links implements RelayPort.Receiver {
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
     this.handler = handler;
     this.meters = LinkMeters.of(loop.meters());
+    this.lateness = new LoopLateness(loop);
     this.paced = new PacedSender(loop, background);
     this.inbound = new PacketQueue(loop, background, spareCores, handler);
     this.flusher = new Batcher(loop, 0, this::flush);
@@ -177,6 +179,10 @@ public final class Links implements RelayPort.Receiver {
 
   LinkMeters meters() {
     return meters;
+  }
+
+  LoopLateness lateness() {
+    return lateness;
   }
 
   Handler handler() {

@@ -31,6 +31,7 @@ final class Pacer {
   private static final double MOST_AHEAD_OF_DELIVERY = 1.6;
 
   private final Throughput delivered;
+  private final Throughput live;
   private double firstRate;
   private long lastCutQueueNanos;
 
@@ -51,6 +52,7 @@ final class Pacer {
     this.rate = firstRate;
     this.proven = new ProvenRate(now);
     this.delivered = new Throughput(150 * MILLI, now);
+    this.live = new Throughput(SECOND / 2, now);
     this.readyNanos = now - SECOND;
     this.lastReportNanos = now;
     this.lastLimitedNanos = now - LONG_AGO_NANOS;
@@ -95,11 +97,9 @@ final class Pacer {
     return now - lastLimitedNanos < 2 * Math.max(roundTripNanos, LEAST_ROUND_TRIP_NANOS);
   }
 
-  /** Live traffic earns as much again, so that catching up always outruns what is being typed. */
   void sentLive(int bytes, long now) {
-    if (readyNanos - now > 0) {
-      readyNanos -= cost(bytes);
-    }
+    live.add(bytes, now);
+    rate = Math.max(rate, leastRate(now));
   }
 
   long sentBytes() {
@@ -171,10 +171,15 @@ final class Pacer {
         now - lastCutNanos < CAUTIOUS_ROUND_TRIPS / 8 * roundTripNanos
             ? Math.max(rateAtCut, rate)
             : rate;
-    rate = Math.max(LEAST_BYTES_PER_SECOND, Math.clamp(carried, HARSHEST_CUT * rate, most));
+    rate = Math.max(leastRate(now), Math.clamp(carried, HARSHEST_CUT * rate, most));
     // A lower rate alone would drain the queue only slowly.
     readyNanos = now + Math.max(0, readyNanos - now) + Math.min(excessNanos, 4 * roundTripNanos);
     lastCutNanos = now;
+  }
+
+  /** Beside much more live traffic, this is not what fills a link, and it must not starve. */
+  private double leastRate(long now) {
+    return Math.max(LEAST_BYTES_PER_SECOND, live.bytesPerSecond(now) / 2);
   }
 
   private long cost(long bytes) {

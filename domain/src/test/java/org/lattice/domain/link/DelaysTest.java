@@ -6,10 +6,11 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import org.junit.jupiter.api.Test;
+import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.proto.FederationProto.Header;
 
 class DelaysTest {
-  private final Delays delays = new Delays();
+  private final Delays delays = new Delays(new LoopLateness(new Scheduler(1).newProcess("idle")));
   private long now = 100 * SECOND;
 
   @Test

@@ -74,6 +74,51 @@ class PacerTest {
     assertThat(pacer.bytesPerSecond()).isGreaterThanOrEqualTo(first);
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, 200", "30, 30", "200, 1000"})
+  void stallsThatHoldEveryFrameDoNotLowerThePace(int stallMillis, int gapMillis) {
+    double offered = 20 << 20;
+    var random = new SplittableRandom(1);
+    Pacer pacer = new Pacer(offered, 0);
+    var reports = new ArrayDeque<Report>();
+    long stallStart = 0;
+    long stallEnd = 0;
+
+    for (long now = 0; now < END_NANOS; now += MILLI) {
+      if (now >= stallEnd) {
+        stallStart = now + (long) (random.nextExponential() * gapMillis * MILLI);
+        stallEnd = stallStart + (long) (random.nextExponential() * stallMillis * MILLI);
+      }
+      while (!reports.isEmpty() && reports.getFirst().atNanos() <= now) {
+        Report report = reports.removeFirst();
+        pacer.delivered(report.bytes(), now);
+        pacer.reported(report.queueNanos(), 80 * MILLI, now);
+      }
+      if (pacer.waitNanos(0, now) == 0) {
+        int bytes = (int) (offered / 1000);
+        long held = now >= stallStart ? stallEnd - now : 0;
+        pacer.sent(bytes, now);
+        reports.add(new Report(now + held + 80 * MILLI, bytes, held));
+      }
+    }
+
+    assertThat((double) pacer.sentBytes()).isGreaterThan(0.7 * offered * END_NANOS / SECOND);
+  }
+
+  @Test
+  void aQueueThatLiveTrafficMakesDoesNotStarveWhatIsPaced() {
+    Pacer pacer = new Pacer(1 << 20, 0);
+    for (long now = 0; now < 10 * SECOND; now += MILLI) {
+      pacer.sentLive(4000, now);
+      if (pacer.waitNanos(0, now) == 0) {
+        pacer.sent(4000, now);
+        pacer.delivered(4000, now);
+        pacer.reported(30 * MILLI, 80 * MILLI, now);
+      }
+    }
+    assertThat(pacer.sentBytes()).isBetween(14_000_000L, 21_000_000L);
+  }
+
   @Test
   void doesNotBankARateThatASlowSenderNeverTried() {
     Pacer pacer = new Pacer(1 << 20, 0);

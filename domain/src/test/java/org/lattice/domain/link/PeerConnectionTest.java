@@ -29,7 +29,7 @@ class PeerConnectionTest {
   private BooleanSupplier lost = () -> false;
 
   private final class End implements PeerConnection.Owner {
-    final Delays delays = new Delays();
+    final Delays delays = new Delays(new LoopLateness(loop));
     final PeerConnection connection =
         new PeerConnection(
             loop, delays, new Congestion(loop.nanos()), loop.meters().counter("resent", ""), this);

@@ -1,0 +1,45 @@
+package org.lattice.domain.host;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.WriterId;
+import org.lattice.domain.schedule.Allowance;
+import org.lattice.platform.LruMap;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+
+/**
+ * Tells the keystrokes in one busy conversation from its pastes, backlogs and imports. Those can be
+ * slowed to suit a link. Keystrokes keep coming, so pacing them would only make them late.
+ */
+final class Typists {
+  /** A key that is held down makes about this much. */
+  private static final int BYTES_PER_SECOND = 6 << 10;
+
+  private static final int BURST_BYTES = 2 << 10;
+
+  /** A longer run of one writer's entries is a slice of a backlog. */
+  private static final int LONGEST_RUN = 4;
+
+  private static final int MOST_WRITERS = 4096;
+
+  private final Map<WriterId, Allowance> allowances = new LruMap<>(MOST_WRITERS);
+
+  /** The bytes of the entries that nobody could have typed. */
+  long untypedBytes(Segment segment, long now) {
+    long untyped = 0;
+    @Nullable WriterId last = null;
+    int run = 0;
+    for (Version version : segment.versions()) {
+      run = version.writer().equals(last) ? run + 1 : 1;
+      last = version.writer();
+      int bytes = version.entry().bytes().size();
+      Allowance allowance =
+          allowances.computeIfAbsent(last, _ -> new Allowance(BYTES_PER_SECOND, BURST_BYTES, now));
+      if (run > LONGEST_RUN || !allowance.take(bytes, now)) {
+        untyped += bytes;
+      }
+    }
+    return untyped;
+  }
+}
