@@ -62,13 +62,15 @@ final class HotConversationTest {
     federation.runFor(Duration.ofSeconds(5));
 
     List<Integer> behind = new ArrayList<>();
-    for (int key = 0; key < 1500; key++) {
-      if (key == 500) {
+    for (int key = 0; key < 800; key++) {
+      if (key == 400) {
         type(log, new String(new Random(1).ints(200_000, '!', '~').toArray(), 0, 200_000));
       }
       type(crowd.get(key % crowd.size()), "x");
       federation.runFor(Duration.ofMillis(2));
-      behind.add(key - text(reader).length());
+      if (key >= 400) {
+        behind.add(key - text(reader).length());
+      }
     }
 
     // A hundred keystrokes are typed in the 200 ms that two hops and a repair may take.

@@ -71,6 +71,10 @@ public final class Submitter {
   private static final class Progress {
     final Key key;
     long sent;
+
+    /** The number that was hurried when nothing was known of the writer's earlier ones, or 0. */
+    long hurriedFirst;
+
     long waitingSinceNanos;
     int attempts;
     boolean refusalLogged;
@@ -139,13 +143,22 @@ public final class Submitter {
             ? copy.outbox().lastNumber(delta.writer()) == 0
             : delta.number() == writer.sent + 1;
     if (next && delta.bytes().size() <= LIVE_RUN_BYTES && awaitingCredit.isEmpty() && hasCredit()) {
+      if (writer.sent == 0) {
+        writer.hurriedFirst = delta.number();
+      }
       sendLive(writer, delta);
     }
   }
 
   public void held(ConversationCopy copy, WriterId id) {
     Progress writer = progress(copy.id(), id);
-    if (copy.outbox().lastNumber(id) > writer.sent) {
+    long last = copy.outbox().lastNumber(id);
+    if (last - copy.outbox().count(id) + 1 < writer.hurriedFirst) {
+      // It overtook one that could not be hurried, and that had not reached the outbox yet.
+      writer.hurriedFirst = 0;
+      writer.sent = 0;
+    }
+    if (last > writer.sent) {
       send(writer);
     }
   }

@@ -111,7 +111,9 @@ final class RecentChanges {
   /** Whether the conversation is busy, but only with typing. */
   boolean hasCrowd(String conversation) {
     Activity activity = activities.get(conversation);
-    return activity != null && activity.typists != null && activity.excessBytes <= LIGHT_BYTES_PER_SECOND;
+    return activity != null
+        && activity.typists != null
+        && activity.excessBytes <= LIGHT_BYTES_PER_SECOND;
   }
 
   /** The segments that are still here of those added since a time, newest first. */
