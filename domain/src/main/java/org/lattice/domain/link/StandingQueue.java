@@ -18,9 +18,10 @@ final class StandingQueue {
   private long evidenceNanos;
 
   /**
-   * @param excessNanos by how much a report's delay exceeds what is tolerated
+   * Returns by how much a standing queue exceeds what is tolerated, or 0 without evidence of one.
+   *
+   * @param excessNanos by how much a report's delay does
    * @param patienceNanos for how long such reports must keep coming before they count
-   * @return by how much a standing queue does, or 0 if there is no evidence of one
    */
   long reported(long excessNanos, long patienceNanos, long now) {
     long lesser = Math.min(excessNanos, lastExcessNanos);
