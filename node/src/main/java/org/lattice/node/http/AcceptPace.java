@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 final class AcceptPace extends ChannelInboundHandlerAdapter {
   private static final long NANOS_PER_ACCEPT = MICROSECONDS.toNanos(500);
-  private static final int MOST_PER_TURN = 32;
+  private static final int MOST_PER_TURN = 64;
 
   private final LongSupplier clock;
   private long lastNanos;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * connection is accepted. Netty skips the work for a client that has given up.
  */
 final class Handshakes implements Executor {
-  static final int MOST_WAITING = 64;
+  static final int MOST_WAITING = 128;
 
   /** node.options gives it a third of a core on which the loop is never idle. */
   private static final int PRIORITY = 2;

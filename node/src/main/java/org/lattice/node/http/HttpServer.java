@@ -29,7 +29,6 @@ import org.lattice.network.Transport;
 /** Accepts clients' connections on the sockets' loops, until they close. */
 public final class HttpServer {
   public static final int MAX_BODY_BYTES = 4 << 20;
-  private static final int MAX_CONNECTIONS = 20_000;
 
   /** A client that takes no bytes for this long, heartbeats included, is gone. */
   private static final int UNACKNOWLEDGED_MILLIS = 60_000;
@@ -118,7 +117,8 @@ public final class HttpServer {
 
   private void accept(Channel channel, @Nullable Supplier<SslContext> tls, Handshakes handshakes) {
     channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
-    if (traffic.connections.incrementAndGet() > MAX_CONNECTIONS) {
+    if (traffic.connections.incrementAndGet() > traffic.mostConnections
+        || (tls != null && Intake.isAbandoned(channel))) {
       traffic.connectionsShed.increment();
       var _ = channel.close();
       return;

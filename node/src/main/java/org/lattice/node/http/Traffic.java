@@ -11,6 +11,7 @@ public final class Traffic {
   /** Its lock guards it, its claims and {@link #queuedOutputBytes}. */
   final Pool memory;
 
+  final int mostConnections = Intake.mostConnections();
   final AtomicInteger connections = new AtomicInteger();
   final LongAdder requests = new LongAdder();
   final LongAdder framesReceived = new LongAdder();
@@ -46,7 +47,7 @@ public final class Traffic {
     return framesSent.sum();
   }
 
-  /** Connections closed to stay within a limit on connections or memory. */
+  /** Connections closed to stay within a limit on connections, memory or waiting. */
   public long connectionsShed() {
     return connectionsShed.sum();
   }

@@ -13,7 +13,7 @@ class AcceptPaceTest {
   private final EmbeddedChannel server = new EmbeddedChannel(new AcceptPace(() -> nanos));
 
   @ParameterizedTest
-  @CsvSource({"100, 1", "2000, 4", "5000000, 32"})
+  @CsvSource({"100, 1", "2000, 4", "5000000, 64"})
   void longerTurnsAcceptMore(long turnMicros, int connections) {
     nanos += MICROSECONDS.toNanos(turnMicros);
     server.pipeline().fireChannelReadComplete();

@@ -1,0 +1,44 @@
+package org.lattice.node.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import java.lang.management.ManagementFactory;
+
+/** Which connections are closed as they are accepted, before any handshake has been paid for. */
+final class Intake {
+  private static final int MOST_CONNECTIONS = 20_000;
+
+  /** Kept for the store and the log. A node that cannot open a file stops serving everyone. */
+  private static final int RESERVED_FILES = 1000;
+
+  /**
+   * Clients that have lost a node wait 8 s for the next. Without a limit below that, a long queue
+   * would have the node serve only those who are about to give up.
+   */
+  static final int LONGEST_QUEUE_MILLIS = 6000;
+
+  private static final int TCP_ESTABLISHED = 1;
+
+  private Intake() {}
+
+  static int mostConnections() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? mostConnections(system.getMaxFileDescriptorCount())
+        : MOST_CONNECTIONS;
+  }
+
+  static int mostConnections(long files) {
+    return (int) Math.min(MOST_CONNECTIONS, files - Math.min(RESERVED_FILES, files / 2));
+  }
+
+  /** Whether its client has gone, or soon will. Only Linux says. */
+  static boolean isAbandoned(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return false;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return info.state() != TCP_ESTABLISHED || info.lastDataRecv() > LONGEST_QUEUE_MILLIS;
+  }
+}
