@@ -3,10 +3,13 @@ package org.lattice.domain.session;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,9 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final Targets targets;
   private final Alarm targetCheck;
   private final Map<String, View> views = new LinkedHashMap<>();
+  private final Set<String> catchingUp = new LinkedHashSet<>();
+  private final Queue<String> unchecked = new ArrayDeque<>();
+  private long checkedNanos;
 
   // The leader's health, indexed: every view may look itself up at each change.
   private Set<String> unreachable = Set.of();
@@ -66,6 +72,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
             new Loads(loop));
     this.targets = new Targets(loop, leadership);
     this.targetCheck = new Alarm(loop, this::checkTargets);
+    this.checkedNanos = loop.nanos() - TARGET_GAP_NANOS;
     this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
   }
 
@@ -145,12 +152,12 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     unreachable = Set.copyOf(now.getUnreachableList());
     boolean lackingChanged = targets.setLacking(now.getLackingList());
     if (lackingChanged) {
-      checkTargets();
+      List.copyOf(catchingUp).forEach(id -> tell(id, View::showStatus));
+      targetCheck.within(Math.max(0, checkedNanos + TARGET_GAP_NANOS - parts.loop().nanos()));
     }
     Set<String> newlyBehind = new HashSet<>(now.getBehindList());
     before.getBehindList().forEach(newlyBehind::remove);
     if (newlyBehind.isEmpty()
-        && !lackingChanged
         && before.getUnreachableList().equals(now.getUnreachableList())
         && before.getUnreportedList().equals(now.getUnreportedList())) {
       return;
@@ -163,14 +170,31 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     }
   }
 
-  /** Keeps the status of open conversations fresh while some host's copies are behind. */
+  /**
+   * Keeps the status of open conversations fresh while some host's copies are behind. On a busy
+   * node some always are, so its views take turns, and only those known to be behind go each time.
+   */
   private void checkTargets() {
     if (leadership.health().getLackingCount() > 0) {
       targetCheck.after(TARGET_GAP_NANOS);
-      List<String> doubtful = views.keySet().stream().filter(targets::mayBeBehind).toList();
-      for (List<String> some : Lists.partition(doubtful, TARGETS_PER_QUESTION)) {
-        targets.learn(some, () -> false, () -> some.forEach(id -> tell(id, View::showStatus)));
+      checkedNanos = parts.loop().nanos();
+      if (unchecked.isEmpty()) {
+        unchecked.addAll(views.keySet());
       }
+      Set<String> due = new LinkedHashSet<>(catchingUp);
+      for (int i = 0; i < TARGETS_PER_QUESTION && !unchecked.isEmpty(); i++) {
+        due.add(unchecked.remove());
+      }
+      List<String> doubtful = due.stream().filter(targets::mayBeBehind).toList();
+      for (List<String> some : Lists.partition(doubtful, TARGETS_PER_QUESTION)) {
+        targets.learn(some, () -> false, () -> some.forEach(this::learntTarget));
+      }
+    }
+  }
+
+  private void learntTarget(String conversation) {
+    if (targets.of(conversation) > 0 || catchingUp.contains(conversation)) {
+      tell(conversation, View::showStatus);
     }
   }
 
@@ -222,7 +246,13 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final class Owner implements View.Owner {
     @Override
     public Status status(ConversationCopy copy) {
-      return Views.this.status(copy);
+      Status status = Views.this.status(copy);
+      if (status.getState() == Status.State.CATCHING_UP) {
+        catchingUp.add(copy.id());
+      } else {
+        catchingUp.remove(copy.id());
+      }
+      return status;
     }
 
     @Override
@@ -233,6 +263,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     @Override
     public void closed(ConversationCopy copy) {
       views.remove(copy.id());
+      catchingUp.remove(copy.id());
       leadership.watches().remove(copy);
     }
   }
