@@ -39,6 +39,12 @@ public final class Balance {
   /** To a node that is idle. */
   private static final double MOST_MOVES_PER_SECOND = 350;
 
+  /**
+   * More than the whole thread, because a busy node still has room: its rounds and writes carry
+   * more each. Otherwise a busy domain would never undo what a failure did to its spread.
+   */
+  private static final double FULL = 1.35;
+
   /** A node counts as busy within half a second, and as idle only over several. */
   private static final double RISE_PER_TICK = 0.1;
 
@@ -54,7 +60,7 @@ public final class Balance {
   private boolean leading;
 
   /** It starts high, because a node that has just begun to serve is slow at everything. */
-  private double busy = 1;
+  private double busy = FULL;
 
   private double owedMoves;
   private long ticks;
@@ -76,7 +82,7 @@ public final class Balance {
       tick.within(0);
     } else {
       tick.clear();
-      busy = 1;
+      busy = FULL;
     }
   }
 
@@ -124,7 +130,7 @@ public final class Balance {
         .ifPresent(
             roomiest -> {
               double difference = room(roomiest.nodeLoad(), all) - room(own, all) - TOLERATED;
-              double most = MOST_MOVES_PER_SECOND * (1 - roomiest.nodeLoad().getBusy());
+              double most = MOST_MOVES_PER_SECOND * Math.min(1, spare(roomiest.nodeLoad()));
               double perSecond = Math.clamp(GAIN * all * difference, 0, most);
               owedMoves += perSecond * TICK_NANOS / SECOND;
               sessions.askToMove((int) owedMoves, settings.nodeUrls().get(roomiest.node()));
@@ -132,9 +138,13 @@ public final class Balance {
             });
   }
 
-  /** A multiple of idle time, so that under enough load all three nodes fill up together. */
+  /** A multiple of spare time, so that under enough load the leader takes some too. */
   private static double room(NodeLoad nodeLoad, int allClients) {
     double share = (double) nodeLoad.getClients() / allClients;
-    return (1 - nodeLoad.getBusy()) * ((nodeLoad.getLeads() ? 0.5 : 1) - share / 2);
+    return spare(nodeLoad) * ((nodeLoad.getLeads() ? 0.5 : 1) - share / 2);
+  }
+
+  private static double spare(NodeLoad nodeLoad) {
+    return Math.max(0, FULL - nodeLoad.getBusy());
   }
 }
