@@ -186,11 +186,12 @@ export class Connection {
     if (!this.spare && this.nodes.indexOf(moveTo) > 0) {
       this.dialSpare(this.nodes.indexOf(moveTo), true);
     }
-    this.awaitFrame();
+    this.awaitFrame(nextMs);
   }
 
-  private awaitFrame(): void {
-    this.after(this.silenceMs * this.patience, () => {
+  /** A crowded or late node promises little, and is not given up for being a little later still. */
+  private awaitFrame(promisedMs = 0): void {
+    this.after(Math.max(this.silenceMs, 2 * promisedMs) * this.patience, () => {
       if (this.listener.isLoading()) this.patience = Math.min(MAX_PATIENCE, 2 * this.patience);
       this.fail();
     });

@@ -97,8 +97,11 @@ final class Watchdog {
     return promiseNanos == 0 ? Long.MAX_VALUE : promisedAt + promiseNanos + allowanceNanos() - now;
   }
 
+  /** A crowded or late node promises little, and is not given up for being a little later still. */
   long untilSilent(long now) {
-    return silenceNanos == 0 ? Long.MAX_VALUE : heardAt + silenceNanos - now;
+    return silenceNanos == 0
+        ? Long.MAX_VALUE
+        : heardAt + Math.max(silenceNanos, 2 * promiseNanos) - now;
   }
 
   private long allowanceNanos() {

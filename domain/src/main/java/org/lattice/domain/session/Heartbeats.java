@@ -25,6 +25,7 @@ final class Heartbeats {
 
   private static final long GAP_PER_IDLE_CLIENT_NANOS = MILLI;
   private static final long LONGEST_GAP_NANOS = 10 * SECOND;
+  private static final long LONGEST_PROMISE_NANOS = 30 * SECOND;
 
   private static final long BATCH_NANOS = 50 * MILLI;
   private static final int WRITES_PER_TURN = 64;
@@ -74,7 +75,7 @@ final class Heartbeats {
 
     private void allowFor(long latenessNanos) {
       long nanos = gapNanos + slackNanos + 3 * latenessNanos;
-      int millis = (int) Math.min(SILENCE_MILLIS, nanos / MILLI);
+      int millis = (int) (Math.min(LONGEST_PROMISE_NANOS, nanos) / MILLI);
       promise = ServerFrame.newBuilder().setNextMs(millis).build().toByteString();
     }
   }
