@@ -2,9 +2,6 @@ package org.lattice.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.VMOption;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -16,7 +13,6 @@ import org.lattice.platform.Loop;
  * further the heap is past it, the longer the loop rests between turns.
  */
 final class Headroom {
-  private static final String SOFT_LIMIT = "SoftMaxHeapSize";
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(100);
   private static final long WORK_NANOS = MILLISECONDS.toNanos(4);
 
@@ -39,28 +35,16 @@ final class Headroom {
     this.rest = rest;
   }
 
-  /**
-   * Unless an option has set the soft limit, it is the first heap, or two thirds of the largest.
-   */
   static void keep(Loop loop) {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     Runtime runtime = Runtime.getRuntime();
     long hard = runtime.maxMemory();
-    VMOption.Origin origin = jvm.getVMOption(SOFT_LIMIT).getOrigin();
-    if (origin == VMOption.Origin.DEFAULT || origin == VMOption.Origin.ERGONOMIC) {
-      long soft = Math.clamp(bytes(jvm, "InitialHeapSize"), hard / 3 * 2, hard);
-      jvm.setVMOption(SOFT_LIMIT, Long.toString(soft));
-    }
-    // Nodes that share a machine have a low soft limit, and are in no danger just above it.
-    long soft = Math.max(bytes(jvm, SOFT_LIMIT), hard / 3 * 2);
+    long roomy = hard / 3 * 2;
+    // A heap whose aim is lower than that is in no danger just above it.
+    long soft = Math.max(HeapAim.steer(loop, roomy), roomy);
     if (soft < hard) {
       var heap = new Heap(() -> runtime.totalMemory() - runtime.freeMemory(), soft, hard);
       loop.execute(new Headroom(loop, heap, LockSupport::parkNanos)::watch);
     }
-  }
-
-  private static long bytes(HotSpotDiagnosticMXBean jvm, String option) {
-    return Long.parseLong(jvm.getVMOption(option).getValue());
   }
 
   void watch() {
