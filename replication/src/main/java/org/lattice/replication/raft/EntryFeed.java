@@ -65,11 +65,15 @@ final class EntryFeed {
     rebuildingNanos = parts.scope().nanos();
   }
 
-  void sendEntries() {
-    while (!absent && sent < log.last() && hasRoom()) {
+  boolean isAbsent() {
+    return absent;
+  }
+
+  void sendEntries(long upTo) {
+    while (!absent && sent < upTo && hasRoom()) {
       Append.Builder append = begin();
       long bytes = 0;
-      while (sent < log.last() && bytes < BATCH_BYTES && append.getEntriesCount() < BATCH_ENTRIES) {
+      while (sent < upTo && bytes < BATCH_BYTES && append.getEntriesCount() < BATCH_ENTRIES) {
         bytes += log.bytesBetween(sent, sent + 1);
         if (bytes > BATCH_BYTES && append.getEntriesCount() > 0) {
           break;

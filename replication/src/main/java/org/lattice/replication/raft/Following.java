@@ -1,13 +1,20 @@
 package org.lattice.replication.raft;
 
 import java.util.OptionalLong;
+import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Appended;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Refused;
 
-/** One term under a leader. It acknowledges only what is on disk, and only when that is news. */
+/**
+ * One term under a leader. It acknowledges only what is on disk, and only when that is news.
+ * Entries that arrive committed are written together, at the heartbeat that its silence brings.
+ */
 final class Following {
+  /** Far less than a leader sends without an answer. */
+  private static final long MOST_UNWRITTEN_BYTES = 128 << 10;
+
   private final Parts parts;
   private final Standing standing;
   private final int leader;
@@ -51,6 +58,12 @@ final class Following {
     }
     matched = Math.max(matched, match.getAsLong());
     leaderDurable = Math.max(leaderDurable, append.getDurableIndex());
+    DiskLog log = parts.log();
+    if (append.getHeartbeat()
+        || !standing.isProven()
+        || log.bytesBetween(log.durable(), log.last()) > MOST_UNWRITTEN_BYTES) {
+      log.write();
+    }
     boolean repeated = append.getEntriesCount() > 0 && match.getAsLong() <= acknowledged;
     if (append.getHeartbeat() || repeated) {
       acknowledge();

@@ -5,11 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.replication.log.DiskLog;
 
-/** One term as leader. */
+/**
+ * One term as leader. A commit needs only one follower's disk, so new entries go to the follower
+ * that is furthest ahead. The other gets them once they are committed, and can then apply them
+ * without waiting for a sync, or as soon as the commit is late. See journal/the-third-disk.md.
+ */
 final class Leading {
   /** The most that may wait to be committed, applied or written to this node's disk. */
   private static final long MAX_BACKLOG_BYTES = 32 << 20;
@@ -23,6 +28,7 @@ final class Leading {
   private final long openingIndex;
   private final Map<Integer, EntryFeed> feeds = new TreeMap<>();
   private final Alarm heartbeat;
+  private final Alarm late;
   private final Runnable unfit;
   private final Member.Owner owner;
   private final Load load;
@@ -30,6 +36,10 @@ final class Leading {
   private long proposedNanos;
   private long frozenNanos;
   private boolean brisk;
+  private @Nullable EntryFeed foremost;
+
+  /** Entries up to this one go to both followers, committed or not. */
+  private long hurriedIndex;
 
   /**
    * @param unfit runs if the leader has lost its majority, or its disk is far behind the others
@@ -44,7 +54,9 @@ final class Leading {
     log = parts.log();
     term = parts.core().term();
     openingIndex = log.last();
+    hurriedIndex = openingIndex;
     heartbeat = new Alarm(parts.scope(), this::tick);
+    late = new Alarm(parts.scope(), this::hurry);
     for (int peer : parts.scope().peers()) {
       feeds.put(peer, new EntryFeed(parts, this, peer, openingIndex - 1));
       heartbeat.after(Timing.HEARTBEAT);
@@ -115,20 +127,45 @@ final class Leading {
       heartbeat.after(Timing.BUSY_HEARTBEAT);
     }
     parts.core().propose(payload);
-    feeds.values().forEach(EntryFeed::sendEntries);
+    sendEntries();
     parts.scope().flush();
     return true;
   }
 
   void sendNews() {
-    for (EntryFeed feed : feeds.values()) {
-      feed.sendEntries();
-      feed.sendNotice();
-    }
+    sendEntries();
+    feeds.values().forEach(EntryFeed::sendNotice);
+  }
+
+  /** Sends both followers all that there is. */
+  void hurry() {
+    hurriedIndex = log.last();
+    sendNews();
+    parts.scope().flush();
   }
 
   void end() {
     heartbeat.cancel();
+    late.cancel();
+  }
+
+  private void sendEntries() {
+    for (EntryFeed feed : feeds.values()) {
+      if (foremost == null
+          || foremost.isAbsent()
+          || (!feed.isAbsent() && feed.match() > foremost.match())) {
+        foremost = feed;
+      }
+    }
+    long forBoth = Math.max(hurriedIndex, parts.core().commitIndex());
+    for (EntryFeed feed : feeds.values()) {
+      feed.sendEntries(feed.equals(foremost) ? log.last() : forBoth);
+    }
+    if (forBoth < log.last() && foremost != null) {
+      late.within(Timing.LATE_COMMIT);
+    } else {
+      late.cancel();
+    }
   }
 
   private void tick() {

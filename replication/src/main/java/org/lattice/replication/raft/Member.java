@@ -150,7 +150,7 @@ public final class Member {
 
   public void resign() {
     if (leadership != null) {
-      leadership.sendNews();
+      leadership.hurry();
       core.follow(core.term());
       parts.broadcast(Envelope.newBuilder().setResigned(Resigned.getDefaultInstance()));
       endLeadership();

@@ -314,7 +314,10 @@ final class RaftCore {
       log.append(entry, committed);
     }
     appended.clear();
-    log.write();
+    if (alone || log.last() > commitIndex()) {
+      // What two other disks hold can wait: see Following.
+      log.write();
+    }
     checkState(
         node.getStatus() == RaftNodeStatus.ACTIVE
             && node.state().log().lastLogOrSnapshotIndex() == log.last()

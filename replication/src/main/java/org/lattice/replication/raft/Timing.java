@@ -37,6 +37,9 @@ final class Timing {
   /** The silence after which a leader keeps less log for a follower. */
   static final long EXPECTED = MILLISECONDS.toNanos(10_000);
 
+  /** How long an entry waits for one follower, before the other is asked too. */
+  static final long LATE_COMMIT = MILLISECONDS.toNanos(3);
+
   /** How soon an unanswered request is repeated. */
   static final long RETRY = MILLISECONDS.toNanos(100);
 
