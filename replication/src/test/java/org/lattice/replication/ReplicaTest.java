@@ -2,11 +2,14 @@ package org.lattice.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
 
 import com.google.common.base.VerifyException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.platform.Disk;
 import org.lattice.platform.simulated.SimulatedStorage;
 
@@ -155,14 +158,37 @@ class ReplicaTest {
   }
 
   @Test
-  void anEntryCostsThreeMessagesForEachFollower() {
+  void anEntryCostsFourMessages() {
+    domain.disks.forEach(disk -> disk.setLatency(Duration.ofMillis(1)));
     long before = domain.network.messagesSent();
     for (int i = 0; i < 1000; i++) {
       domain.node(leader).machine().propose(100);
       domain.runFor(3);
     }
-    assertThat(domain.network.messagesSent() - before).isLessThanOrEqualTo(6 * 1000 + 4);
+    // Each of some 60 heartbeats is answered at once, and again after the third disk's sync.
+    assertThat(domain.network.messagesSent() - before).isLessThan(4 * 1000 + 200);
     assertThat(domain.node(other).machine().applied()).isEqualTo(domain.history.lastIndex());
+  }
+
+  @Test
+  void theThirdDiskHasAnEntryWithinTwoHeartbeats() {
+    domain.commit(1, 100);
+    domain.runFor(110);
+    assertThat(domain.node(leader).log().figures().siblingLagEntries())
+        .containsOnly(entry(follower, 0L), entry(other, 0L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFollowersStalledDiskDelaysOnlyOneCommitAndOnlyBriefly(int offset) {
+    domain.disks.forEach(disk -> disk.setLatency(Duration.ofMillis(1)));
+    domain.disks.get((leader + offset) % 3).setLatency(Duration.ofSeconds(20));
+    for (int millis : new int[] {6, 3, 3, 3}) {
+      long before = applied(leader);
+      domain.node(leader).machine().propose(100);
+      domain.runFor(millis);
+      assertThat(applied(leader)).isEqualTo(before + 1);
+    }
   }
 
   @Test
