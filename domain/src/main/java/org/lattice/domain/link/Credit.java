@@ -15,16 +15,18 @@ final class Credit {
   /** What an offer grants. */
   static final int FIRST_BYTES = 16 << 10;
 
-  private static final int LEAST_WINDOW_BYTES = 48 << 10;
   private static final long MEMORY_NANOS = 250 * MILLI;
   private static final long SLACK_NANOS = 100 * MILLI;
 
+  private final Windows windows;
   private final Throughput rate;
   private long handled;
   private long granted;
   private long window;
+  private long borrowed;
 
-  Credit(long now) {
+  Credit(Windows windows, long now) {
+    this.windows = windows;
     this.rate = new Throughput(MEMORY_NANOS, now);
   }
 
@@ -35,10 +37,15 @@ final class Credit {
     return granted - handled < window * 2 / 3;
   }
 
-  long grant(long roundTripNanos, long mostWindowBytes, long now) {
+  long grant(long roundTripNanos, boolean congested, long now) {
     double flowing = rate.bytesPerSecond(now) * (2 * roundTripNanos + SLACK_NANOS) / SECOND;
-    window = Math.min(mostWindowBytes, LEAST_WINDOW_BYTES + (long) flowing);
+    window = Math.min(windows.mostBytes(borrowed), windows.idleBytes(congested) + (long) flowing);
     granted = Math.max(granted, handled + window);
+    borrowed = windows.lend(borrowed, granted - handled);
     return granted;
+  }
+
+  void close() {
+    borrowed = windows.lend(borrowed, 0);
   }
 }

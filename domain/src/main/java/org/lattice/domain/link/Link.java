@@ -328,7 +328,9 @@ public final class Link {
     prober.stop();
     delays.newSession();
     congestion.newSession();
-    connection = new PeerConnection(loop, delays, congestion, links.meters().resent(), new Wire());
+    connection =
+        new PeerConnection(
+            loop, delays, congestion, links.windows(), links.meters().resent(), new Wire());
     connectedNanos = loop.nanos();
     links.meters().connections().add(1);
     if (lastError.startsWith("speaks federation protocol")) {
@@ -464,7 +466,7 @@ public final class Link {
     public void transmit(Header.Builder header, ByteString packet, int times) {
       if (connection != null) {
         int gather = links.gatherMillis();
-        connection.stamp(header, links.mostWindowBytes(), Links.dropsCopies(gather));
+        connection.stamp(header, Links.dropsCopies(gather));
         header
             .setFrom(handshake.own())
             .setTo(handshake.peer())

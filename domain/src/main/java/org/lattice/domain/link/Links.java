@@ -31,11 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class Links implements RelayPort.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
 
-  /** The memory for each kind of credit, which peers share equally. */
-  static final long ALL_WINDOWS_BYTES = 16 << 20;
-
-  static final long LARGEST_WINDOW_BYTES = 4 << 20;
-
   /** A node that asks for this much gathering would rather have a repair than a second copy. */
   private static final int ONE_COPY_FROM_MILLIS = 300;
 
@@ -58,6 +53,7 @@ public final class Links implements RelayPort.Receiver {
   private final Batcher flusher;
   private final Allowance logLines;
   private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Windows windows = new Windows(links::size);
   private final Map<String, Long> greetedNanos = new LruMap<>(MOST_STRANGERS);
   private final Map<String, String> rejected = new LruMap<>(MOST_STRANGERS);
   private List<Link> unflushed = new ArrayList<>();
@@ -202,8 +198,8 @@ public final class Links implements RelayPort.Receiver {
     return links.size() * SECOND / PROBES_PER_SECOND;
   }
 
-  long mostWindowBytes() {
-    return Math.min(LARGEST_WINDOW_BYTES, ALL_WINDOWS_BYTES / Math.max(1, links.size()));
+  Windows windows() {
+    return windows;
   }
 
   void flushSoon(Link link) {

@@ -24,10 +24,10 @@ public final class PacketQueue {
   private static final int TURN_BYTES = 4 << 10;
   private static final int PACKET_OVERHEAD_BYTES = 100;
 
-  /** Twice what all grants can add up to. */
-  private static final long MOST_BYTES = 2 * Credit.KINDS * Links.ALL_WINDOWS_BYTES;
+  /** Well above what all grants can add up to. */
+  private static final long MOST_BYTES = Windows.ALL_BYTES * 4 / 3;
 
-  private static final long MOST_SENDER_BYTES = 8 * Links.LARGEST_WINDOW_BYTES;
+  private static final long MOST_SENDER_BYTES = 8 * Windows.LARGEST_BYTES;
   private static final long ASSURED_BYTES = 256 << 10;
 
   private final Loop loop;

@@ -65,7 +65,13 @@ final class PeerConnection {
     void silent(long sinceNanos);
   }
 
-  PeerConnection(Loop loop, Delays delays, Congestion congestion, Counter resent, Owner owner) {
+  PeerConnection(
+      Loop loop,
+      Delays delays,
+      Congestion congestion,
+      Windows windows,
+      Counter resent,
+      Owner owner) {
     this.resent = resent;
     this.loop = loop;
     this.owner = owner;
@@ -73,7 +79,7 @@ final class PeerConnection {
     this.congestion = congestion;
     this.heardNanos = loop.nanos();
     this.progressNanos = heardNanos;
-    this.received = new ReceivedPackets(heardNanos);
+    this.received = new ReceivedPackets(windows, heardNanos);
     this.acknowledge = new Alarm(loop, owner::acknowledge);
     this.reportGap = new Alarm(loop, this::reportGap);
     this.overdue = new Alarm(loop, this::checkOverdue);
@@ -86,6 +92,7 @@ final class PeerConnection {
 
   void close() {
     closed = true;
+    received.close();
     acknowledge.clear();
     reportGap.clear();
     overdue.clear();
@@ -207,9 +214,9 @@ final class PeerConnection {
   }
 
   /** Adds the acknowledgements, the grants and the wish for copies. */
-  void stamp(Header.Builder header, long mostWindowBytes, boolean overloaded) {
+  void stamp(Header.Builder header, boolean overloaded) {
     long now = loop.nanos();
-    received.stamp(header, delays.roundTripNanos(), mostWindowBytes, now);
+    received.stamp(header, delays.roundTripNanos(), congestion.isCongested(now), now);
     header.setWantedCopies(overloaded || congestion.isCongested(now) ? 1 : losses.wantedCopies());
     acknowledge.clear();
   }

@@ -25,8 +25,12 @@ final class ReceivedPackets {
 
   private int waitingTasks;
 
-  ReceivedPackets(long now) {
-    Arrays.setAll(credits, _ -> new Credit(now));
+  ReceivedPackets(Windows windows, long now) {
+    Arrays.setAll(credits, _ -> new Credit(windows, now));
+  }
+
+  void close() {
+    Arrays.stream(credits).forEach(Credit::close);
   }
 
   /** Returns false for a repeat, and for one that is too far ahead to remember. */
@@ -64,10 +68,10 @@ final class ReceivedPackets {
     return credits[traffic.getNumber()].handled(bytes, now);
   }
 
-  void stamp(Header.Builder header, long roundTripNanos, long mostWindowBytes, long now) {
+  void stamp(Header.Builder header, long roundTripNanos, boolean congested, long now) {
     header.setReceived(arrived.through());
     for (Credit credit : credits) {
-      header.addCredits(credit.grant(roundTripNanos, mostWindowBytes, now));
+      header.addCredits(credit.grant(roundTripNanos, congested, now));
     }
     if (hasGap()) {
       header.setReceivedBeyond(ByteString.copyFrom(arrived.beyond()));

@@ -20,8 +20,8 @@ final class PacketQueueTest {
 
   @Test
   void allThatPeersCanHaveBeenGrantedIsKept() {
-    int each = (int) (Links.LARGEST_WINDOW_BYTES / PACKET_BYTES);
-    int peers = (int) (Links.ALL_WINDOWS_BYTES / Links.LARGEST_WINDOW_BYTES);
+    int each = (int) (Windows.LARGEST_BYTES / PACKET_BYTES);
+    int peers = (int) (Windows.ALL_BYTES / Credit.KINDS / Windows.LARGEST_BYTES);
     for (int peer = 0; peer < peers; peer++) {
       arrive(queue.newSender(), Credit.KINDS * each);
     }

@@ -32,7 +32,12 @@ class PeerConnectionTest {
     final Delays delays = new Delays(new LoopLateness(loop));
     final PeerConnection connection =
         new PeerConnection(
-            loop, delays, new Congestion(loop.nanos()), loop.meters().counter("resent", ""), this);
+            loop,
+            delays,
+            new Congestion(loop.nanos()),
+            new Windows(() -> 200),
+            loop.meters().counter("resent", ""),
+            this);
     final List<String> packets = new ArrayList<>();
     boolean handles = true;
     boolean gaveUp;
@@ -40,7 +45,7 @@ class PeerConnectionTest {
 
     @Override
     public void transmit(Header.Builder builder, ByteString packet, int times) {
-      connection.stamp(builder, 1 << 20, false);
+      connection.stamp(builder, false);
       delays.stamp(builder, loop.nanos());
       Header header = builder.build();
       long sequence = ++frames;
