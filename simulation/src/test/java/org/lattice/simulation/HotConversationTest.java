@@ -41,12 +41,8 @@ final class HotConversationTest {
 
   @Test
   void itsHostGathersKeystrokesIntoFewerRounds() {
-    federation.runFor(Duration.ofSeconds(5));
-    for (int key = 0; key < 1000; key++) {
-      type(pad, "x");
-      federation.runFor(Duration.ofMillis(1));
-    }
-    federation.await("all is read", Duration.ofMillis(300), () -> text(reader).length() == 1000);
+    openEverywhere();
+    typeForASecond();
 
     // With a round every 5 ms there would be about 150.
     assertThat(updates).hasSizeBetween(40, 90);
@@ -78,7 +74,15 @@ final class HotConversationTest {
   }
 
   @Test
+  void membersThatDoNotWatchHoldUpNoKeystroke() {
+    typeForASecond();
+
+    assertThat(updates).hasSizeGreaterThan(130);
+  }
+
+  @Test
   void aWriterWithABacklogGainsOnItsTypingHoweverWideTheConversation() {
+    openEverywhere();
     OpenConversation writer = federation.user("user@d0.test").open(pad.id());
     federation.runFor(Duration.ofSeconds(5));
     // One large paste uses up the pace of bulk traffic for some seconds.
@@ -92,5 +96,18 @@ final class HotConversationTest {
     }
 
     assertThat(text(pad).length()).isGreaterThan(200_000 + 90);
+  }
+
+  private void openEverywhere() {
+    DOMAINS.stream().skip(2).forEach(domain -> federation.user("user@" + domain).open(pad.id()));
+  }
+
+  private void typeForASecond() {
+    federation.runFor(Duration.ofSeconds(5));
+    for (int key = 0; key < 1000; key++) {
+      type(pad, "x");
+      federation.runFor(Duration.ofMillis(1));
+    }
+    federation.await("all is read", Duration.ofMillis(300), () -> text(reader).length() == 1000);
   }
 }

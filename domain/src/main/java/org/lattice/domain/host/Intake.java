@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,9 @@ final class Intake implements Rounds.Source {
 
   /** Consecutive deltas of one writer share a signature, and compress well. */
   private static final int SLICE_DELTAS = 32;
+
+  /** About ten milliseconds of the loop. */
+  private static final int ROUND_BACKLOG_DELTAS = 768;
 
   private static final int KEYSTROKE_BYTES = 256;
   private static final int PASTE_BYTES = 4 << 10;
@@ -129,14 +133,19 @@ final class Intake implements Rounds.Source {
     }
   }
 
-  Intake(LeaderTerm term, Timekeeper time, PacedSender paced, BooleanSupplier takesEdits) {
+  Intake(
+      LeaderTerm term,
+      Timekeeper time,
+      PacedSender paced,
+      Publisher publisher,
+      BooleanSupplier takesEdits) {
     this.paced = paced;
     this.term = term;
     this.time = time;
     this.waits = term.loop().meters().stage("wait_to_be_ordered");
     this.takesEdits = takesEdits;
     this.sweep = new Alarm(term.loop(), this::sweep);
-    this.spacing = new RoundSpacing(term.loop(), this::spacingEnded);
+    this.spacing = new RoundSpacing(term.loop(), publisher, this::spacingEnded);
     term.rounds().register(this);
   }
 
@@ -287,15 +296,18 @@ final class Intake implements Rounds.Source {
   private void addBacklogs(List<WriterQueue> backlogs, long budget) {
     backlogs.sort((a, b) -> Long.signum(a.dueNanos() - b.dueNanos()));
     // However many are behind, they must gain on what is being typed.
-    long left = Math.max(SLICE_DELTAS, 3L * backlogs.size() / 2);
+    long needed = 3L * backlogs.size() / 2;
+    long taken = 0;
+    Set<String> sliced = new HashSet<>();
     for (WriterQueue queue : backlogs) {
-      if (left <= 0 || budget <= 0 || !paced.hasRoom()) {
+      if (taken >= Math.max(needed, ROUND_BACKLOG_DELTAS) || budget <= 0 || !paced.hasRoom()) {
         return;
       }
-      long before = queue.proposed;
-      long added = propose(queue, SLICE_DELTAS, budget);
-      left -= queue.proposed - before;
-      budget -= added;
+      if (sliced.add(queue.conversation) || taken < needed) {
+        long before = queue.proposed;
+        budget -= propose(queue, SLICE_DELTAS, budget);
+        taken += queue.proposed - before;
+      }
     }
   }
 

@@ -48,11 +48,12 @@ public final class Reception implements Ledger.Listener {
       SignerGate signerGate,
       Timekeeper time,
       Links links,
+      Publisher publisher,
       BooleanSupplier takesEdits) {
     this.term = term;
     this.signerGate = signerGate;
     this.links = links;
-    this.intake = new Intake(term, time, links.paced(), takesEdits);
+    this.intake = new Intake(term, time, links.paced(), publisher, takesEdits);
     this.creations = new Creations(term.ledger(), term.rounds(), intake);
     this.refusalSender = new Batcher(term.loop(), 0, this::sendRefusals);
   }

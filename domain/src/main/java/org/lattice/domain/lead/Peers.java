@@ -92,8 +92,8 @@ final class Peers implements Links.Handler {
     this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
     this.links = new Links(term.loop(), relay, keyring, background, spareCores, this);
     this.recovery = new Recovery(term, fetching, links);
-    this.reception = new Reception(term, signerGate, time, links, recovery::takesEdits);
     this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
+    this.reception = new Reception(term, signerGate, time, links, publisher, recovery::takesEdits);
     this.comparisons = new Comparisons(term, signerGate, background, links);
     this.exchange =
         new Exchange(
