@@ -1,5 +1,8 @@
 package org.lattice.node.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -45,9 +48,11 @@ public final class Request {
     this.head = head;
     this.body = body;
     this.source = source;
+    // Netty gives a character for each byte, and curl sends a query's UTF-8 unescaped.
+    String uri = new String(head.uri().getBytes(ISO_8859_1), UTF_8);
     try {
       QueryStringDecoder target =
-          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(head.uri());
+          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
       this.path = target.path();
       this.query = target.parameters();
     } catch (IllegalArgumentException e) {

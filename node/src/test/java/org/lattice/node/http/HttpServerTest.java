@@ -1,6 +1,7 @@
 package org.lattice.node.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,8 +74,8 @@ class HttpServerTest {
 
   private String raw(String request) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.getOutputStream().write(request.getBytes(US_ASCII));
-      return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 
@@ -129,6 +130,13 @@ class HttpServerTest {
   void aSemicolonIsPartOfAQuerysValue() throws Exception {
     router.add("GET", "/find", r -> Response.json(r.query("q")).now());
     assertThat(send(to("/find?q=a;b")).body()).isEqualTo("\"a;b\"");
+  }
+
+  @Test
+  void aQueryMayHoldUnescapedUtf8AsCurlSendsIt() throws Exception {
+    router.add("GET", "/find", r -> Response.json(r.query("q").equals("café 東京é")).now());
+    assertThat(raw("GET /find?q=café+東京%C3%A9 HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .endsWith("true");
   }
 
   @Test
