@@ -2,7 +2,7 @@ package org.lattice.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Protocols;
 
@@ -15,25 +15,31 @@ import org.lattice.protocol.Protocols;
  * <p>It goes by the writer's own quickest save, so a link that is merely long holds nothing back.
  */
 final class Throttle {
+  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(Protocols.LONGEST_GATHER_MILLIS);
+
+  /** A server that is this late with an answer is too busy even to ask for gathering. */
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(100);
+
   /** For a writer that has never had a quick save. */
   private static final int MOST_UNSAVED = 8;
 
   /** A host that is away must not keep typing from being held by the writer's own server. */
-  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(250);
+  private static final long QUEUEING_NANOS = MILLISECONDS.toNanos(250);
 
   private final Loop loop;
-  private final Runnable due;
-  private long quickestNanos = Long.MAX_VALUE;
+  private final Alarm due;
+
+  /** 0 before the first save. */
+  private long quickestNanos;
+
   private long askedNanos;
   private long lastSentNanos;
-  private long dueNanos;
-  private Loop.@Nullable Timer timer;
 
   /** {@code due} runs when edits have gathered for as long as they may. */
   Throttle(Loop loop, Runnable due) {
     this.loop = loop;
-    this.due = due;
-    this.lastSentNanos = loop.nanos() - MILLISECONDS.toNanos(Protocols.LONGEST_GATHER_MILLIS);
+    this.due = new Alarm(loop, due);
+    this.lastSentNanos = loop.nanos() - LONGEST_NANOS;
   }
 
   /** A delta is sent for the first time. Returns the time. */
@@ -48,32 +54,28 @@ final class Throttle {
   }
 
   void saved(long sentNanos) {
-    quickestNanos = Math.min(quickestNanos, loop.nanos() - sentNanos);
+    long took = loop.nanos() - sentNanos;
+    quickestNanos = quickestNanos == 0 ? took : Math.min(quickestNanos, took);
   }
 
-  /** Whether new edits should wait, given the unsaved deltas and when the oldest was sent. */
-  boolean holdsBack(int unsaved, long oldestSentNanos) {
+  /**
+   * For how much longer new edits should wait. An answer may end the wait sooner.
+   *
+   * @param oldestSentNanos when the oldest unsaved delta was sent
+   * @param unansweredNanos the age of the oldest that is not even held, or 0
+   */
+  long waitNanos(int unsaved, long oldestSentNanos, long unansweredNanos) {
     boolean queueing =
-        unsaved >= MOST_UNSAVED || (unsaved > 0 && lastSentNanos - oldestSentNanos > quickestNanos);
-    dueNanos = lastSentNanos + Math.max(askedNanos, queueing ? LONGEST_NANOS : 0);
-    long left = leftNanos();
-    if (left <= 0) {
-      return false;
+        unsaved >= MOST_UNSAVED
+            || (unsaved > 0 && quickestNanos > 0 && lastSentNanos - oldestSentNanos > quickestNanos);
+    long gap =
+        unansweredNanos > quickestNanos + OVERDUE_NANOS
+            ? LONGEST_NANOS
+            : Math.max(askedNanos, queueing ? QUEUEING_NANOS : 0);
+    long wait = Math.max(0, lastSentNanos + gap - loop.nanos());
+    if (wait > 0) {
+      due.within(wait);
     }
-    if (timer == null) {
-      timer =
-          loop.schedule(
-              left,
-              () -> {
-                timer = null;
-                due.run();
-              });
-    }
-    return true;
-  }
-
-  /** For how much longer, after {@link #holdsBack} has said that it does. */
-  long leftNanos() {
-    return dueNanos - loop.nanos();
+    return wait;
   }
 }

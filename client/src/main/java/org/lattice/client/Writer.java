@@ -132,7 +132,7 @@ final class Writer {
     if (deferral != null) {
       return;
     }
-    boolean seals = urgent || !isThrottled();
+    boolean seals = urgent || gatheringNanos() == 0;
     for (Pending next; connection.takesDeltas() && (next = nextInWindow(seals)) != null; ) {
       if (!next.sent) {
         next.sent = true;
@@ -149,16 +149,20 @@ final class Writer {
 
   /** For how much longer the draft gathers, or 0. */
   long gatheringNanos() {
-    return isThrottled() ? throttle.leftNanos() : 0;
-  }
-
-  /** Only while all earlier deltas are on their way: otherwise the draft can go with those. */
-  private boolean isThrottled() {
-    return !draft.isEmpty()
-        && (pending.isEmpty()
-            ? throttle.holdsBack(0, 0)
-            : nextToSend > pending.lastKey()
-                && throttle.holdsBack(pending.size(), pending.firstEntry().getValue().sentNanos));
+    if (draft.isEmpty()) {
+      return 0;
+    }
+    if (pending.isEmpty()) {
+      return throttle.waitNanos(0, 0, 0);
+    }
+    if (nextToSend <= pending.lastKey()) {
+      return 0; // The draft can go with the deltas that have yet to leave.
+    }
+    Map.Entry<Long, Pending> unanswered = pending.higherEntry(heldNumber);
+    return throttle.waitNanos(
+        pending.size(),
+        pending.firstEntry().getValue().sentNanos,
+        unanswered == null ? 0 : client.loop().nanos() - unanswered.getValue().sentNanos);
   }
 
   private @Nullable Pending nextInWindow(boolean seals) {

@@ -45,6 +45,19 @@ final class ThrottleTest {
   }
 
   @Test
+  void aServerThatIsTooBusyToAnswerIsSentLittleMore() {
+    world.server.stalled = "bob@a.test";
+    long last = 0;
+    for (int key = 0; key < 10; key++) {
+      last = bob.append("b");
+      world.pass(150);
+    }
+    assertThat(last).isLessThanOrEqualTo(3);
+    world.server.healHost();
+    world.assertEveryoneSees("b".repeat(10));
+  }
+
+  @Test
   void typingIsSoonHeldThoughTheHostIsAway() {
     world.server.hostReachable = false;
     for (int key = 0; key < 100; key++) {
