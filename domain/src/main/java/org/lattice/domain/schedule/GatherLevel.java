@@ -16,7 +16,7 @@ final class GatherLevel {
   /** A queue lasts once it has stood for this much longer than it has been gone. */
   private static final long LASTING_NANOS = 300 * MILLI;
 
-  /** A sample counts for no more, since a longer gap between two is itself a stall. */
+  /** One longer gap between samples is itself a stall. Several in a row are a slow loop. */
   private static final long LONGEST_SAMPLE_NANOS = 50 * MILLI;
 
   /** Gathering takes about this long to thin out what arrives. */
@@ -33,6 +33,7 @@ final class GatherLevel {
   private int millis;
   private int neededMillis;
   private long sampledNanos;
+  private long lastGapNanos;
   private long lastedNanos;
   private long stoodNanos;
   private long doubledNanos;
@@ -52,7 +53,8 @@ final class GatherLevel {
    */
   void sample(long queueNanos, double share, long now) {
     boolean stands = queueNanos >= STANDING_NANOS;
-    long passed = Math.min(now - sampledNanos, LONGEST_SAMPLE_NANOS);
+    long passed = Math.min(now - sampledNanos, Math.max(LONGEST_SAMPLE_NANOS, lastGapNanos));
+    lastGapNanos = stands ? now - sampledNanos : 0;
     sampledNanos = now;
     lastedNanos = Math.clamp(lastedNanos + (stands ? passed : -passed), 0, 2 * LASTING_NANOS);
     if (stands && lastedNanos >= LASTING_NANOS) {

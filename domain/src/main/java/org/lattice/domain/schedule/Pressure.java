@@ -29,6 +29,7 @@ public final class Pressure {
   private final IntConsumer sampled;
   private final Alarm alarm;
   private final GatherLevel level;
+  private long sampledBusyNanos;
   private long lastWaitNanos;
   private boolean probing;
   private long probeSentNanos;
@@ -56,7 +57,11 @@ public final class Pressure {
 
   private void sample() {
     double share = load.share();
-    boolean watchful = share >= WATCHFUL_SHARE;
+    // The average takes a third of a second to show a surge.
+    boolean watchful =
+        share >= WATCHFUL_SHARE
+            || loop.busyNanos() - sampledBusyNanos >= WATCHFUL_SHARE * IDLE_SAMPLE_NANOS;
+    sampledBusyNanos = loop.busyNanos();
     long wait = watchful ? Math.max(queueNanos.getAsLong(), probe()) : 0;
     long standing = Math.min(wait, lastWaitNanos);
     lastWaitNanos = wait;

@@ -36,6 +36,15 @@ class GatherLevelTest {
   }
 
   @Test
+  void aLoopTooSlowToSampleOftenStillRaisesItSoon() {
+    level.sample(200 * MILLI, 0.95, 200 * MILLI);
+    level.sample(200 * MILLI, 0.95, 400 * MILLI);
+    assertThat(level.millis()).isZero();
+    level.sample(200 * MILLI, 0.95, 600 * MILLI);
+    assertThat(level.millis()).isEqualTo(400);
+  }
+
+  @Test
   void aQueueThatStaysRaisesItToTheLimit() {
     pass(1500, 60);
     assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
