@@ -58,13 +58,13 @@ final class HotConversationTest {
     federation.runFor(Duration.ofSeconds(5));
 
     List<Integer> behind = new ArrayList<>();
-    for (int key = 0; key < 800; key++) {
-      if (key == 400) {
+    for (int key = 0; key < 1100; key++) {
+      if (key == 800) {
         type(log, new String(new Random(1).ints(200_000, '!', '~').toArray(), 0, 200_000));
       }
       type(crowd.get(key % crowd.size()), "x");
       federation.runFor(Duration.ofMillis(2));
-      if (key >= 400) {
+      if (key >= 800) {
         behind.add(key - text(reader).length());
       }
     }

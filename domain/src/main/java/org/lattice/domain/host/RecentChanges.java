@@ -31,7 +31,7 @@ final class RecentChanges {
   private static final int MOST_CONVERSATIONS = 65_536;
   private static final int SEGMENT_WEIGHT = 1000;
 
-  /** Several people typing stay below this. Past half of it, typing is told apart and is free. */
+  /** Several people typing stay below this. A crowd, a paste or an import does not. */
   private static final int LIGHT_BYTES_PER_SECOND = 8 << 10;
 
   private final Loop loop;
@@ -51,7 +51,7 @@ final class RecentChanges {
   enum Kind {
     /** It is small, and the first after a lull or a change of participants. */
     NEWS,
-    /** Its conversation sends little, apart from what people type. */
+    /** Its conversation sends little, or only what a crowd types. */
     LIGHT,
     HEAVY
   }
@@ -87,13 +87,9 @@ final class RecentChanges {
     activity = activity != null ? activity : new Activity();
     activities.put(segment.conversation(), activity);
     long drained = lull ? 0 : (now - activity.changedNanos) * LIGHT_BYTES_PER_SECOND / SECOND;
-    long excess = Math.clamp(activity.excessBytes - drained, 0, 2 * LIGHT_BYTES_PER_SECOND);
-    if (activity.typists == null && excess > LIGHT_BYTES_PER_SECOND / 2) {
-      activity.typists = new Typists();
-    }
-    Typists typists = activity.typists;
     activity.excessBytes =
-        excess + (typists == null ? segment.entryBytes() : typists.untypedBytes(segment, now));
+        Math.clamp(activity.excessBytes - drained, 0, 2 * LIGHT_BYTES_PER_SECOND)
+            + segment.entryBytes();
     activity.changedNanos = now;
     activity.segments.add(segment);
     kept.add(new Kept(activity, segment, now));
@@ -103,7 +99,13 @@ final class RecentChanges {
     }
     expiry.roughlyWithin(SECOND);
     if (activity.excessBytes > LIGHT_BYTES_PER_SECOND) {
-      return Kind.HEAVY;
+      activity.typists = activity.typists != null ? activity.typists : new Typists(now);
+      activity.typists.add(segment, now);
+      if (!activity.typists.areOnlyTyping(now)) {
+        return Kind.HEAVY;
+      }
+    } else {
+      activity.typists = null;
     }
     return lull || !segment.outline().messagesOnly() ? Kind.NEWS : Kind.LIGHT;
   }
@@ -113,7 +115,7 @@ final class RecentChanges {
     Activity activity = activities.get(conversation);
     return activity != null
         && activity.typists != null
-        && activity.excessBytes <= LIGHT_BYTES_PER_SECOND;
+        && activity.typists.areOnlyTyping(loop.nanos());
   }
 
   /** The segments that are still here of those added since a time, newest first. */

@@ -1,5 +1,7 @@
 package org.lattice.domain.host;
 
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.WriterId;
@@ -23,11 +25,26 @@ final class Typists {
 
   private static final int MOST_WRITERS = 4096;
 
-  private final Map<WriterId, Allowance> allowances = new LruMap<>(MOST_WRITERS);
+  /** Now and then a typist pastes a line, or a few keystrokes arrive together. */
+  private static final int UNTYPED_BYTES_PER_SECOND = 16 << 10;
 
-  /** The bytes of the entries that nobody could have typed. */
-  long untypedBytes(Segment segment, long now) {
-    long untyped = 0;
+  /** An import's first moments look like typing, and would fill a thin link for seconds. */
+  private static final long TRIAL_NANOS = SECOND;
+
+  private final Map<WriterId, Allowance> allowances = new LruMap<>(MOST_WRITERS);
+  private final Allowance untyped;
+  private long trialEndNanos;
+
+  Typists(long now) {
+    this.untyped = new Allowance(UNTYPED_BYTES_PER_SECOND, UNTYPED_BYTES_PER_SECOND, now);
+    this.trialEndNanos = now + TRIAL_NANOS;
+  }
+
+  boolean areOnlyTyping(long now) {
+    return now - trialEndNanos >= 0;
+  }
+
+  void add(Segment segment, long now) {
     @Nullable WriterId last = null;
     int run = 0;
     for (Version version : segment.versions()) {
@@ -36,10 +53,9 @@ final class Typists {
       int bytes = version.entry().bytes().size();
       Allowance allowance =
           allowances.computeIfAbsent(last, _ -> new Allowance(BYTES_PER_SECOND, BURST_BYTES, now));
-      if (run > LONGEST_RUN || !allowance.take(bytes, now)) {
-        untyped += bytes;
+      if ((run > LONGEST_RUN || !allowance.take(bytes, now)) && !untyped.take(bytes, now)) {
+        trialEndNanos = now + TRIAL_NANOS;
       }
     }
-    return untyped;
   }
 }

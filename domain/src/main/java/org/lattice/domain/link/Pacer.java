@@ -123,7 +123,8 @@ final class Pacer {
     long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
     proven.carried(queueNanos <= tolerated ? Math.min(rate, lastDeliveryRate) : 0, now);
     // Well below what the link has just carried, a delay probably has another cause.
-    boolean safe = rate < SAFE_SHARE * proven.bytesPerSecond();
+    double safeRate = SAFE_SHARE * proven.bytesPerSecond();
+    boolean safe = rate < safeRate;
     long patience = safe ? 2 * roundTrip : roundTrip / 2;
     long excess = standing.reported(queueNanos - tolerated, patience, now);
     boolean limiting = isLimiting(roundTripNanos, now);
@@ -138,11 +139,10 @@ final class Pacer {
         && queueNanos <= 2 * tolerated
         && rate < MOST_AHEAD_OF_DELIVERY * lastDeliveryRate) {
       double calm = (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS;
-      double growth =
-          safe || isFirstGrowth(roundTrip, now)
-              ? FIRST_GROWTH_PER_ROUND_TRIP
-              : GROWTH_PER_ROUND_TRIP * Math.min(1, calm);
-      rate *= 1 + growth * Math.min(1, (double) (now - lastReportNanos) / roundTrip);
+      double roundTrips = Math.min(1, (double) (now - lastReportNanos) / roundTrip);
+      double quick = rate * (1 + FIRST_GROWTH_PER_ROUND_TRIP * roundTrips);
+      double cautious = rate * (1 + GROWTH_PER_ROUND_TRIP * Math.min(1, calm) * roundTrips);
+      rate = isFirstGrowth(roundTrip, now) ? quick : Math.clamp(safeRate, cautious, quick);
     }
     lastReportNanos = now;
   }
