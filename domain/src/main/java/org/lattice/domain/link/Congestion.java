@@ -22,7 +22,10 @@ final class Congestion {
 
   private static final int LASTING_FRAMES = 16;
 
-  /** The least delay rises by this fraction of the time: clocks drift, and paths change. */
+  /** A step in the delay that then stays level for this long is a longer path. */
+  private static final long PATH_NANOS = 4 * SECOND;
+
+  /** The least delay rises by this fraction of the time, since clocks drift. */
   private static final int CREEP = 1000;
 
   private static final long SHORTEST_HOLD_NANOS = 5 * SECOND;
@@ -32,6 +35,7 @@ final class Congestion {
   private long leastNanos;
   private long heardNanos;
   private long queuedSinceNanos;
+  private long firstQueuedNanos;
   private int queuedFrames;
   private long lastDelayNanos;
   private boolean grew;
@@ -65,7 +69,10 @@ final class Congestion {
       queuedFrames = 0;
     } else if (queuedFrames++ == 0) {
       queuedSinceNanos = now;
+      firstQueuedNanos = delayNanos;
       grew = !leapt;
+    } else if (now - queuedSinceNanos >= PATH_NANOS && delayNanos - firstQueuedNanos < QUEUE_NANOS / 4) {
+      leastNanos = delayNanos;
     } else if (queuedFrames >= LASTING_FRAMES / (sure ? 2 : 1)
         && now - queuedSinceNanos >= (sure ? GROWN_NANOS : LASTING_NANOS)) {
       hold(now);

@@ -6,6 +6,8 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CongestionTest {
   private static final long GAP_NANOS = 10 * MILLI;
@@ -40,11 +42,12 @@ class CongestionTest {
     }
   }
 
-  @Test
-  void aLongerPathIsSoonTakenAsItIs() {
+  @ParameterizedTest
+  @ValueSource(ints = {45, 60, 300})
+  void aLongerPathIsSoonTakenAsItIs(int millis) {
     var _ = secondsCongested(1, _ -> 0);
 
-    assertThat(secondsCongested(600, _ -> 60)).isLessThan(30);
+    assertThat(secondsCongested(600, frame -> millis + frame * 7 % 10)).isLessThan(10);
   }
 
   private long secondsCongested(int seconds, IntUnaryOperator delayMillisOfFrame) {
