@@ -67,7 +67,9 @@ final class Throttle {
   long waitNanos(int unsaved, long oldestSentNanos, long unansweredNanos) {
     boolean queueing =
         unsaved >= MOST_UNSAVED
-            || (unsaved > 0 && quickestNanos > 0 && lastSentNanos - oldestSentNanos > quickestNanos);
+            || (unsaved > 0
+                && quickestNanos > 0
+                && lastSentNanos - oldestSentNanos > quickestNanos);
     long gap =
         unansweredNanos > quickestNanos + OVERDUE_NANOS
             ? LONGEST_NANOS

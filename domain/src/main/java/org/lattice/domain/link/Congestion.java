@@ -71,7 +71,8 @@ final class Congestion {
       queuedSinceNanos = now;
       firstQueuedNanos = delayNanos;
       grew = !leapt;
-    } else if (now - queuedSinceNanos >= PATH_NANOS && delayNanos - firstQueuedNanos < QUEUE_NANOS / 4) {
+    } else if (now - queuedSinceNanos >= PATH_NANOS
+        && delayNanos - firstQueuedNanos < QUEUE_NANOS / 4) {
       leastNanos = delayNanos;
     } else if (queuedFrames >= LASTING_FRAMES / (sure ? 2 : 1)
         && now - queuedSinceNanos >= (sure ? GROWN_NANOS : LASTING_NANOS)) {
