@@ -83,6 +83,9 @@ final class ChangeListing {
               return true;
             });
     for (ConversationCopy copy : ledger.cache().dirty()) {
+      if (copy.firstDirtyIndex() > index) {
+        break;
+      }
       if (copy.changedIndex() > from && copy.changedIndex() <= index) {
         changed.add(copy.id());
       }

@@ -36,8 +36,12 @@ public final class ConversationCache {
   private static final long TIDY_NANOS = 50 * MILLI;
   private static final int COPIES_PER_TIDY = 8;
   private static final int COPIES_PER_BUILD = 32;
-  private static final int MOST_DIRTY_COPIES = 8192;
-  private static final long MOST_DIRTY_BYTES = 8 << 20;
+
+  /** Of entries. A larger heap may hold more, so that a large domain's bursts are written whole. */
+  private static final long LEAST_DIRTY_LIMIT_BYTES = 8 << 20;
+
+  private static final int CACHE_BYTES_PER_DIRTY_BYTE = 32;
+  private static final int DIRTY_BYTES_PER_COPY = 1 << 10;
   private static final int SHARED_MEMBER_LISTS = 256;
 
   /** The collector's work grows with what is alive, so room in the cache is no reason to stay. */
@@ -146,7 +150,7 @@ public final class ConversationCache {
     return copies.get(id);
   }
 
-  /** The copies whose changes the store's tables do not show yet. */
+  /** The copies whose changes the store's tables do not show yet, by their first such change. */
   public Collection<ConversationCopy> dirty() {
     return dirty;
   }
@@ -327,7 +331,9 @@ public final class ConversationCache {
   }
 
   private boolean isDirtierThan(double share) {
-    return dirty.size() > share * MOST_DIRTY_COPIES || dirtyBytes > share * MOST_DIRTY_BYTES;
+    long limit =
+        Math.max(LEAST_DIRTY_LIMIT_BYTES, settings.cacheBytes() / CACHE_BYTES_PER_DIRTY_BYTE);
+    return Math.max(dirtyBytes, (long) DIRTY_BYTES_PER_COPY * dirty.size()) > share * limit;
   }
 
   /** Has blocks made for the copies that should be written next, and then writes them. */

@@ -153,6 +153,11 @@ public final class ConversationCopy {
     return changedIndex;
   }
 
+  /** The log index of its first change that the store lacks, or 0. */
+  public long firstDirtyIndex() {
+    return firstDirtyIndex;
+  }
+
   /** Some node has checked a followed history up to this version. */
   public long checked() {
     return checked;

@@ -34,7 +34,7 @@ public record Settings(
         node,
         List.copyOf(nodeUrls),
         5 * MILLI,
-        5 * SECOND,
+        10 * SECOND,
         Budget.USUAL.cacheBytes(),
         200,
         0,
