@@ -90,6 +90,10 @@ final class HistoryFeed {
   private long confirmedInPacket;
   private int stopped;
   private long liveSentNanos;
+  private boolean closed;
+
+  /** How often {@link #unsent} has gained an entry that no {@link Recipient} was told of. */
+  private long untoldEntries;
 
   /** What this round has put straight into the live packet. */
   private int directBytes;
@@ -141,7 +145,12 @@ final class HistoryFeed {
     return listing != null && listing.isDone() && unsent.isEmpty() && confirmedIndex >= toldIndex;
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void close() {
+    closed = true;
     gathered.clear();
     liveGap.clear();
   }
@@ -160,6 +169,7 @@ final class HistoryFeed {
       if (interest.contains(id)
           && readable(ledger.conversation(id), link.peer()) >= segment.end()) {
         Unsent entry = unsent.computeIfAbsent(id, _ -> new Unsent(id, segment.after()));
+        untoldEntries++;
         entry.sent = segment.after();
         raise(entry, Urgency.LIVE, false);
       }
@@ -193,12 +203,18 @@ final class HistoryFeed {
   }
 
   /** Returns whether {@link #sendLive} has something new to do. */
-  boolean changed(Segment segment, RecentChanges.Kind kind, long index) {
-    boolean watched = interest.contains(segment.conversation());
+  boolean changed(Recipient recipient, Segment segment, RecentChanges.Kind kind, long index) {
+    long revision = interest.revision() + untoldEntries;
+    if (recipient.revision != revision) {
+      recipient.revision = revision;
+      recipient.watched = interest.contains(segment.conversation());
+      recipient.unsent = unsent.get(segment.conversation());
+    }
+    boolean watched = recipient.watched;
     if (listing == null && (!watched || unsent.size() >= MOST_UNSENT)) {
       return false; // The listing will start before this change.
     }
-    Unsent entry = unsent.get(segment.conversation());
+    Unsent entry = recipient.unsent == null || recipient.unsent.finished ? null : recipient.unsent;
     if (entry == null && watched && kind != RecentChanges.Kind.HEAVY && mayGoAtOnce()) {
       boolean first = directBytes == 0;
       directBytes += segment.bytes().size();
@@ -214,6 +230,7 @@ final class HistoryFeed {
       }
       entry = new Unsent(segment.conversation(), segment.after());
       unsent.put(entry.conversation, entry);
+      recipient.unsent = entry;
     }
     if (entry.unnamedIndex == 0) {
       entry.unnamedIndex = index;
@@ -246,6 +263,7 @@ final class HistoryFeed {
     }
     if (entry == null) {
       entry = new Unsent(want.getConversation(), 0);
+      untoldEntries++;
       unsent.put(entry.conversation, entry);
     }
     boolean continues = want.getContinues() && entry.want != null;
@@ -363,6 +381,7 @@ final class HistoryFeed {
     loop.meters().stage(entry.urgency.stage).record(loop.nanos() - entry.queuedNanos);
     queue(entry.urgency).remove(entry);
     unsent.remove(entry.conversation);
+    entry.finished = true;
     return true;
   }
 

@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
@@ -157,12 +157,12 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
       return;
     }
     // The host itself need not be a member: a creator may leave in the very first delta.
-    Set<String> members = copy.members().domains();
-    if (members.size() > (members.contains(copy.host()) ? 1 : 0)) {
+    Members members = copy.members();
+    if (members.count() > 1 || (members.count() == 1 && !members.domains().contains(copy.host()))) {
       if (unsigned.isEmpty()) {
         signing.now(this);
       }
-      unsigned.add(new Change(segment, copy.members(), ledger.appliedIndex()));
+      unsigned.add(new Change(segment, members, ledger.appliedIndex()));
     }
   }
 
@@ -177,20 +177,15 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     List<HistoryFeed> due = new ArrayList<>();
     for (int i = 0; i < unsigned.size(); i++) {
       Change change = unsigned.get(i);
-      Segment segment = change.segment().signed(proofs.get(i)).encodedOnly();
+      Segment segment = change.segment().signed(proofs.get(i));
       RecentChanges.Kind kind = recent.add(segment);
-      change
-          .members()
-          .forEachReader(
-              segment.end(),
-              member -> {
-                HistoryFeed feed = feeds.get(member);
-                if (feed == null) {
-                  call(member);
-                } else if (feed.changed(segment, kind, change.index())) {
-                  due.add(feed);
-                }
-              });
+      for (Recipient recipient :
+          recent.recipients(segment.conversation(), change.members(), ledger.domain())) {
+        HistoryFeed feed = recipient.readable >= segment.end() ? feedOf(recipient) : null;
+        if (feed != null && feed.changed(recipient, segment, kind, change.index())) {
+          due.add(feed);
+        }
+      }
     }
     unsigned.clear();
     due.forEach(HistoryFeed::sendLive);
@@ -209,10 +204,15 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     (watched ? watchedEntries : unwatchedEntries).add(entries);
   }
 
-  private void call(String member) {
-    if (!member.equals(ledger.domain()) && ledger.trusts(member)) {
-      links.to(member).wantConnection();
+  /** Without one, the member is called. */
+  private @Nullable HistoryFeed feedOf(Recipient recipient) {
+    if (recipient.feed == null || recipient.feed.isClosed()) {
+      recipient.use(feeds.get(recipient.member));
     }
+    if (recipient.feed == null && ledger.trusts(recipient.member)) {
+      links.to(recipient.member).wantConnection();
+    }
+    return recipient.feed;
   }
 
   private void subscribe(Link link, HistoryFeed feed, Position since) {

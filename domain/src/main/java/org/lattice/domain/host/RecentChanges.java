@@ -10,6 +10,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.ledger.Members;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Protocols;
@@ -68,6 +69,11 @@ final class RecentChanges {
     long excessBytes;
 
     @Nullable Typists typists;
+
+    /** Whom {@link #recipients} stand for. Kept only while several segments are. */
+    @Nullable Members members;
+
+    List<Recipient> recipients = List.of();
   }
 
   private record Kept(Activity activity, Segment segment, long nanos) {}
@@ -91,8 +97,9 @@ final class RecentChanges {
         Math.clamp(activity.excessBytes - drained, 0, 2 * LIGHT_BYTES_PER_SECOND)
             + segment.entryBytes();
     activity.changedNanos = now;
-    activity.segments.add(segment);
-    kept.add(new Kept(activity, segment, now));
+    Segment encoded = segment.encodedOnly();
+    activity.segments.add(encoded);
+    kept.add(new Kept(activity, encoded, now));
     bytes += weight(segment);
     if (bytes > MOST_BYTES || activities.size() > MOST_CONVERSATIONS) {
       expire();
@@ -108,6 +115,26 @@ final class RecentChanges {
       activity.typists = null;
     }
     return lull || !segment.outline().messagesOnly() ? Kind.NEWS : Kind.LIGHT;
+  }
+
+  /** Of a conversation that has just been added to. */
+  @SuppressWarnings("ReferenceEquality") // Members are replaced, never changed.
+  List<Recipient> recipients(String conversation, Members members, String host) {
+    Activity activity = activities.get(conversation);
+    if (activity == null || activity.segments.size() < 2) {
+      return Recipient.of(members, host); // A lone change may be one of a fill's many.
+    }
+    if (activity.members != members) {
+      keepRecipients(activity, members, Recipient.of(members, host));
+    }
+    return activity.recipients;
+  }
+
+  private void keepRecipients(
+      Activity activity, @Nullable Members members, List<Recipient> recipients) {
+    bytes += (long) Recipient.WEIGHT * (recipients.size() - activity.recipients.size());
+    activity.members = members;
+    activity.recipients = recipients;
   }
 
   /** Whether the conversation is busy, but only with typing. */
@@ -175,6 +202,9 @@ final class RecentChanges {
       Activity activity = kept.remove().activity();
       bytes -= weight(activity.segments.remove());
       activity.joined = null;
+      if (activity.segments.size() < 2) {
+        keepRecipients(activity, null, List.of());
+      }
     }
     while (!activities.isEmpty()
         && (activities.size() > MOST_CONVERSATIONS

@@ -21,6 +21,9 @@ final class Unsent {
   /** When it joined its queue. */
   long queuedNanos;
 
+  /** Its feed has let go of it. */
+  boolean finished;
+
   /** In rising order. */
   enum Urgency {
     /** It is in no queue yet. */

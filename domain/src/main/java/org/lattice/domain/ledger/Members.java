@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.lattice.domain.proto.LedgerProto.Member;
 import org.lattice.domain.proto.LedgerProto.MemberList;
 
@@ -18,10 +18,12 @@ public final class Members {
   private static final long PRESENT = 0;
 
   private final ImmutableSortedMap<String, Long> removedAt;
+  private final int count;
   private final ByteString bytes;
 
   private Members(Map<String, Long> removedAt) {
     this.removedAt = ImmutableSortedMap.copyOf(removedAt);
+    this.count = removedAt.size();
     MemberList.Builder list = MemberList.newBuilder();
     this.removedAt.forEach(
         (domain, at) -> list.addMembersBuilder().setDomain(domain).setRemovedAt(at));
@@ -49,14 +51,14 @@ public final class Members {
     return removedAt.keySet();
   }
 
-  /** Those that may read a version. */
-  public void forEachReader(long version, Consumer<String> reader) {
-    removedAt.forEach(
-        (domain, at) -> {
-          if (at == PRESENT || at >= version) {
-            reader.accept(domain);
-          }
-        });
+  /** Past members too. */
+  public int count() {
+    return count;
+  }
+
+  /** Each, with the last version that it may read. */
+  public void forEach(ObjLongConsumer<String> member) {
+    removedAt.forEach((domain, at) -> member.accept(domain, at == PRESENT ? Long.MAX_VALUE : at));
   }
 
   /** The last version that a domain may read: up to its removal, and 0 if it never took part. */

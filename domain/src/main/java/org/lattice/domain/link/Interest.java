@@ -25,6 +25,7 @@ public final class Interest {
   private final Int2IntOpenHashMap hashes = new Int2IntOpenHashMap(4);
 
   private int period;
+  private long revision;
 
   private Interest(Loop loop, long periodNanos) {
     this.periodNanos = periodNanos;
@@ -49,13 +50,20 @@ public final class Interest {
     if (hashes.isEmpty()) {
       periodEnd.roughlyWithin(periodNanos);
     }
-    if (hashes.size() < MOST_HASHES || hashes.containsKey(hash)) {
+    int before = hashes.size();
+    if (before < MOST_HASHES || hashes.containsKey(hash)) {
       hashes.put(hash, period);
+      revision += hashes.size() - before;
     }
   }
 
   public boolean contains(String conversation) {
     return hashes.containsKey(hash(conversation));
+  }
+
+  /** It rises whenever {@link #contains} may have changed. */
+  public long revision() {
+    return revision;
   }
 
   public Set<Integer> hashes() {
@@ -65,6 +73,7 @@ public final class Interest {
   private void endPeriod() {
     hashes.int2IntEntrySet().removeIf(entry -> entry.getIntValue() != period);
     period++;
+    revision++;
     if (!hashes.isEmpty()) {
       periodEnd.roughlyWithin(periodNanos);
     }
