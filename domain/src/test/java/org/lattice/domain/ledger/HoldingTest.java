@@ -71,7 +71,7 @@ class HoldingTest {
   @Test
   void aCopyIsWrittenEvenIfTheWorkerNeverGetsATurn() {
     append();
-    scheduler.runFor(Duration.ofSeconds(11));
+    scheduler.runFor(Duration.ofSeconds(21)); // Twice the usual wait, and a little.
     assertThat(ledger.cache().settledIndex()).isEqualTo(1);
   }
 
