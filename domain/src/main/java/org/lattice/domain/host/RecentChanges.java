@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -38,6 +39,7 @@ final class RecentChanges {
   private final Loop loop;
   private final Histories histories;
   private final IntSupplier gatherMillis;
+  private final BooleanSupplier linkIsThin;
   private final Alarm expiry;
 
   /** Longest unchanged first. */
@@ -78,7 +80,8 @@ final class RecentChanges {
 
   private record Kept(Activity activity, Segment segment, long nanos) {}
 
-  RecentChanges(Loop loop, Histories histories, IntSupplier gatherMillis) {
+  RecentChanges(Loop loop, Histories histories, IntSupplier gatherMillis, BooleanSupplier linkIsThin) {
+    this.linkIsThin = linkIsThin;
     this.gatherMillis = gatherMillis;
     this.loop = loop;
     this.histories = histories;
@@ -108,7 +111,7 @@ final class RecentChanges {
     if (activity.excessBytes > LIGHT_BYTES_PER_SECOND) {
       activity.typists = activity.typists != null ? activity.typists : new Typists(now);
       activity.typists.add(segment, now);
-      if (!activity.typists.areOnlyTyping(now)) {
+      if (!isCrowd(activity)) {
         return Kind.HEAVY;
       }
     } else {
@@ -140,9 +143,14 @@ final class RecentChanges {
   /** Whether the conversation is busy, but only with typing. */
   boolean hasCrowd(String conversation) {
     Activity activity = activities.get(conversation);
-    return activity != null
-        && activity.typists != null
-        && activity.typists.areOnlyTyping(loop.nanos());
+    return activity != null && isCrowd(activity);
+  }
+
+  /** On a thin link even typing is paced, so that a crowd does not hold up everyone else. */
+  private boolean isCrowd(Activity activity) {
+    return activity.typists != null
+        && activity.typists.areOnlyTyping(loop.nanos())
+        && !linkIsThin.getAsBoolean();
   }
 
   /** The segments that are still here of those added since a time, newest first. */

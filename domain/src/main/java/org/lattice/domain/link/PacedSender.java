@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.schedule.LiveWork;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.FederationProto.Traffic;
@@ -31,17 +32,14 @@ public final class PacedSender {
   private static final int LEAST_PACKET_BYTES = 4 << 10;
   private static final int MOST_PACKET_BYTES = 48 << 10;
   private static final int PACKETS_PER_SECOND = 400;
-  private static final long SLICE_NANOS = 2 * MILLI;
-  private static final long LONGEST_SLICE_NANOS = 20 * MILLI;
 
   private final Loop loop;
   private final BackgroundWork background;
   private final Pacer shared;
   private final Alarm wake;
+  private final LiveWork urgentWork;
   private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> bulk = new LinkedHashSet<>();
-  private boolean sliceScheduled;
-  private long sliceDueNanos;
   private boolean workAdded;
   private long bulkEarnedBytes;
 
@@ -58,6 +56,9 @@ public final class PacedSender {
     private final Traffic traffic;
     private final LinkedHashSet<Source> sources = new LinkedHashSet<>(2);
 
+    /** Set while the link's own pace keeps it out of the turns. */
+    private boolean resting;
+
     Queue(Link link, Pacer pacer, Traffic traffic) {
       this.link = link;
       this.pacer = pacer;
@@ -70,11 +71,17 @@ public final class PacedSender {
     this.background = background;
     this.shared = new Pacer(FIRST_BYTES_PER_SECOND, loop.nanos());
     this.wake = new Alarm(loop, this::schedule);
+    this.urgentWork = new LiveWork(loop, this::urgentStep);
   }
 
   /** Whether work that will make urgent traffic may go ahead without delaying what follows it. */
   public boolean hasRoom() {
     return shared.waitNanos(URGENT_LEAD_NANOS / 2, loop.nanos()) == 0;
+  }
+
+  /** Whether this domain's own link has lately proved too thin to take a crowd's typing unpaced. */
+  public boolean isThin() {
+    return shared.isThin(loop.nanos());
   }
 
   public double bytesPerSecond() {
@@ -102,7 +109,7 @@ public final class PacedSender {
 
   /** The queue's link may have credit again. */
   void resume(Queue queue) {
-    if (!queue.sources.isEmpty() && turns(queue).add(queue)) {
+    if (!queue.resting && !queue.sources.isEmpty() && turns(queue).add(queue)) {
       schedule();
     }
   }
@@ -117,8 +124,8 @@ public final class PacedSender {
   }
 
   private void schedule() {
-    if (!sliceScheduled && !urgent.isEmpty()) {
-      scheduleSlice();
+    if (!urgent.isEmpty()) {
+      urgentWork.request();
     }
     scheduleBulk();
   }
@@ -130,28 +137,10 @@ public final class PacedSender {
     }
   }
 
-  private void scheduleSlice() {
-    sliceScheduled = true;
-    sliceDueNanos = loop.nanos();
-    loop.execute(this::urgentSlice);
-  }
-
-  private void urgentSlice() {
-    long start = loop.nanos();
-    // A full loop has few turns, and live packets take what they need of each.
-    long slice = Math.clamp((start - sliceDueNanos) / 2, SLICE_NANOS, LONGEST_SLICE_NANOS);
-    boolean more = true;
-    for (long steps = (urgent.size() + 1) * slice / SLICE_NANOS; more && steps > 0; steps--) {
-      more = step(urgent, URGENT_LEAD_NANOS);
-      if (loop.nanos() - start >= slice) {
-        break;
-      }
-    }
-    sliceScheduled = false;
-    if (more) {
-      scheduleSlice();
-    }
+  private boolean urgentStep() {
+    boolean sent = step(urgent, URGENT_LEAD_NANOS);
     scheduleBulk(); // Bulk may have earned a turn.
+    return sent;
   }
 
   private boolean bulkStep() {
@@ -166,7 +155,6 @@ public final class PacedSender {
     double rate = Math.min(shared.bytesPerSecond(), 4 * queue.pacer.bytesPerSecond());
     int bytes = Math.clamp((long) rate / PACKETS_PER_SECOND, LEAST_PACKET_BYTES, MOST_PACKET_BYTES);
     loop.meters().queue("pace_bytes_per_second").holds((long) shared.bytesPerSecond());
-    turns.remove(queue);
     Source source = queue.sources.removeFirst();
     long before = shared.sentBytes();
     if (source.sendNext(bytes) && queue.link.isConnected()) {
@@ -181,6 +169,7 @@ public final class PacedSender {
     return true;
   }
 
+  /** Takes the queue whose turn it is out of the turns. */
   private @Nullable Queue next(SequencedSet<Queue> turns, long leadNanos) {
     long now = loop.nanos();
     long wait = shared.waitNanos(leadNanos, now);
@@ -188,18 +177,26 @@ public final class PacedSender {
       wake.within(wait);
       return null;
     }
-    for (var queues = turns.iterator(); queues.hasNext(); ) {
-      Queue queue = queues.next();
-      if (!queue.link.hasRoom(queue.traffic)) {
-        queues.remove();
-        continue;
+    while (!turns.isEmpty()) {
+      Queue queue = turns.removeFirst();
+      if (queue.link.hasRoom(queue.traffic)) {
+        wait = queue.pacer.waitNanos(leadNanos, now);
+        if (wait == 0) {
+          return queue;
+        }
+        rest(queue, wait);
       }
-      wait = queue.pacer.waitNanos(leadNanos, now);
-      if (wait == 0) {
-        return queue;
-      }
-      wake.within(wait);
     }
     return null;
+  }
+
+  private void rest(Queue queue, long nanos) {
+    queue.resting = true;
+    loop.schedule(
+        nanos,
+        () -> {
+          queue.resting = false;
+          resume(queue);
+        });
   }
 }

@@ -16,6 +16,12 @@ final class Pacer {
   /** On a shorter link the rate would change faster than a tolerated queue can show. */
   private static final long LEAST_ROUND_TRIP_NANOS = 60 * MILLI;
 
+  /** A link is thin if so long a queue stands on it while it carries less than this. */
+  private static final long LONG_QUEUE_NANOS = 50 * MILLI;
+
+  private static final double THIN_BYTES_PER_SECOND = 2 << 20;
+  private static final long THIN_MEMORY_NANOS = 30 * SECOND;
+
   private static final long FORGET_NANOS = 10 * SECOND;
   private static final long LONG_AGO_NANOS = 3600 * SECOND;
   private static final int BURST_BYTES = 16 << 10;
@@ -46,6 +52,7 @@ final class Pacer {
   private long lastLimitedNanos;
   private long lastCutNanos;
   private long lastReportNanos;
+  private long thinNanos;
 
   Pacer(double firstBytesPerSecond, long now) {
     this.firstRate = firstBytesPerSecond;
@@ -55,12 +62,17 @@ final class Pacer {
     this.live = new Throughput(SECOND / 2, now);
     this.readyNanos = now - SECOND;
     this.lastReportNanos = now;
+    this.thinNanos = now - LONG_AGO_NANOS;
     this.lastLimitedNanos = now - LONG_AGO_NANOS;
     this.lastCutNanos = now - LONG_AGO_NANOS;
   }
 
   double bytesPerSecond() {
     return rate;
+  }
+
+  boolean isThin(long now) {
+    return now - thinNanos < THIN_MEMORY_NANOS;
   }
 
   /** What it may assume of the link, until a queue shows otherwise. */
@@ -129,6 +141,10 @@ final class Pacer {
     long excess = standing.reported(queueNanos - tolerated, patience, now);
     boolean limiting = isLimiting(roundTripNanos, now);
     if (excess > 0) {
+      if (excess > LONG_QUEUE_NANOS
+          && live.bytesPerSecond(now) + delivered.bytesPerSecond(now) < THIN_BYTES_PER_SECOND) {
+        thinNanos = now;
+      }
       // A pace that holds nothing back is the cause only of a long queue, and only if much is sent.
       if ((limiting || (excess > 3 * tolerated && delivered.bytesPerSecond(now) > rate / 4))
           && hasFeltLastCut(excess, roundTrip, now)) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.schedule.LiveWork;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Worker;
@@ -19,8 +20,6 @@ import org.lattice.platform.meter.Stage;
  * packets are never dropped.
  */
 public final class PacketQueue {
-  private static final long SLICE_NANOS = 3 * MILLI;
-  private static final long LONGEST_SLICE_NANOS = 40 * MILLI;
   private static final int TURN_BYTES = 4 << 10;
   private static final int PACKET_OVERHEAD_BYTES = 100;
 
@@ -38,11 +37,10 @@ public final class PacketQueue {
   private final ArrayDeque<Line> liveTurns = new ArrayDeque<>();
   private final ArrayDeque<Line> bulkTurns = new ArrayDeque<>();
   private final Alarm retry;
+  private final LiveWork liveWork;
   private final Stage liveWaits;
   private final QueueMeter meter;
   private long bytes;
-  private boolean sliceScheduled;
-  private long scheduledNanos;
   private boolean workAdded;
 
   /** Where handled packets end up. */
@@ -112,6 +110,7 @@ public final class PacketQueue {
     this.log = log;
     this.liveWaits = loop.meters().stage("wait_in_packet_queue");
     this.meter = loop.meters().queue("packet_bytes");
+    this.liveWork = new LiveWork(loop, this::liveStep);
     this.retry = new Alarm(loop, this::schedule);
   }
 
@@ -145,10 +144,8 @@ public final class PacketQueue {
   }
 
   private void schedule() {
-    if (!sliceScheduled && !liveTurns.isEmpty() && hasRoom(false)) {
-      sliceScheduled = true;
-      scheduledNanos = loop.nanos();
-      loop.execute(this::slice);
+    if (!liveTurns.isEmpty() && hasRoom(false)) {
+      liveWork.request();
     }
     if (!workAdded && !bulkTurns.isEmpty() && hasRoom(true)) {
       workAdded = true;
@@ -164,15 +161,12 @@ public final class PacketQueue {
     return room;
   }
 
-  /** While packets wait, they get as much time as everything else together. */
-  private void slice() {
-    long start = loop.nanos();
-    long slice = Math.clamp(start - scheduledNanos, SLICE_NANOS, LONGEST_SLICE_NANOS);
-    while (!liveTurns.isEmpty() && loop.nanos() - start < slice && hasRoom(false)) {
+  private boolean liveStep() {
+    boolean takes = !liveTurns.isEmpty() && hasRoom(false);
+    if (takes) {
       takeTurn(liveTurns);
     }
-    sliceScheduled = false;
-    schedule();
+    return takes;
   }
 
   private boolean bulkStep() {

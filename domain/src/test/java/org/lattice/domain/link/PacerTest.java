@@ -119,6 +119,18 @@ class PacerTest {
     assertThat(pacer.sentBytes()).isBetween(14_000_000L, 21_000_000L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"300, 200, true", "300, 30, false", "20000, 200, false"})
+  void aLinkIsThinIfLittleTrafficMakesALongQueue(int bytesPerMilli, int queueMillis, boolean thin) {
+    Pacer pacer = new Pacer(1 << 20, 0);
+    for (long now = 0; now < 2 * SECOND; now += MILLI) {
+      pacer.sentLive(bytesPerMilli, now);
+      pacer.reported(now < SECOND ? 0 : queueMillis * MILLI, 80 * MILLI, now);
+    }
+    assertThat(pacer.isThin(2 * SECOND)).isEqualTo(thin);
+    assertThat(pacer.isThin(60 * SECOND)).isFalse();
+  }
+
   @Test
   void doesNotBankARateThatASlowSenderNeverTried() {
     Pacer pacer = new Pacer(1 << 20, 0);
