@@ -80,7 +80,8 @@ final class RecentChanges {
 
   private record Kept(Activity activity, Segment segment, long nanos) {}
 
-  RecentChanges(Loop loop, Histories histories, IntSupplier gatherMillis, BooleanSupplier linkIsThin) {
+  RecentChanges(
+      Loop loop, Histories histories, IntSupplier gatherMillis, BooleanSupplier linkIsThin) {
     this.linkIsThin = linkIsThin;
     this.gatherMillis = gatherMillis;
     this.loop = loop;
