@@ -6,12 +6,14 @@ import static org.lattice.simulation.User.type;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
+import org.lattice.relay.fault.Impairment;
 
 /** One conversation on 30 domains. */
 final class HotConversationTest {
@@ -57,6 +59,7 @@ final class HotConversationTest {
         members.stream().skip(2).map(member -> federation.user(member).open(pad.id())).toList();
     federation.runFor(Duration.ofSeconds(5));
 
+    federation.relay().change(faults -> faults.impair(lossless(faults.impairment())));
     List<Integer> behind = new ArrayList<>();
     for (int key = 0; key < 1100; key++) {
       if (key == 800) {
@@ -69,8 +72,18 @@ final class HotConversationTest {
       }
     }
 
-    // A hundred keystrokes are typed in the 200 ms that two hops and a repair may take.
-    assertThat(behind).allMatch(keys -> keys < 100);
+    // Seventy keystrokes are typed in the 140 ms that two hops and their rounds may take.
+    assertThat(Collections.max(behind)).isLessThan(70);
+  }
+
+  private static Impairment lossless(Impairment usual) {
+    return new Impairment(
+        usual.delays(),
+        usual.jitterMs(),
+        new Impairment.Loss(0, 0),
+        usual.duplicate(),
+        usual.reorder(),
+        usual.mbitS());
   }
 
   @Test
