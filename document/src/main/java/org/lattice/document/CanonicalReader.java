@@ -121,10 +121,12 @@ final class CanonicalReader {
     if (length == 1 && bytes[start] >= 0) {
       return ASCII[bytes[start]];
     }
-    if (!Utf8.isWellFormed(bytes, start, length)) {
+    String text = new String(bytes, start, length, UTF_8);
+    // Decoding turns anything malformed into this character.
+    if (text.indexOf('\uFFFD') >= 0 && !Utf8.isWellFormed(bytes, start, length)) {
       throw new IllegalArgumentException("text must be UTF-8");
     }
-    return new String(bytes, start, length, UTF_8);
+    return text;
   }
 
   /** A repeated field of operations. */
