@@ -302,7 +302,7 @@ public final class Ledger {
     for (Row row : rows) {
       String reliant = Vouchings.reliant(row);
       if (reliant != null) {
-        cache.get(reliant).vouched = null;
+        vouchings.changing(cache.get(reliant));
       }
       if (row.hasValue()) {
         batch.put(row.getKey().toByteArray(), Invitations.dated(row, index));

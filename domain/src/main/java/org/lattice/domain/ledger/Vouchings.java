@@ -19,6 +19,9 @@ public final class Vouchings {
   private final Store store;
   private final Trust trust;
 
+  /** Most domains have none, which saves a search of the store at each open. Null if unknown. */
+  private @Nullable Boolean anyReliance;
+
   /** A conversation that holds entries signed with a key which only its host vouches for. */
   public record Reliance(String conversation, String domain, ByteString signer) {
     public static Reliance of(byte[] key) {
@@ -51,7 +54,7 @@ public final class Vouchings {
    * The domains that have written in the conversation, and have no root here but the host's word.
    */
   public List<String> domains(ConversationCopy copy) {
-    if (copy.hosted()) {
+    if (copy.hosted() || !anyReliance()) {
       return List.of();
     }
     if (copy.vouched == null) {
@@ -60,6 +63,26 @@ public final class Vouchings {
     return copy.vouched.isEmpty()
         ? copy.vouched
         : copy.vouched.stream().filter(domain -> !trust.domains().contains(domain)).toList();
+  }
+
+  /** A row for the conversation is about to be written or deleted. */
+  void changing(ConversationCopy copy) {
+    copy.vouched = null;
+    anyReliance = true;
+  }
+
+  private boolean anyReliance() {
+    if (anyReliance == null) {
+      anyReliance = false;
+      store.scan(
+          Keys.VOUCHED.of(),
+          Keys.end(Keys.VOUCHED.of()),
+          (_, _) -> {
+            anyReliance = true;
+            return false;
+          });
+    }
+    return anyReliance;
   }
 
   /** The host's word for the signer, if this conversation relies on it. */
