@@ -1,5 +1,8 @@
 package org.lattice.load.worker;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,19 +51,30 @@ final class Worker implements Part {
     this.job = job;
     scenario = context.plan().scenario();
     timeline = context.timeline();
-    for (int i = 0; i < job.threads(); i++) {
-      threads.add(new ClientThread(context, i, scratch, job.recordDir()));
-    }
     // The plan lists clients domain by domain. Connecting in that order would busy one at a time.
     List<ClientPlan> clients =
         new ArrayList<>(context.plan().clients().stream().filter(context.share()::plays).toList());
     Collections.shuffle(clients, new Random(scenario.seed()));
-    for (int i = 0; i < clients.size(); i++) {
-      ClientThread thread = threads.get(i % threads.size());
-      thread.clients.add(new ScenarioClient(thread, clients.get(i)));
+    // Real clients do not wait for each other's devices, so an arriving crowd has its own threads.
+    var byLateness =
+        clients.stream().collect(partitioningBy(plan -> context.plan().groupOf(plan).start() > 0));
+    addThreads(requireNonNull(byLateness.get(false)), scratch);
+    List<ClientPlan> late = requireNonNull(byLateness.get(true));
+    if (!late.isEmpty()) {
+      addThreads(late, scratch);
     }
-    filling = new Filling(context, threads);
+    filling = new Filling(context, threads.subList(0, job.threads()));
     settling = new Settling(context, threads);
+  }
+
+  private void addThreads(List<ClientPlan> clients, Path scratch) throws IOException {
+    for (int first = 0; first < job.threads(); first++) {
+      var thread = new ClientThread(context, threads.size(), scratch, job.recordDir());
+      threads.add(thread);
+      for (int i = first; i < clients.size(); i += job.threads()) {
+        thread.clients.add(new ScenarioClient(thread, clients.get(i)));
+      }
+    }
   }
 
   @Override
