@@ -52,8 +52,8 @@ export class FakeNode implements Socket {
     this.tell({ case: "welcome", value: { silenceMs: 3000, nodes } });
   }
 
-  heartbeat(nextMs: number, moveTo = ""): void {
-    const fields = create(wire.ServerFrameSchema, { nextMs, moveTo });
+  heartbeat(nextMs: number, moveTo = "", standbyAt = ""): void {
+    const fields = create(wire.ServerFrameSchema, { nextMs, moveTo, standbyAt });
     const frame = toBinary(wire.ServerFrameSchema, fields);
     this.events.emit("message", { data: frame.slice().buffer });
   }

@@ -196,10 +196,62 @@ test("gives way for longer when its node had a crowd", async () => {
     node().heartbeat(10_000);
   }
   node().close();
-  await tick(1999);
+  await tick(1124);
   expect(sockets).toHaveLength(1);
-  await tick(2001);
+  await tick(1126);
   expect(sockets).toHaveLength(2);
+});
+
+/** Returns the socket in use. The latest is then the standby. */
+function standBy(): FakeNode {
+  const first = node();
+  first.heartbeat(0, "", NODES[2]);
+  node().open();
+  first.heartbeat(0, "", NODES[1]);
+  expect(node().received.map((kind) => kind.case)).toEqual(["standby"]);
+  return first;
+}
+
+test.each([
+  ["its node fails", (first: FakeNode) => first.close()],
+  ["its node asks", (first: FakeNode) => first.heartbeat(0, NODES[2])],
+  ["the standby's node calls", () => node().heartbeat(0, NODES[2])],
+])("changes to its standby without dialling when %s", async (_, happen) => {
+  happen(standBy());
+  await type("a");
+  await tick(1);
+  node().welcome(NODES);
+  expect(sockets.map((socket) => socket.closed)).toEqual([true, false]);
+  expect(node().received[1]?.case).toBe("hello");
+  expect(node().opens).toHaveLength(1);
+  expect(node().deltas).toHaveLength(1);
+  expect(client.state).toBe("connected");
+});
+
+test("replaces a lost standby when it is next invited, and closes it with the client", () => {
+  const first = standBy();
+  node().close();
+  expect(client.state).toBe("connected");
+  first.heartbeat(0, "", NODES[1]);
+  client.close();
+  expect(sockets.map((socket) => socket.closed)).toEqual([true, true, true]);
+});
+
+test("does not doubt a node that promises no more than its silence", async () => {
+  node().tell({ case: "welcome", value: { silenceMs: 3000, answerMs: 600, nodes: NODES } });
+  node().heartbeat(3000);
+  await type("a");
+  await tick(2900);
+  expect(sockets).toHaveLength(1);
+});
+
+test("gives a node that promised little twice that before it is silent", async () => {
+  const first = node();
+  first.heartbeat(10_000);
+  await tick(19_999);
+  expect(first.closed).toBe(false);
+  await tick(1);
+  expect(first.closed).toBe(true);
 });
 
 test("waits longer each time for a snapshot that is slow to arrive", async () => {

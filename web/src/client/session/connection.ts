@@ -55,7 +55,8 @@ export interface ConnectionListener {
 /**
  * A WebSocket to one node of the domain, which moves to the next node whenever it fails. While the
  * node is overdue, a spare is opened to the next, and whichever is heard from first is kept. A
- * node that asks for a move is used until the spare opens.
+ * node that asks for a move is used until the spare opens. A crowded node invites the client to keep
+ * a standby: an idle socket to a sibling, which then takes the place of a new one.
  */
 export class Connection {
   state: ConnectionState = "connecting";
@@ -68,7 +69,13 @@ export class Connection {
   private spareIndex = 0;
   /** Whether the node asked for the spare. */
   private moving = false;
-  private readonly watchdog = new Watchdog(() => this.doubt());
+  private standby: { readonly socket: Socket; readonly node: string; open: boolean } | undefined;
+  /** Of the node that last welcomed it. */
+  private nodeNumber = 0;
+  private readonly watchdog = new Watchdog(
+    () => this.doubt(),
+    () => this.standby?.open === true,
+  );
   /** When the user last typed, or was shown a change. */
   private activeAt = performance.now();
   /** Waiting only to let busier clients reconnect first. */
@@ -78,6 +85,7 @@ export class Connection {
   private open = false;
   private failures = 0;
   private silenceMs = WELCOME_TIMEOUT_MS;
+  private promisedMs = 0;
   /** A browser cannot see a frame arriving, so a large one looks like silence. This allows for it. */
   private patience = 1;
   private timer: ReturnType<typeof setTimeout> | undefined;
@@ -116,10 +124,20 @@ export class Connection {
 
   private hurry(): void {
     if (this.state === "connected" || this.givingWay) this.activeAt = performance.now();
-    if (this.givingWay) this.connect();
+    // Not at once: a standby would be told everything in the middle of the caller's change.
+    if (this.givingWay) this.after(0, () => this.reconnect());
+    this.givingWay = false;
   }
 
   private reconnect(): void {
+    if (this.standby?.open) {
+      const { socket, node } = this.standby;
+      this.standby = undefined;
+      this.rotate(this.nodes.indexOf(node));
+      this.connect(socket);
+      this.greet();
+      return;
+    }
     const { answers } = this.endpoint;
     const [node] = this.nodes;
     if (!answers || !node || this.failures < this.nodes.length) {
@@ -137,10 +155,12 @@ export class Connection {
   }
 
   private connect(socket = this.dial(this.nodes[0])): void {
+    this.dropStandby();
     this.socket = socket;
     this.probe = undefined;
     this.givingWay = false;
     this.silenceMs = WELCOME_TIMEOUT_MS + this.queueMs;
+    this.promisedMs = 0;
     this.awaitFrame();
   }
 
@@ -150,29 +170,40 @@ export class Connection {
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () => {
       if (this.spare === socket) this.fail();
-      if (this.socket !== socket) return;
-      this.open = true;
-      this.send({ case: "hello", value: { protocol: PROTOCOL, token: this.endpoint.token } });
-      this.listener.opened();
+      if (this.socket === socket) this.greet();
+      if (this.standby?.socket !== socket) return;
+      this.standby.open = true;
+      const value = { token: this.endpoint.token, node: this.nodeNumber };
+      socket.send(encode([{ case: "standby", value }]));
     });
     socket.addEventListener("message", ({ data }) => {
-      if (this.socket === socket && data instanceof ArrayBuffer) this.receive(data);
+      if (!(data instanceof ArrayBuffer)) return;
+      if (this.socket === socket) this.receive(data);
+      else if (this.standby?.socket === socket && decode(data).moveTo) this.moveToStandby();
     });
     for (const type of ["close", "error"] as const) {
       socket.addEventListener(type, () => {
         if (this.spare === socket && this.moving) this.spare = undefined;
         if (this.spare === socket) this.dialSpare(this.spareIndex + 1);
+        if (this.standby?.socket === socket) this.standby = undefined;
         if (this.socket === socket) this.fail(true);
       });
     }
     return socket;
   }
 
+  private greet(): void {
+    this.open = true;
+    this.send({ case: "hello", value: { protocol: PROTOCOL, token: this.endpoint.token } });
+    this.listener.opened();
+  }
+
   private receive(data: ArrayBuffer): void {
     const { socket } = this;
-    const { messages, nextMs, moveTo } = fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
+    const { messages, nextMs, moveTo, standbyAt } = decode(data);
     if (!this.moving) this.takeSpare()?.close();
     this.watchdog.heard(nextMs);
+    this.promisedMs = nextMs;
     for (const { kind } of messages) {
       if (kind.case === "welcome") this.welcome(kind.value);
       if (kind.case === "held" || kind.case === "saved")
@@ -183,15 +214,36 @@ export class Connection {
       if (this.socket !== socket) return;
     }
     if (!this.listener.isLoading()) this.patience = 1;
-    if (!this.spare && this.nodes.indexOf(moveTo) > 0) {
+    this.awaitFrame();
+    if (!this.standby && this.nodes.indexOf(standbyAt) > 0) {
+      this.standby = { socket: this.dial(standbyAt), node: standbyAt, open: false };
+    }
+    if (this.standby?.open && this.standby.node === moveTo) {
+      this.moveToStandby();
+    } else if (!this.spare && this.nodes.indexOf(moveTo) > 0) {
       this.dialSpare(this.nodes.indexOf(moveTo), true);
     }
-    this.awaitFrame(nextMs);
+  }
+
+  private moveToStandby(): void {
+    if (this.state === "connected") this.queueMs = LEAST_QUEUE_MS;
+    this.drop("connecting");
+    if (this.state === "connecting") this.reconnect();
+  }
+
+  private dropStandby(): void {
+    const { standby } = this;
+    this.standby = undefined;
+    standby?.socket.close();
+  }
+
+  private rotate(first: number): void {
+    this.nodes = [...this.nodes.slice(first), ...this.nodes.slice(0, first)];
   }
 
   /** A crowded or late node promises little, and is not given up for being a little later still. */
-  private awaitFrame(promisedMs = 0): void {
-    this.after(Math.max(this.silenceMs, 2 * promisedMs) * this.patience, () => {
+  private awaitFrame(): void {
+    this.after(Math.max(this.silenceMs, 2 * this.promisedMs) * this.patience, () => {
       if (this.listener.isLoading()) this.patience = Math.min(MAX_PATIENCE, 2 * this.patience);
       this.fail();
     });
@@ -218,7 +270,8 @@ export class Connection {
     return Math.min(performance.now() - this.activeAt, LONG_IDLE_MS);
   }
 
-  private welcome({ nodes, silenceMs, answerMs }: wire.Welcome): void {
+  private welcome({ nodes, node, silenceMs, answerMs }: wire.Welcome): void {
+    this.nodeNumber = node;
     this.watchdog.answerMs = answerMs;
     this.watchdog.gatherMs = 0;
     this.nodes = [...new Set([...this.nodes, ...nodes])];
@@ -245,14 +298,13 @@ export class Connection {
    * more so in a large crowd.
    */
   private fail(dropped = false): void {
-    const next = this.spare ? this.spareIndex : 1;
-    this.nodes = [...this.nodes.slice(next), ...this.nodes.slice(0, next)];
+    this.rotate(this.spare ? this.spareIndex : 1);
     const rounds = Math.floor(++this.failures / this.nodes.length);
     if (this.state === "connected") {
       this.queueMs = dropped || this.spare ? LEAST_QUEUE_MS + this.idleMs() / IDLE_PER_PATIENCE : 0;
     }
     const givingWay = dropped && rounds === 0 && this.state === "connected";
-    const spreadMs = SHORTEST_SPREAD_MS + this.watchdog.crowdMs / 2;
+    const spreadMs = SHORTEST_SPREAD_MS + this.watchdog.crowdMs / 4;
     const turnMs = givingWay ? Math.floor((spreadMs * this.idleMs()) / LONG_IDLE_MS) : 0;
     const waitMs =
       rounds === 0 ? turnMs : Math.min(MAX_RETRY_MS, FIRST_RETRY_MS * 2 ** (rounds - 1));
@@ -273,6 +325,7 @@ export class Connection {
     clearTimeout(this.timer);
     this.watchdog.stop();
     this.takeSpare()?.close();
+    if (state !== "connecting") this.dropStandby();
     this.socket = undefined;
     this.probe = undefined;
     this.givingWay = false;
@@ -288,14 +341,13 @@ export class Connection {
 
   private flush(): void {
     if (this.queue.length === 0) return;
-    if (this.queuedBytes > 0 && this.state === "connected") this.watchdog.submitted();
-    const frame = create(wire.ClientFrameSchema, {
-      messages: this.queue.map((kind) => ({ kind })),
-    });
+    // A promise as long as the silence means that no other node would answer sooner.
+    const hasChoice = this.state === "connected" && this.promisedMs < this.silenceMs;
+    if (this.queuedBytes > 0 && hasChoice) this.watchdog.submitted();
+    const bytes = encode(this.queue);
+    this.earlyBytes += bytes.length + EARLY_BYTES_PER_MESSAGE * this.queue.length;
     this.queue = [];
     this.queuedBytes = 0;
-    const bytes = toBinary(wire.ClientFrameSchema, frame);
-    this.earlyBytes += bytes.length + EARLY_BYTES_PER_MESSAGE * frame.messages.length;
     if (this.state !== "connected" && this.earlyBytes > EARLY_BYTES) this.heldBack.push(bytes);
     else this.socket?.send(bytes);
   }
@@ -304,4 +356,13 @@ export class Connection {
     clearTimeout(this.timer);
     this.timer = setTimeout(action, delayMs);
   }
+}
+
+function encode(kinds: readonly Outgoing[]): Uint8Array<ArrayBuffer> {
+  const frame = create(wire.ClientFrameSchema, { messages: kinds.map((kind) => ({ kind })) });
+  return toBinary(wire.ClientFrameSchema, frame);
+}
+
+function decode(data: ArrayBuffer): wire.ServerFrame {
+  return fromBinary(wire.ServerFrameSchema, new Uint8Array(data));
 }

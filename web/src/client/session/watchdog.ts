@@ -9,6 +9,8 @@ const LATE_MS = LAST_CHANCE_MS / 2;
 /** An idle client's promise, unless its node has a crowd. */
 const IDLE_PROMISE_MS = 3000;
 const MOST_CROWD_MS = 8000;
+/** By then a standby's node has called, if this one has failed and is not just slow. */
+const STANDBY_MS = 3000;
 
 /**
  * Holds a node to the promises in its frames. Each doubt lengthens the allowance for a while, so a
@@ -26,7 +28,10 @@ export class Watchdog {
   private doubtedAt = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(private readonly overdue: () => void) {}
+  constructor(
+    private readonly overdue: () => void,
+    private readonly hasStandby: () => boolean,
+  ) {}
 
   /** A frame arrived, and promised the next. */
   heard(nextMs: number): void {
@@ -47,7 +52,10 @@ export class Watchdog {
 
   private expect(promisedMs: number, excused = false): void {
     const allowedMs =
-      promisedMs + this.doubts * DOUBT_MS + Math.min(this.gatherMs, LONGEST_GATHER_MS);
+      promisedMs +
+      this.doubts * DOUBT_MS +
+      Math.min(this.gatherMs, LONGEST_GATHER_MS) +
+      (this.hasStandby() ? STANDBY_MS : 0);
     if (promisedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
     clearTimeout(this.timer);
     this.dueAt = performance.now() + allowedMs;

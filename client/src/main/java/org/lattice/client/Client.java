@@ -211,6 +211,10 @@ public final class Client {
     connection.flush();
   }
 
+  String token() {
+    return credentials.token();
+  }
+
   /** Tells a new socket everything, without waiting a round trip for its welcome. */
   void greet() {
     Hello hello =

@@ -14,7 +14,7 @@ import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** A {@link ServerFrame}, with each update read as an {@link Update}. */
-record Frame(List<Part> parts, int nextMillis, String moveTo) {
+record Frame(List<Part> parts, int nextMillis, String moveTo, String standbyAt) {
   sealed interface Part {}
 
   record Versions(Update update) implements Part {}
@@ -26,6 +26,8 @@ record Frame(List<Part> parts, int nextMillis, String moveTo) {
   private static final int NEXT_MS = ServerFrame.NEXT_MS_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int MOVE_TO =
       ServerFrame.MOVE_TO_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+  private static final int STANDBY_AT =
+      ServerFrame.STANDBY_AT_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int UPDATE =
       ServerMessage.UPDATE_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
 
@@ -33,6 +35,7 @@ record Frame(List<Part> parts, int nextMillis, String moveTo) {
     List<Part> parts = new ArrayList<>(2);
     int nextMillis = 0;
     String moveTo = "";
+    String standbyAt = "";
     CodedInputStream in = bytes.newCodedInput();
     in.enableAliasing(true);
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
@@ -40,10 +43,19 @@ record Frame(List<Part> parts, int nextMillis, String moveTo) {
         case MESSAGES -> parts.add(part(in.readBytes()));
         case NEXT_MS -> nextMillis = in.readUInt32();
         case MOVE_TO -> moveTo = in.readStringRequireUtf8();
+        case STANDBY_AT -> standbyAt = in.readStringRequireUtf8();
         default -> skipField(in, tag);
       }
     }
-    return new Frame(parts, nextMillis, moveTo);
+    return new Frame(parts, nextMillis, moveTo, standbyAt);
+  }
+
+  static boolean asksToMove(ByteString bytes) {
+    try {
+      return !parse(bytes).moveTo.isEmpty();
+    } catch (IOException | MalformedException e) {
+      return false;
+    }
   }
 
   private static Part part(ByteString bytes) throws IOException, MalformedException {

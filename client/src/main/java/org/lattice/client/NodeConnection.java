@@ -13,6 +13,7 @@ import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Standby;
 import org.lattice.protocol.proto.ClientProto.Welcome;
 
 /**
@@ -28,6 +29,9 @@ import org.lattice.protocol.proto.ClientProto.Welcome;
  *       the two is heard from first is kept;
  *   <li>moving: the node has asked for that, and is used until a spare socket to the other opens.
  * </ul>
+ *
+ * <p>A crowded node also invites its clients to keep a <i>standby</i>: an idle socket to a sibling,
+ * which takes the place of a new one when the client fails over or moves there.
  */
 final class NodeConnection {
   /** A frame closes once it passes this, so it holds at most this and one more delta. */
@@ -42,6 +46,7 @@ final class NodeConnection {
   /** A node writes at least this often to a client that it has not yet welcomed. */
   private static final long ANSWERING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final String ASKED_TO_MOVE = "the node asked it to move";
   private static final String BROKE_PROTOCOL = "the node broke the protocol: ";
 
   private final Client client;
@@ -49,12 +54,16 @@ final class NodeConnection {
   private final ClientTransport transport;
   private final Redial redial;
   private final ClientListener listener;
-  private final Watchdog watchdog = new Watchdog();
+  private final Watchdog watchdog = new Watchdog(this::hasStandby);
   private @Nullable Attempt attempt;
   private @Nullable Attempt spare;
+  private @Nullable Attempt standby;
   private boolean doubting;
   private Loop.@Nullable Timer timer;
   private long timerAt;
+
+  /** Of the node that last welcomed it. */
+  private int nodeNumber;
 
   /** When the user last typed, or was shown a change. */
   private long activeAt;
@@ -79,6 +88,11 @@ final class NodeConnection {
   }
 
   void stop() {
+    dropStandby();
+    leave();
+  }
+
+  private void leave() {
     cancelTimer();
     dropSpare();
     givingWay = false;
@@ -93,7 +107,9 @@ final class NodeConnection {
   void hurry() {
     activeAt = loop.nanos();
     if (givingWay) {
-      dial();
+      givingWay = false;
+      // Not at once: a standby would be told everything in the middle of the caller's change.
+      setTimer(0, this::dial);
     }
   }
 
@@ -156,10 +172,10 @@ final class NodeConnection {
     }
     Attempt next = spare;
     spare = null;
-    stop();
+    leave();
     long waitNanos = redial.failed(loop.random());
     if (next != null) {
-      redial.use(next.node);
+      dropStandby();
       await(next);
     } else {
       givingWay = inCrowd;
@@ -176,10 +192,16 @@ final class NodeConnection {
 
   private void dial() {
     givingWay = false;
-    await(new Attempt(redial.node()));
+    Attempt next = standby == null ? new Attempt(redial.node()) : standby;
+    standby = null;
+    await(next);
+    if (next.open) {
+      client.greet();
+    }
   }
 
   private void await(Attempt next) {
+    redial.use(next.node);
     attempt = next;
     setTimer(redial.handshakeNanos(), () -> checkAttempt(next, loop.nanos()));
   }
@@ -235,8 +257,40 @@ final class NodeConnection {
 
   private void moveTo(String url) {
     URI node = redial.other(url);
-    if (node != null && spare == null) {
+    if (standby != null && standby.open && standby.node.equals(node)) {
+      moveToStandby();
+    } else if (node != null && spare == null) {
       spare = new Attempt(node);
+    }
+  }
+
+  private void moveToStandby() {
+    if (attempt == null) {
+      dial();
+    } else {
+      dropSpare();
+      spare = standby;
+      standby = null;
+      fail(ASKED_TO_MOVE);
+    }
+  }
+
+  private boolean hasStandby() {
+    return standby != null && standby.open;
+  }
+
+  private void standByAt(String url) {
+    URI node = redial.other(url);
+    if (node != null && standby == null) {
+      standby = new Attempt(node);
+    }
+  }
+
+  private void dropStandby() {
+    Attempt ended = standby;
+    standby = null;
+    if (ended != null) {
+      ended.socket.close();
     }
   }
 
@@ -286,7 +340,11 @@ final class NodeConnection {
       if (attempt == this) {
         client.greet();
       } else if (spare == this) {
-        fail(doubting ? "the node was overdue" : "the node asked it to move");
+        fail(doubting ? "the node was overdue" : ASKED_TO_MOVE);
+      } else if (standby == this) {
+        Standby.Builder idle = Standby.newBuilder().setToken(client.token()).setNode(nodeNumber);
+        ClientMessage message = ClientMessage.newBuilder().setStandby(idle).build();
+        socket.send(ClientFrame.newBuilder().addMessages(message).build().toByteString());
       }
     }
 
@@ -304,6 +362,10 @@ final class NodeConnection {
 
     @Override
     public void received(ByteString bytes) {
+      if (standby == this && Frame.asksToMove(bytes)) {
+        moveToStandby();
+        return;
+      }
       if (attempt != this) {
         return;
       }
@@ -327,6 +389,9 @@ final class NodeConnection {
       }
       if (attempt == this && welcomed) {
         armWatchdog();
+        if (!received.standbyAt().isEmpty()) {
+          standByAt(received.standbyAt());
+        }
         if (!received.moveTo().isEmpty()) {
           moveTo(received.moveTo());
         }
@@ -378,6 +443,7 @@ final class NodeConnection {
     private void welcome(Welcome welcome) {
       welcomed = true;
       welcomedAt = loop.nanos();
+      nodeNumber = welcome.getNode();
       watchdog.welcomed(welcome);
       redial.learn(welcome.getNodesList());
       cancelTimer();
@@ -404,6 +470,8 @@ final class NodeConnection {
         dialSpareAfter(node);
       } else if (spare == this) {
         spare = null;
+      } else if (standby == this) {
+        standby = null;
       }
     }
   }

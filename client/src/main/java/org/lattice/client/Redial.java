@@ -72,7 +72,7 @@ final class Redial {
    */
   static long turnNanos(long idleNanos, long crowdNanos, RandomGenerator random) {
     double idleness = Math.min(1, (double) idleNanos / LONG_IDLE_NANOS);
-    long nanos = (long) (idleness * (SHORTEST_SPREAD_NANOS + crowdNanos / 2));
+    long nanos = (long) (idleness * (SHORTEST_SPREAD_NANOS + crowdNanos / 4));
     return nanos / 2 + random.nextLong(nanos / 2 + 1);
   }
 

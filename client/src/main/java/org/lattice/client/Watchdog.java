@@ -3,6 +3,7 @@ package org.lattice.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.BooleanSupplier;
 import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.Welcome;
 
@@ -26,6 +27,10 @@ final class Watchdog {
 
   private static final long MOST_CROWD_NANOS = SECONDS.toNanos(8);
 
+  /** By then a standby's node has called, if this one has failed and is not just slow. */
+  private static final long STANDBY_NANOS = SECONDS.toNanos(3);
+
+  private final BooleanSupplier hasStandby;
   private long crowdNanos;
   private long silenceNanos;
   private long answerNanos;
@@ -36,6 +41,10 @@ final class Watchdog {
   private int doubts;
   private long doubtedAt;
   private boolean excused;
+
+  Watchdog(BooleanSupplier hasStandby) {
+    this.hasStandby = hasStandby;
+  }
 
   void welcomed(Welcome welcome) {
     silenceNanos = nanos(welcome.getSilenceMs());
@@ -66,8 +75,10 @@ final class Watchdog {
     return crowdNanos;
   }
 
+  /** A promise as long as the silence means that no other node would answer sooner. */
   void submitted(long now) {
-    if (answerNanos > 0 && answerNanos + allowanceNanos() < untilOverdue(now)) {
+    boolean stay = silenceNanos > 0 && promiseNanos >= silenceNanos;
+    if (answerNanos > 0 && !stay && answerNanos + allowanceNanos() < untilOverdue(now)) {
       promisedAt = now;
       promiseNanos = answerNanos;
     }
@@ -105,7 +116,7 @@ final class Watchdog {
   }
 
   private long allowanceNanos() {
-    return doubts * DOUBT_NANOS + gatherNanos;
+    return doubts * DOUBT_NANOS + gatherNanos + (hasStandby.getAsBoolean() ? STANDBY_NANOS : 0);
   }
 
   private static long nanos(int millis) {

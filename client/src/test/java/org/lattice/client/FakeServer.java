@@ -120,6 +120,7 @@ public final class FakeServer {
     private final Set<WriterId> deferred = new HashSet<>();
     String address = "";
     boolean pushing = true;
+    int standsByFor = -1;
 
     /** The last version sent, or -1 if the conversation is not open. */
     private int shown = -1;
@@ -138,6 +139,7 @@ public final class FakeServer {
             case SUBMIT -> submit(Delta.parse(message.getSubmit().getDelta()));
             case CURSORS -> share(message.getCursors().getCursors(0));
             case WATCH_INBOX -> send(message().setInboxChanged(ID));
+            case STANDBY -> standsByFor = message.getStandby().getNode();
             case KIND_NOT_SET -> throw new AssertionError("an empty message");
           }
           if (address.isEmpty()) {

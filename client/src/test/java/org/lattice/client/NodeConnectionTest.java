@@ -213,6 +213,67 @@ class NodeConnectionTest {
   }
 
   @Test
+  void failsOverToItsStandbyWithoutDialling() {
+    World.Wire first = standByAt("http://n2");
+    assertThat(bob.wire.session.standsByFor).isZero();
+    assertThat(bob.wire.session.address).isEmpty();
+    first.receiver.received(invitation("http://n1"));
+    first.cut();
+    bob.append("a");
+    world.assertEveryoneSees("a");
+    assertThat(bob.dialled).containsExactly("n0", "n2");
+  }
+
+  @Test
+  void movesToItsStandbyWhenThatNodeCalls() {
+    standByAt("http://n2").deaf = true;
+    ann.append("a");
+    bob.wire.receiver.received(moveTo("http://n2"));
+    world.assertEveryoneSees("a");
+    assertThat(bob.dialled).containsExactly("n0", "n2");
+  }
+
+  @Test
+  void losingItsStandbyDisturbsNothingAndItTakesTheNextInvitation() {
+    World.Wire first = standByAt("http://n2");
+    bob.wire.session.send(message().setGoodbye(Goodbye.getDefaultInstance()));
+    world.settle();
+    bob.wire.cut();
+    first.receiver.received(invitation("http://elsewhere"));
+    first.receiver.received(invitation("http://n1"));
+    assertThat(bob.events).isEmpty();
+    assertThat(bob.dialled).containsExactly("n0", "n2", "n1");
+  }
+
+  @Test
+  void waitsForItsStandbysCallBeforeItDialsASpare() {
+    standByAt("http://n2").receiver.received(heartbeat(600));
+    world.pass(3590);
+    assertThat(bob.dialled).containsExactly("n0", "n2");
+    world.pass(20);
+    assertThat(bob.dialled).containsExactly("n0", "n2", "n1");
+  }
+
+  @Test
+  void goingOfflineClosesItsStandby() {
+    standByAt("http://n2");
+    bob.client.disconnect();
+    assertThat(world.server.sessions).containsExactly(ann.wire.session);
+  }
+
+  @Test
+  void givesANodeThatPromisedLittleTwiceThatBeforeItIsSilent() {
+    bob.wire.session.send(message().setWelcome(Welcome.newBuilder().setSilenceMs(12_000)));
+    world.settle();
+    world.dead.addAll(NODES.subList(1, 3));
+    bob.wire.receiver.received(heartbeat(10_000));
+    world.pass(19_900);
+    assertThat(bob.events).isEmpty();
+    world.pass(200);
+    assertThat(bob.events).startsWith("disconnected: the node fell silent");
+  }
+
+  @Test
   void anIdleClientLetsOthersReconnectFirstUntilItsUserTypes() {
     world.pass(60_000);
     ann.wire.cut();
@@ -231,9 +292,9 @@ class NodeConnectionTest {
     world.pass(60_000);
     bob.wire.receiver.received(heartbeat(10_000));
     bob.wire.cut();
-    world.pass(1900);
+    world.pass(1100);
     assertThat(bob.dialled).containsExactly("n0");
-    world.pass(2200);
+    world.pass(1300);
     assertThat(bob.client.isConnected()).isTrue();
   }
 
@@ -312,6 +373,18 @@ class NodeConnectionTest {
     assertThat(bob.conversation.status().getState()).isEqualTo(Status.State.LIVE);
     assertThat(bob.events)
         .containsExactly("inbox a.test/plan", "disconnected: cut", "inbox a.test/plan");
+  }
+
+  /** Returns the connection in use. Bob's wire is then his standby. */
+  private World.Wire standByAt(String url) {
+    World.Wire first = bob.wire;
+    first.receiver.received(invitation(url));
+    world.settle();
+    return first;
+  }
+
+  private static ByteString invitation(String url) {
+    return ServerFrame.newBuilder().setStandbyAt(url).build().toByteString();
   }
 
   private static ByteString moveTo(String url) {

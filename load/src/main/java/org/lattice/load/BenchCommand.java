@@ -1,5 +1,8 @@
 package org.lattice.load;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -9,10 +12,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.setup.Settings;
 import org.lattice.load.fleet.Inventory;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.machine.Machine;
 import org.lattice.load.machine.MachineOptions;
+import org.lattice.load.plan.ClientPlan;
 import org.lattice.load.plan.Plan;
 import org.lattice.load.report.Merge;
 import org.lattice.load.report.Report;
@@ -117,6 +122,17 @@ public final class BenchCommand implements Callable<Integer> {
     return reportOptions.publish(report, spec.commandLine().getOut());
   }
 
+  /** The second sockets that crowded nodes ask for. */
+  private static long standbys(Plan plan) {
+    long quick = Settings.of("", 0, List.of()).quickClients();
+    return plan.clients().stream()
+        .collect(groupingBy(ClientPlan::domain, counting()))
+        .values()
+        .stream()
+        .mapToLong(clients -> Math.max(0, clients - quick))
+        .sum();
+  }
+
   /** As few processes as the limit on a process's open files allows. */
   private Inventory inventoryFor(Plan plan) {
     Scenario.Domains domains = plan.scenario().domains();
@@ -124,6 +140,7 @@ public final class BenchCommand implements Callable<Integer> {
     long room = Math.max(100, system.getMaxFileDescriptorCount() - SPARE_FILES);
     long sockets =
         plan.clients().size()
+            + standbys(plan)
             + (long) domains.count() * Filling.AT_ONCE
             + 8L * (domains.real().size() * domains.nodes() + domains.standIns().size());
     long standInFiles =

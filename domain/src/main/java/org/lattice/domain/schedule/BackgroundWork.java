@@ -13,7 +13,7 @@ import org.lattice.platform.Loop;
  */
 public final class BackgroundWork {
   private static final long SLICE_NANOS = 800 * MICRO;
-  private static final long LONGEST_SLICE_NANOS = 16 * SLICE_NANOS;
+  private static final long LONGEST_SLICE_NANOS = 64 * SLICE_NANOS;
   private static final int SLICE_STEPS = 64;
   private static final long LEAST_REST_NANOS = 50 * MICRO;
 
@@ -50,10 +50,14 @@ public final class BackgroundWork {
     }
   }
 
+  public boolean isCrowded() {
+    return queue.size() >= CROWD;
+  }
+
   private void slice() {
     long start = loop.nanos();
     long took = 0;
-    long owed = queue.size() < CROWD ? 0 : (long) ((start - dueNanos) * (1 / restPerWork - 1));
+    long owed = isCrowded() ? (long) ((start - dueNanos) * (1 / restPerWork - 1)) : 0;
     long slice = Math.clamp(owed, SLICE_NANOS, LONGEST_SLICE_NANOS);
     long steps = SLICE_STEPS * slice / SLICE_NANOS;
     for (int i = 0; i < steps && took < slice && !queue.isEmpty(); i++) {

@@ -4,10 +4,13 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.lattice.domain.proto.LedgerProto.NodeLoad;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Alarm;
@@ -15,7 +18,8 @@ import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 
 /**
- * Asks clients to move, a few at a time, to a sibling that has more room for them.
+ * Asks clients to move, a few at a time, to a sibling that has more room for them. Those that stay
+ * are invited to keep {@link Standbys} at the same pace.
  *
  * <p>Otherwise they stay where a failure sent them, and the next failure moves most of the domain.
  * The leader takes clients only while its followers are much busier than it is: every keystroke of
@@ -29,6 +33,11 @@ public final class Balance {
   private static final long QUIET_TICK_NANOS = SECOND;
 
   private static final long FRESH_NANOS = 1200 * MILLI;
+
+  /** A sibling that has been missing this much longer is not just slow. */
+  private static final int TICKS_UNTIL_FAILED = 10;
+
+  private static final int CALLS_PER_TICK = 100;
 
   /** A smaller difference in room is noise. */
   private static final double TOLERATED = 0.1;
@@ -63,7 +72,9 @@ public final class Balance {
   private double busy = FULL;
 
   private double owedMoves;
+  private double owedInvitations;
   private long ticks;
+  private int ticksWithOneAway;
 
   private record Report(int node, NodeLoad nodeLoad, long nanos) {}
 
@@ -100,6 +111,7 @@ public final class Balance {
     }
     int nodes = settings.nodeUrls().size();
     if ((long) most * nodes < settings.crowd()) {
+      sessions.heartbeats().setSiblingAway(false);
       tick.after(QUIET_TICK_NANOS);
       return;
     }
@@ -108,8 +120,19 @@ public final class Balance {
       siblings.accept(own);
     }
     // While a node is away, the other two have no time to spare for handshakes.
-    if (reports.size() == nodes - 1 && all >= settings.crowd()) {
-      shed(own, reports.values(), all);
+    if (reports.size() == nodes - 1 && nodes > 1 && all >= settings.crowd()) {
+      if (!shed(own, reports.values(), all)) {
+        invite();
+      }
+    }
+    // A node that hears from nobody is more likely cut off itself.
+    boolean oneAway = reports.size() == nodes - 2 && !reports.isEmpty();
+    sessions.heartbeats().setSiblingAway(oneAway);
+    ticksWithOneAway = oneAway ? ticksWithOneAway + 1 : 0;
+    if (ticksWithOneAway > TICKS_UNTIL_FAILED) {
+      IntStream.range(0, nodes)
+          .filter(node -> node != settings.node() && !reports.containsKey(node))
+          .forEach(node -> sessions.standbys().call(node, CALLS_PER_TICK));
     }
     tick.after(TICK_NANOS);
   }
@@ -124,23 +147,33 @@ public final class Balance {
         .build();
   }
 
-  private void shed(NodeLoad own, Collection<Report> others, int all) {
-    others.stream()
-        .max(Comparator.comparingDouble(report -> room(report.nodeLoad(), all)))
-        .ifPresent(
-            roomiest -> {
-              double difference = room(roomiest.nodeLoad(), all) - room(own, all) - TOLERATED;
-              double most = MOST_MOVES_PER_SECOND * Math.min(1, spare(roomiest.nodeLoad()));
-              double perSecond = Math.clamp(GAIN * all * difference, 0, most);
-              owedMoves += perSecond * TICK_NANOS / SECOND;
-              sessions.askToMove((int) owedMoves, settings.nodeUrls().get(roomiest.node()));
-              owedMoves %= 1;
-            });
+  /** Returns whether that takes all the handshakes that a sibling has time for. */
+  private boolean shed(NodeLoad own, Collection<Report> others, int all) {
+    Report roomiest =
+        Collections.max(others, Comparator.comparingDouble(report -> room(report.nodeLoad(), all)));
+    double difference = room(roomiest.nodeLoad(), all) - room(own, all) - TOLERATED;
+    double perSecond = Math.clamp(GAIN * all * difference, 0, mostPerSecond(roomiest));
+    owedMoves += perSecond * TICK_NANOS / SECOND;
+    sessions.askToMove((int) owedMoves, settings.nodeUrls().get(roomiest.node()));
+    owedMoves %= 1;
+    return perSecond >= mostPerSecond(roomiest);
+  }
+
+  /** To each sibling in turn, so that they would share this node's clients. */
+  private void invite() {
+    Report next = List.copyOf(reports.values()).get((int) (ticks % reports.size()));
+    owedInvitations += mostPerSecond(next) * TICK_NANOS / SECOND;
+    sessions.inviteStandbys((int) owedInvitations, settings.nodeUrls().get(next.node()));
+    owedInvitations %= 1;
+  }
+
+  private static double mostPerSecond(Report to) {
+    return MOST_MOVES_PER_SECOND * Math.min(1, spare(to.nodeLoad()));
   }
 
   /** A multiple of spare time, so that under enough load the leader takes some too. */
   private static double room(NodeLoad nodeLoad, int allClients) {
-    double share = (double) nodeLoad.getClients() / allClients;
+    double share = (double) nodeLoad.getClients() / Math.max(1, allClients);
     return spare(nodeLoad) * ((nodeLoad.getLeads() ? 0.5 : 1) - share / 2);
   }
 

@@ -16,6 +16,11 @@ public interface ClientLink {
   /** What the connection holds now counts against this account's share. */
   default void signedIn(String address) {}
 
+  /** Whether the node is well within its limit on connections. */
+  default boolean hasRoom() {
+    return true;
+  }
+
   /** Sets aside room for a large frame, until the next is sent. False if it must wait. */
   default boolean reserve(long bytes) {
     return true;

@@ -40,6 +40,9 @@ final class Heartbeats {
   private static final ByteString OVERDUE =
       ServerFrame.newBuilder().setNextMs(1).build().toByteString();
 
+  private static final ByteString STAY =
+      ServerFrame.newBuilder().setNextMs(SILENCE_MILLIS).build().toByteString();
+
   private final Loop loop;
   private final Counter sent;
   private final Alarm alarm;
@@ -57,6 +60,7 @@ final class Heartbeats {
   private long warnedNanos;
   private long alarmedNanos;
   private boolean idleUnwarned;
+  private boolean siblingAway;
 
   /** The sessions that have one gap between frames, longest without a frame first. */
   static final class Pulse {
@@ -106,6 +110,14 @@ final class Heartbeats {
     }
   }
 
+  /**
+   * With one node away, the other is as busy as this one, and cannot serve without it. So clients
+   * are given no reason to doubt this one, however late it is.
+   */
+  void setSiblingAway(boolean away) {
+    siblingAway = away;
+  }
+
   /** Writes what the session has gathered. */
   void write(Session session, long now) {
     if (session.pulse != null) {
@@ -139,7 +151,7 @@ final class Heartbeats {
 
   private void write(Session session, Pulse pulse, long now) {
     move(session, pulse, now);
-    session.flush(pulse.promise);
+    session.flush(siblingAway ? STAY : pulse.promise);
   }
 
   private void move(Session session, Pulse pulse, long now) {

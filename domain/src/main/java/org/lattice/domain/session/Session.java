@@ -3,6 +3,7 @@ package org.lattice.domain.session;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,9 @@ final class Session implements ClientInput, Inboxes.Watcher {
   private final ClientLink link;
   private final Map<String, Viewer> viewers = new LinkedHashMap<>(4);
 
+  /** Opens that {@link IdleResumes} holds back. */
+  private final Map<String, Open> heldBack = new HashMap<>(0);
+
   /** Its submitted deltas that have no answer yet. */
   final Set<SubmittedRun> runs = new LinkedHashSet<>(4);
 
@@ -53,7 +57,12 @@ final class Session implements ClientInput, Inboxes.Watcher {
   /** When it connected, or was last asked to move. */
   long disturbedNanos;
 
+  /** When it may next be invited to keep a standby. */
+  long invitableNanos;
+
+  private boolean stoodBy;
   private boolean greeted;
+  private boolean welcoming;
   private boolean closed;
   private String address = "";
   private AccountUse account = new AccountUse();
@@ -125,7 +134,9 @@ final class Session implements ClientInput, Inboxes.Watcher {
     List<ClientMessage> waiting = early;
     early = null;
     if (waiting != null) {
+      welcoming = true;
       waiting.forEach(this::receive);
+      welcoming = false;
     }
   }
 
@@ -138,6 +149,11 @@ final class Session implements ClientInput, Inboxes.Watcher {
       sessions.outflow().writeSoon(this);
       unsent = unsent.concat(encoded);
     }
+  }
+
+  /** For something that is not worth a write of its own. */
+  void sendWithNext(ByteString encoded) {
+    unsent = unsent.concat(encoded);
   }
 
   /** For a message that goes to all of a conversation's viewers on this node. */
@@ -215,12 +231,17 @@ final class Session implements ClientInput, Inboxes.Watcher {
       }
       return;
     }
-    if (greeted == message.hasHello()) {
+    if (greeted == (message.hasHello() || message.hasStandby())
+        || (stoodBy && message.hasStandby())) {
       goodbye(Goodbye.Cause.BAD_REQUEST, "Hello must come first, and once");
       return;
     }
     switch (message.getKindCase()) {
       case HELLO -> hello(message.getHello());
+      case STANDBY -> {
+        stoodBy = true;
+        sessions.standBy(this, message.getStandby());
+      }
       case OPEN -> open(message.getOpen());
       case CLOSE -> close(message.getClose());
       case SUBMIT -> submit(message.getSubmit());
@@ -267,18 +288,34 @@ final class Session implements ClientInput, Inboxes.Watcher {
     close(conversation);
     if (!Names.isConversation(conversation) || open.getVersion() < 0) {
       sendClosed(conversation, Closed.Cause.NOT_FOUND);
-    } else if (viewers.size() >= MOST_OPEN) {
+    } else if (viewers.size() + heldBack.size() >= MOST_OPEN) {
       sendClosed(conversation, Closed.Cause.TOO_MANY);
     } else if (mayStart()) {
-      View view = sessions.views().of(conversation);
-      if (view.holders().refusal(address) != null) {
-        sendClosed(conversation, Closed.Cause.TOO_MANY);
-        return;
+      if (welcoming && sessions.idleResumes().holdBack(this, open)) {
+        heldBack.put(conversation, open);
+      } else {
+        view(open);
       }
-      Viewer viewer = new Viewer(this, view, open);
-      viewers.put(conversation, viewer);
-      view.add(viewer);
     }
+  }
+
+  /** Carries on with an Open, if it is still held back. */
+  void resume(String conversation) {
+    Open open = heldBack.remove(conversation);
+    if (open != null && !closed) {
+      view(open);
+    }
+  }
+
+  private void view(Open open) {
+    View view = sessions.views().of(open.getConversation());
+    if (view.holders().refusal(address) != null) {
+      sendClosed(open.getConversation(), Closed.Cause.TOO_MANY);
+      return;
+    }
+    Viewer viewer = new Viewer(this, view, open);
+    viewers.put(open.getConversation(), viewer);
+    view.add(viewer);
   }
 
   /** Each conversation that a client touches stays in memory for a moment, even if it is closed. */
@@ -295,6 +332,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
   }
 
   private void close(String conversation) {
+    heldBack.remove(conversation);
     Viewer viewer = viewers.get(conversation);
     if (viewer != null) {
       viewer.leave();
@@ -315,6 +353,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
     } else if (!delta.writer().author().equals(address)) {
       goodbye(Goodbye.Cause.BAD_REQUEST, "the delta's author is not " + address);
     } else if (sessions.views().has(submit.getConversation()) || mayStart()) {
+      resume(submit.getConversation());
       sessions.views().of(submit.getConversation()).submissions().submit(this, delta);
     }
   }

@@ -41,6 +41,11 @@ public record Settings(
         Budget.USUAL);
   }
 
+  /** How many of one node's clients its siblings can take by handshake in a second or two. */
+  public long quickClients() {
+    return 15L * crowd;
+  }
+
   public Settings withRoundNanos(long nanos) {
     return new Settings(
         domain, node, nodeUrls, nanos, flushNanos, cacheBytes, crowd, socketThreads, budget);

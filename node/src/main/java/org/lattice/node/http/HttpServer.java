@@ -36,6 +36,9 @@ public final class HttpServer {
   /** Otherwise the kernel takes megabytes for each client that does not read, outside any share. */
   private static final long KERNEL_UNSENT_BYTES = 64 << 10;
 
+  /** A standby is sent nothing. This finds it gone, and keeps its way through routers open. */
+  private static final int KEEPALIVE_SECONDS = 50;
+
   private static final int DEFER_ACCEPT_SECONDS = 3;
 
   private final Map<EventLoop, SocketThread> threads;
@@ -87,6 +90,9 @@ public final class HttpServer {
             // The crowd then waits in the kernel, and not here for its first bytes.
             .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
             // One read a turn: a client that floods us gets no more attention than one that types.
             .childOption(
@@ -118,7 +124,7 @@ public final class HttpServer {
   private void accept(Channel channel, @Nullable Supplier<SslContext> tls, Handshakes handshakes) {
     channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
     if (traffic.connections.incrementAndGet() > traffic.mostConnections
-        || (tls != null && Intake.isAbandoned(channel))) {
+        || (tls != null && AcceptLimits.isAbandoned(channel))) {
       traffic.connectionsShed.increment();
       var _ = channel.close();
       return;

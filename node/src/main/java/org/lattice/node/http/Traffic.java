@@ -11,7 +11,7 @@ public final class Traffic {
   /** Its lock guards it, its claims and {@link #queuedOutputBytes}. */
   final Pool memory;
 
-  final int mostConnections = Intake.mostConnections();
+  final int mostConnections = AcceptLimits.mostConnections();
   final AtomicInteger connections = new AtomicInteger();
   final LongAdder requests = new LongAdder();
   final LongAdder framesReceived = new LongAdder();

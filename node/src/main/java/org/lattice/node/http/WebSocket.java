@@ -17,12 +17,18 @@ public final class WebSocket {
   private final SocketThread thread;
   private final WebSocketConnection connection;
   private final ConnectionMemory memory;
+  private final Traffic traffic;
   private long sentBytes;
 
-  WebSocket(SocketThread thread, WebSocketConnection connection, ConnectionMemory memory) {
+  WebSocket(
+      SocketThread thread,
+      WebSocketConnection connection,
+      ConnectionMemory memory,
+      Traffic traffic) {
     this.thread = thread;
     this.connection = connection;
     this.memory = memory;
+    this.traffic = traffic;
   }
 
   public void send(ByteString message) {
@@ -38,6 +44,11 @@ public final class WebSocket {
   /** Takes room for a message until the next is sent, unless that is over a share. */
   public boolean reserve(long bytes) {
     return bytes <= ConnectionMemory.PIECE_BYTES || memory.reserve(bytes);
+  }
+
+  /** Whether an eighth of the server's connections are still free. */
+  public boolean serverHasRoom() {
+    return traffic.connections() <= traffic.mostConnections - traffic.mostConnections / 8;
   }
 
   /** Bytes waiting for the client to read. */

@@ -83,7 +83,7 @@ final class WebSocketConnection {
   void start(Function<WebSocket, WebSocket.Listener> accept) {
     memory.onShed(loop, this::shed);
     setDeadline(FIRST_MESSAGE_NANOS);
-    thread.toNode(() -> listener = accept.apply(new WebSocket(thread, this, memory)));
+    thread.toNode(() -> listener = accept.apply(new WebSocket(thread, this, memory, traffic)));
     channel.pipeline().addLast(new Reader());
   }
 

@@ -44,6 +44,11 @@ public final class ClientSocket {
     }
 
     @Override
+    public boolean hasRoom() {
+      return socket.serverHasRoom();
+    }
+
+    @Override
     public boolean reserve(long bytes) {
       return socket.reserve(bytes);
     }

@@ -75,7 +75,7 @@ public final class RandomRun {
     ReplicaSettings usual = ReplicaSettings.small(0, SimulatedDomain.NODES);
     int shrink = dice.scaled(1, 8);
     // Where clients are spread, few stay on the leader.
-    int crowd = dice.oneIn(4) ? 1 : Integer.MAX_VALUE;
+    int crowd = dice.oneIn(4) ? 0 : Integer.MAX_VALUE;
     return new Federation.Options(
         settings ->
             settings.withCache(cacheBytes, flushNanos).withRoundNanos(roundNanos).withCrowd(crowd),

@@ -19,11 +19,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.Transport;
 
-class IntakeTest {
+class AcceptLimitsTest {
   @ParameterizedTest
   @CsvSource({"65536, 20000", "20000, 19000", "4096, 3096", "1024, 512"})
   void leavesFilesForTheStore(long files, int connections) {
-    assertThat(Intake.mostConnections(files)).isEqualTo(connections);
+    assertThat(AcceptLimits.mostConnections(files)).isEqualTo(connections);
   }
 
   @Test
@@ -39,13 +39,13 @@ class IntakeTest {
                   new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                      abandoned.add(Intake.isAbandoned(channel));
+                      abandoned.add(AcceptLimits.isAbandoned(channel));
                     }
                   })
               .bind(any);
       int port = Transport.awaitBound(bound, any).getPort();
       try (var _ = new Socket(any.getAddress(), port)) {
-        Thread.sleep(Intake.LONGEST_QUEUE_MILLIS + 100);
+        Thread.sleep(AcceptLimits.LONGEST_QUEUE_MILLIS + 100);
         new Socket(any.getAddress(), port).close();
         try (var _ = new Socket(any.getAddress(), port)) {
           bound.channel().config().setAutoRead(true);

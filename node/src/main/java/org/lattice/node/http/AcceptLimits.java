@@ -7,7 +7,7 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import java.lang.management.ManagementFactory;
 
 /** Which connections are closed as they are accepted, before any handshake has been paid for. */
-final class Intake {
+final class AcceptLimits {
   private static final int MOST_CONNECTIONS = 20_000;
 
   /** Kept for the store and the log. A node that cannot open a file stops serving everyone. */
@@ -21,7 +21,7 @@ final class Intake {
 
   private static final int TCP_ESTABLISHED = 1;
 
-  private Intake() {}
+  private AcceptLimits() {}
 
   static int mostConnections() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
