@@ -366,11 +366,11 @@ public final class Link {
       links.handler().granted(this);
     }
     long number = header.getNumber();
-    boolean bulk = header.getTraffic() == Traffic.BULK;
+    Traffic traffic = header.getTraffic();
     if (fresh && (number != 0 || !packet.isEmpty())) {
       if (!links
           .inbound()
-          .add(inbound, bulk, packet.size(), spare -> read(current, header, packet, spare))) {
+          .add(inbound, traffic, packet.size(), spare -> read(current, header, packet, spare))) {
         blame("sends more than it was granted");
         restart();
       }

@@ -2,7 +2,6 @@ package org.lattice.domain.link;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -12,15 +11,18 @@ import org.lattice.platform.Loop;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.QueueMeter;
 import org.lattice.platform.meter.Stage;
+import org.lattice.protocol.proto.FederationProto.Traffic;
 
 /**
  * Packets that have arrived, until the loop and the log have room for them. Peers take turns, by
- * bytes. Live packets get a few milliseconds at a time, so that the log keeps committing, and bulk
- * ones a share of the loop that live ones cannot take. Credit bounds the queue, so an honest peer's
- * packets are never dropped.
+ * bytes. Live packets go first, then urgent ones, a few milliseconds at a time, so that the log
+ * keeps committing. Bulk ones get a share of the loop that those cannot take. Credit bounds the
+ * queue, so an honest peer's packets are never dropped.
  */
 public final class PacketQueue {
-  private static final int TURN_BYTES = 4 << 10;
+  /** However much is live, urgent packets get a byte for each so many of those. */
+  private static final int LIVE_BYTES_PER_URGENT_BYTE = 2;
+
   private static final int PACKET_OVERHEAD_BYTES = 100;
 
   /** Well above what all grants can add up to. */
@@ -34,13 +36,16 @@ public final class PacketQueue {
   private final Log log;
   private final Preparation preparation;
   private int senders;
-  private final ArrayDeque<Line> liveTurns = new ArrayDeque<>();
-  private final ArrayDeque<Line> bulkTurns = new ArrayDeque<>();
+  private final Turns<Waiting> live = new Turns<>();
+  private final Turns<Waiting> urgent = new Turns<>();
+  private final Turns<Waiting> bulk = new Turns<>();
   private final Alarm retry;
   private final LiveWork liveWork;
   private final Stage liveWaits;
+  private final Stage urgentWaits;
   private final QueueMeter meter;
   private long bytes;
+  private long urgentEarnedBytes;
   private boolean workAdded;
 
   /** Where handled packets end up. */
@@ -51,21 +56,10 @@ public final class PacketQueue {
   /** One peer's packets. */
   static final class Sender {
     private final int number;
-    private final Line live = new Line(this);
-    private final Line bulk = new Line(this);
     private long bytes;
 
     private Sender(int number) {
       this.number = number;
-    }
-  }
-
-  private static final class Line {
-    final Sender sender;
-    final ArrayDeque<Waiting> packets = new ArrayDeque<>(0);
-
-    Line(Sender sender) {
-      this.sender = sender;
     }
   }
 
@@ -76,16 +70,28 @@ public final class PacketQueue {
   }
 
   private final class Waiting implements Preparation.Job {
-    final Line line;
+    final Sender sender;
+    final Turns<Waiting> turns;
     final int bytes;
     final long sinceNanos = loop.nanos();
     final Unread packet;
     @Nullable Runnable rest;
 
-    Waiting(Line line, int bytes, Unread packet) {
-      this.line = line;
+    Waiting(Sender sender, Turns<Waiting> turns, int bytes, Unread packet) {
+      this.sender = sender;
+      this.turns = turns;
       this.bytes = bytes;
       this.packet = packet;
+    }
+
+    @Override
+    public int sender() {
+      return sender.number;
+    }
+
+    @Override
+    public int bytes() {
+      return bytes;
     }
 
     @Override
@@ -95,10 +101,7 @@ public final class PacketQueue {
 
     @Override
     public void prepared() {
-      if (line.packets.isEmpty()) {
-        (line == line.sender.bulk ? bulkTurns : liveTurns).add(line);
-      }
-      line.packets.add(this);
+      turns.add(this);
       schedule();
     }
   }
@@ -109,6 +112,7 @@ public final class PacketQueue {
     this.background = background;
     this.log = log;
     this.liveWaits = loop.meters().stage("wait_in_packet_queue");
+    this.urgentWaits = loop.meters().stage("wait_in_urgent_queue");
     this.meter = loop.meters().queue("packet_bytes");
     this.liveWork = new LiveWork(loop, this::liveStep);
     this.retry = new Alarm(loop, this::schedule);
@@ -120,23 +124,22 @@ public final class PacketQueue {
 
   /** How long the live packet whose turn is next has waited. */
   public long waitNanos() {
-    return liveTurns.isEmpty()
-        ? 0
-        : loop.nanos() - liveTurns.getFirst().packets.getFirst().sinceNanos;
+    return live.isEmpty() ? 0 : loop.nanos() - live.first().sinceNanos;
   }
 
   /** Returns false if the sender has far more waiting than it can have been granted. */
-  boolean add(Sender sender, boolean bulk, int packetBytes, Unread packet) {
+  boolean add(Sender sender, Traffic traffic, int packetBytes, Unread packet) {
     if (sender.bytes > (bytes > MOST_BYTES ? ASSURED_BYTES : MOST_SENDER_BYTES)) {
       meter.drop(packetBytes);
       return false;
     }
     int weight = packetBytes + PACKET_OVERHEAD_BYTES;
-    Waiting waiting = new Waiting(bulk ? sender.bulk : sender.live, weight, packet);
+    Turns<Waiting> turns = traffic == Traffic.LIVE ? live : traffic == Traffic.BULK ? bulk : urgent;
+    Waiting waiting = new Waiting(sender, turns, weight, packet);
     sender.bytes += weight;
     bytes += weight;
     if (preparation.hasWorkers()) {
-      preparation.add(sender.number, waiting);
+      preparation.add(waiting, turns == live);
     } else {
       waiting.prepared();
     }
@@ -144,17 +147,17 @@ public final class PacketQueue {
   }
 
   private void schedule() {
-    if (!liveTurns.isEmpty() && hasRoom(false)) {
+    if (!(live.isEmpty() && urgent.isEmpty()) && hasRoom(false)) {
       liveWork.request();
     }
-    if (!workAdded && !bulkTurns.isEmpty() && hasRoom(true)) {
+    if (!workAdded && !bulk.isEmpty() && hasRoom(true)) {
       workAdded = true;
       background.add(this::bulkStep);
     }
   }
 
-  private boolean hasRoom(boolean bulk) {
-    boolean room = log.hasRoom(bulk);
+  private boolean hasRoom(boolean forBulk) {
+    boolean room = log.hasRoom(forBulk);
     if (!room) {
       retry.within(2 * MILLI);
     }
@@ -162,36 +165,38 @@ public final class PacketQueue {
   }
 
   private boolean liveStep() {
-    boolean takes = !liveTurns.isEmpty() && hasRoom(false);
-    if (takes) {
-      takeTurn(liveTurns);
+    if ((live.isEmpty() && urgent.isEmpty()) || !hasRoom(false)) {
+      return false;
     }
-    return takes;
+    if (live.isEmpty() || urgent.isEmpty()) {
+      urgentEarnedBytes = 0;
+      take(live.isEmpty() ? urgent : live);
+    } else if (urgentEarnedBytes > 0) {
+      urgentEarnedBytes -= take(urgent);
+    } else {
+      urgentEarnedBytes += take(live) / LIVE_BYTES_PER_URGENT_BYTE;
+    }
+    return true;
   }
 
   private boolean bulkStep() {
     if (hasRoom(true)) {
-      takeTurn(bulkTurns);
+      take(bulk);
     }
-    workAdded = !bulkTurns.isEmpty() && hasRoom(true);
+    workAdded = !bulk.isEmpty() && hasRoom(true);
     return workAdded;
   }
 
-  private void takeTurn(ArrayDeque<Line> turns) {
-    Line line = turns.remove();
-    for (int taken = 0; taken < TURN_BYTES && !line.packets.isEmpty(); ) {
-      Waiting next = line.packets.remove();
-      taken += next.bytes;
-      line.sender.bytes -= next.bytes;
-      bytes -= next.bytes;
-      if (line == line.sender.live) {
-        liveWaits.record(loop.nanos() - next.sinceNanos);
-      }
-      meter.holds(bytes);
-      (next.rest != null ? next.rest : next.packet.read(false)).run();
+  /** Returns the bytes taken. */
+  private int take(Turns<Waiting> turns) {
+    Waiting next = turns.remove();
+    next.sender.bytes -= next.bytes;
+    bytes -= next.bytes;
+    if (turns != bulk) {
+      (turns == live ? liveWaits : urgentWaits).record(loop.nanos() - next.sinceNanos);
     }
-    if (!line.packets.isEmpty()) {
-      turns.add(line);
-    }
+    meter.holds(bytes);
+    (next.rest != null ? next.rest : next.packet.read(false)).run();
+    return next.bytes;
   }
 }

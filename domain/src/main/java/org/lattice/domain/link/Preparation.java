@@ -8,14 +8,16 @@ import org.lattice.platform.Worker;
 
 /**
  * Has other cores do the work on a packet that needs no state: parsing, hashing and checking
- * signatures. Each peer keeps to one worker, so its packets stay in order. A turn's packets cost a
- * worker one wake-up.
+ * signatures. Each peer keeps to one worker, so its live packets stay in order. A turn's packets
+ * cost a worker one wake-up, and live ones wait for no more than a few paced ones.
  */
 final class Preparation {
+  private static final int PACED_BATCH_BYTES = 32 << 10;
+
   private final List<Line> lines = new ArrayList<>();
 
   /** One packet. */
-  interface Job {
+  interface Job extends Turns.Item {
     /** On another thread. */
     void prepare();
 
@@ -26,7 +28,8 @@ final class Preparation {
   private static final class Line {
     final Worker worker;
     final Batcher submitter;
-    List<Job> jobs = new ArrayList<>();
+    final Turns<Job> paced = new Turns<>();
+    List<Job> live = new ArrayList<>();
     boolean working;
 
     Line(Loop loop, Worker worker) {
@@ -36,11 +39,16 @@ final class Preparation {
 
     /** While the worker is busy, the next batch grows. */
     void submit() {
-      if (working || jobs.isEmpty()) {
+      if (working || (live.isEmpty() && paced.isEmpty())) {
         return;
       }
-      List<Job> batch = jobs;
-      jobs = new ArrayList<>();
+      List<Job> batch = live;
+      live = new ArrayList<>();
+      long room = Math.max(PACED_BATCH_BYTES, batch.stream().mapToLong(Job::bytes).sum());
+      while (room > 0 && !paced.isEmpty()) {
+        batch.add(paced.remove());
+        room -= batch.getLast().bytes();
+      }
       working = true;
       worker.submit(
           () -> batch.forEach(Job::prepare),
@@ -63,9 +71,13 @@ final class Preparation {
     return !lines.isEmpty();
   }
 
-  void add(int sender, Job job) {
-    Line line = lines.get(sender % lines.size());
-    line.jobs.add(job);
+  void add(Job job, boolean live) {
+    Line line = lines.get(job.sender() % lines.size());
+    if (live) {
+      line.live.add(job);
+    } else {
+      line.paced.add(job);
+    }
     if (!line.working) {
       line.submitter.request();
     }

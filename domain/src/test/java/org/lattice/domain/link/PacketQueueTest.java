@@ -3,11 +3,13 @@ package org.lattice.domain.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
 import org.lattice.platform.simulated.Scheduler;
+import org.lattice.protocol.proto.FederationProto.Traffic;
 
 final class PacketQueueTest {
   private static final int PACKET_BYTES = 4096;
@@ -35,15 +37,37 @@ final class PacketQueueTest {
     for (int peer = 0; peer < 10; peer++) {
       arrive(queue.newSender(), 100_000);
     }
-    assertThat(queue.add(queue.newSender(), false, PACKET_BYTES, _ -> () -> {})).isTrue();
+    assertThat(queue.add(queue.newSender(), Traffic.LIVE, PACKET_BYTES, _ -> () -> {})).isTrue();
     scheduler.runFor(Duration.ofSeconds(1));
 
     assertThat(handled).isLessThan(25_000);
   }
 
+  @Test
+  void aKeystrokePassesThoseWhoAreCatchingUp() {
+    assertThat(placeOfSmallPacket(Traffic.URGENT, 300)).isZero();
+  }
+
+  @Test
+  void aSmallPacketPassesOtherPeersLargeOnes() {
+    assertThat(placeOfSmallPacket(Traffic.LIVE, 40_000)).isZero();
+  }
+
+  private int placeOfSmallPacket(Traffic others, int otherBytes) {
+    List<String> order = new ArrayList<>();
+    for (int peer = 0; peer < 150; peer++) {
+      var _ = queue.add(queue.newSender(), others, otherBytes, _ -> () -> order.add("other"));
+    }
+    var _ = queue.add(queue.newSender(), Traffic.LIVE, 300, _ -> () -> order.add("small"));
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(order).hasSize(151);
+    return order.indexOf("small");
+  }
+
   private void arrive(PacketQueue.Sender sender, int packets) {
     for (int i = 0; i < packets; i++) {
-      var _ = queue.add(sender, false, PACKET_BYTES, _ -> () -> handled++);
+      var _ = queue.add(sender, Traffic.LIVE, PACKET_BYTES, _ -> () -> handled++);
     }
   }
 }
