@@ -110,6 +110,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Spare cores for the largest domain](spare-cores.md) | Dropped pushes: [one-way-to-send-history](one-way-to-send-history.md). Helper threads now run by default: [what-a-node-finds](what-a-node-finds.md). |
 | [Spending one run](one-run-at-full-load.md) | |
 | [The full typing on 696 cores](full-typing-on-the-fleet.md) | |
+| [Rehearsing the second full runs](rehearsing-the-fleet.md) | |
 | [A leader past its capacity](a-leader-past-its-capacity.md) | Left open here, and taken up in [one-way-to-send-history](one-way-to-send-history.md). |
 
 ## APIs and client libraries
