@@ -29,6 +29,7 @@ public final class Link {
   private static final int OFFERS_PER_SECOND = 20;
 
   private static final int TIMED_BYTES = 2 << 10;
+  private static final long JUST_BACK_NANOS = 5 * Nanos.SECOND;
 
   private final String peer;
   private final Links links;
@@ -366,7 +367,8 @@ public final class Link {
       links.handler().granted(this);
     }
     long number = header.getNumber();
-    Traffic traffic = header.getTraffic();
+    Traffic traffic =
+        header.getTraffic() == Traffic.LIVE && isJustBack() ? Traffic.URGENT : header.getTraffic();
     if (fresh && (number != 0 || !packet.isEmpty())) {
       if (!links
           .inbound()
@@ -375,6 +377,12 @@ public final class Link {
         restart();
       }
     }
+  }
+
+  /** Such a peer's live packets are mostly catching up, and a hundred may return together. */
+  private boolean isJustBack() {
+    return connectedNanos() < JUST_BACK_NANOS
+        && connectedNanos - silentSinceNanos >= PeerConnection.ABSENT_AFTER_NANOS;
   }
 
   /** On any thread. */
