@@ -43,9 +43,6 @@ final class HistoryFeed {
   /** The watched wait this fraction of it, since their typists are gathering too. */
   private static final int WATCHED_FRACTION = 12;
 
-  /** Past this many, further changes are left in the store's index, and listed later. */
-  private static final int MOST_UNSENT = 16_384;
-
   /** An honest follower has far fewer wants open. */
   private static final int MOST_WANTS = 4096;
 
@@ -211,7 +208,7 @@ final class HistoryFeed {
       recipient.unsent = unsent.get(segment.conversation());
     }
     boolean watched = recipient.watched;
-    if (listing == null && (!watched || unsent.size() >= MOST_UNSENT)) {
+    if (listing == null && (!watched || unsent.size() >= publisher.mostUnsent())) {
       return false; // The listing will start before this change.
     }
     Unsent entry = recipient.unsent == null || recipient.unsent.finished ? null : recipient.unsent;
@@ -223,7 +220,7 @@ final class HistoryFeed {
       return first;
     }
     if (entry == null) {
-      if (listing != null && unsent.size() >= (watched ? 2 * MOST_UNSENT : MOST_UNSENT)) {
+      if (listing != null && unsent.size() >= (watched ? 2 : 1) * publisher.mostUnsent()) {
         listing.reopenAt(index - 1);
         link.addSource(listingSource, Traffic.BULK);
         return false;

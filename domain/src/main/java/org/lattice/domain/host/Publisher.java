@@ -36,6 +36,14 @@ import org.lattice.trust.proto.TrustProto.Proof;
 public final class Publisher implements Ledger.Listener, Signing.Batch {
   private static final int HEADS_PER_REPORT = 128;
 
+  /** Feeds that fill in step all grow their tables in one turn of the loop. */
+  private static final int ALL_UNSENT = 1 << 18;
+
+  /** Well above the wants that an honest peer has open. */
+  private static final int LEAST_UNSENT = 3000;
+
+  private static final int MOST_UNSENT = 16_384;
+
   private final Loop loop;
   private final Ledger ledger;
   private final Links links;
@@ -195,6 +203,11 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   /** The feeds have been told of every change up to this index of the log. */
   long publishedIndex() {
     return unsigned.isEmpty() ? ledger.appliedIndex() : unsigned.getFirst().index() - 1;
+  }
+
+  /** Past this many, a feed leaves further changes in the store's index, and lists them later. */
+  int mostUnsent() {
+    return Math.clamp(ALL_UNSENT / Math.max(1, feeds.size()), LEAST_UNSENT, MOST_UNSENT);
   }
 
   int gatherMillis() {
