@@ -29,6 +29,7 @@ final class Pacer {
   private static final double HARSHEST_CUT = 0.6;
   private static final double GROWTH_PER_ROUND_TRIP = 0.2;
   private static final double FIRST_GROWTH_PER_ROUND_TRIP = 0.6;
+  private static final double ROOM_PER_LIVE_BYTE = 4;
   private static final double SAFE_SHARE = 0.85;
   private static final double REFUTED_AT = 2.5;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
@@ -111,7 +112,10 @@ final class Pacer {
 
   void sentLive(int bytes, long now) {
     live.add(bytes, now);
-    rate = Math.max(rate, leastRate(now));
+    // A link that carries live traffic and its copies without a queue probably has room for more.
+    boolean unqueued = now - lastCutNanos > THIN_MEMORY_NANOS;
+    rate =
+        Math.max(rate, unqueued ? ROOM_PER_LIVE_BYTE * live.bytesPerSecond(now) : leastRate(now));
   }
 
   long sentBytes() {

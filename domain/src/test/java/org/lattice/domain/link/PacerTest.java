@@ -132,6 +132,15 @@ class PacerTest {
   }
 
   @Test
+  void liveTrafficThatMeetsNoQueueRaisesThePaceToStartFrom() {
+    Pacer pacer = new Pacer(300_000, 0);
+    for (long now = 0; now < 3 * SECOND; now += MILLI) {
+      pacer.sentLive(500, now);
+    }
+    assertThat(pacer.bytesPerSecond()).isBetween(1.5e6, 2.5e6);
+  }
+
+  @Test
   void doesNotBankARateThatASlowSenderNeverTried() {
     Pacer pacer = new Pacer(1 << 20, 0);
 
