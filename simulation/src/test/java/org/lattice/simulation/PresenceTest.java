@@ -161,6 +161,36 @@ class PresenceTest extends Story {
     crowd.forEach(OpenConversation::close);
   }
 
+  @Test
+  void peopleWhoOnlyReadCostEachOtherNoFrames() {
+    long before = heartbeatsInAMinute();
+    List<OpenConversation> readers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      readers.add(federation.user(BEA, i % 3, ClientListener.NONE).open(PAD));
+      readers.getLast().showCursor(0, 0, 0);
+      federation.runFor(ofMillis(250));
+    }
+    federation.runFor(ofSeconds(5));
+
+    // Any other frame would put off the next heartbeat.
+    assertThat(heartbeatsInAMinute()).isGreaterThanOrEqualTo(before - 2).isPositive();
+    assertThat(carol.cursors()).hasSize(20);
+    readers.forEach(OpenConversation::close);
+  }
+
+  /** On Carol's domain. */
+  private long heartbeatsInAMinute() {
+    long before = heartbeats();
+    federation.runFor(ofSeconds(60));
+    return heartbeats() - before;
+  }
+
+  private long heartbeats() {
+    return federation.domain(C).nodes().stream()
+        .mapToLong(node -> node.process().meters().counter("heartbeats_sent", "").value())
+        .sum();
+  }
+
   private static Cursors cursorOf(String author) {
     return Cursors.newBuilder()
         .setConversation(PAD)

@@ -116,7 +116,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   /** The document at the version shown, or null while it is being loaded. */
   @Override
   public @Nullable Conversation document() {
-    Conversation document = shown < 0 ? null : ledger.documents().of(copy);
+    Conversation document = shown < 0 || viewers.isEmpty() ? null : ledger.documents().of(copy);
     return document != null && document.hash().equals(shownHash) ? document : null;
   }
 
@@ -130,10 +130,16 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   @Override
-  public void show(Cursors cursors) {
+  public void show(Cursors cursors, long delayNanos) {
     ByteString encoded = Messages.encode(ServerMessage.newBuilder().setCursors(cursors));
+    long byNanos = parts.loop().nanos() + delayNanos;
     for (Viewer viewer : viewers) {
-      if (viewer.state == Viewer.State.LIVE) {
+      if (viewer.state != Viewer.State.LIVE) {
+        continue;
+      }
+      if (viewer.session.beatDueNanos - byNanos <= 0) {
+        viewer.session.sendWithNext(encoded);
+      } else {
         viewer.session.sendShared(encoded, viewers.size());
       }
     }
