@@ -223,7 +223,7 @@ public final class Room {
     if (!shown.isEmpty()) {
       audience.show(
           Cursors.newBuilder().setConversation(conversation).addAllCursors(shown).build(),
- news ? MOVE_DELAY_NANOS : REPEAT_DELAY_NANOS);
+          news ? MOVE_DELAY_NANOS : REPEAT_DELAY_NANOS);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.lattice.domain.session;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
   private static final int STARTS_PER_SECOND = 10_000;
   private static final int MOST_EARLY_BYTES = 1 << 20;
   private static final long MOST_UNREAD_BYTES = 8 << 20;
+  private static final long INBOX_DELAY_NANOS = 400 * MILLI;
 
   private final Sessions sessions;
   private final ClientLink link;
@@ -123,7 +126,8 @@ final class Session implements ClientInput, Inboxes.Watcher {
 
   @Override
   public void inboxChanged(String conversation) {
-    send(ServerMessage.newBuilder().setInboxChanged(conversation));
+    ByteString encoded = Messages.encode(ServerMessage.newBuilder().setInboxChanged(conversation));
+    sendBy(sessions.loop().nanos() + INBOX_DELAY_NANOS, encoded, 1);
   }
 
   void welcome(String signedInAs, ByteString key, AccountUse use) {
@@ -163,6 +167,15 @@ final class Session implements ClientInput, Inboxes.Watcher {
     } else if (!closed) {
       sessions.outflow().writeWithCrowd(this);
       unsent = unsent.concat(encoded);
+    }
+  }
+
+  /** Spares a write, if a heartbeat is due by then anyway. */
+  void sendBy(long nanos, ByteString encoded, int viewers) {
+    if (pulse != null && beatDueNanos - nanos <= 0) {
+      sendWithNext(encoded);
+    } else {
+      sendShared(encoded, viewers);
     }
   }
 

@@ -134,13 +134,8 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     ByteString encoded = Messages.encode(ServerMessage.newBuilder().setCursors(cursors));
     long byNanos = parts.loop().nanos() + delayNanos;
     for (Viewer viewer : viewers) {
-      if (viewer.state != Viewer.State.LIVE) {
-        continue;
-      }
-      if (viewer.session.beatDueNanos - byNanos <= 0) {
-        viewer.session.sendWithNext(encoded);
-      } else {
-        viewer.session.sendShared(encoded, viewers.size());
+      if (viewer.state == Viewer.State.LIVE) {
+        viewer.session.sendBy(byNanos, encoded, viewers.size());
       }
     }
   }
