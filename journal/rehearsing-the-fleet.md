@@ -18,6 +18,12 @@ whose nodes were all compiling. A warm leader under load was missed after 0.2 s.
 A successor with 199 peers has its loop full for three or four seconds, so replacing a leader after 0.3 s costs more than it can save. In the run of 50 domains below
 no leader changed without a fault, although one JVM paused for 307 ms.
 
+### The backfill's host
+
+Its four changes in set-up had another cause, and came every 16 s. A profile of the 0.8 s before one showed 71 of 72 samples in `HistoryFeed.changed`.
+Each new conversation has 150 members, so 150 feeds passed 12,288 unsent conversations in the same turn, and each doubled three hash tables. The new leader started empty and did the same.
+The feeds now share a bound, which is 3,000 each for so many. Creating the 50,000 conversations then took 26 s with no change of leader; before, on a busier machine, 61 s with four.
+
 ## Where a killed leader's seconds go
 
 A run focused on the incident's host, with `/metrics` read every 0.4 s:
@@ -45,7 +51,15 @@ The last was the first mass return on protocol 2. It caught up in 21 s, but live
 `URGENT` packets shared a line with `LIVE` ones, on the loop and on the threads that check signatures. And a peer's turn was "4 KiB or one packet", so 37 peers
 with packets of 48 KiB each took twelve times the share of one with keystrokes. That queue also counted as overload, so leaders asked for 700 ms of gathering.
 
-Live packets now go first, and turns are a deficit round robin. MEASURED
+We compared the changes on one machine, focused on two domains that stay while 37 return after 30 s. The machine was less busy for the last run, and other changes had landed, so it overstates the gain.
+
+| | Caught up | `never_left` p50 | p99 |
+|---|---|---|---|
+| Before | 11.7 s | 337 ms | 1,830 ms |
+| Live before urgent, and a deficit round robin | 13.6 s | 180 ms | 1,545 ms |
+| And a peer that is just back counts as urgent for 5 s | 6.0 s | 103 ms | 793 ms |
+
+The second row left the first three seconds as they were: a returning peer's wants and short outboxes are live packets too.
 
 ## The uneven federation
 
