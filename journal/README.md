@@ -93,6 +93,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The cores and memory that a node finds](what-a-node-finds.md) | |
 | [Two copies of zstd](two-copies-of-zstd.md) | |
 | [What an edit costs every node](cost-of-an-edit.md) | |
+| [The largest domain's ordering thread](the-ordering-thread.md) | |
 
 ## Large and overloaded federations
 
