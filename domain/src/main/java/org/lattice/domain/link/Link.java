@@ -218,8 +218,7 @@ public final class Link {
     }
     ByteString packet = builder.build().toByteString();
     long now = loop.nanos();
-    boolean copied = last && traffic != Traffic.BULK && pace.mayCopy(packet.size());
-    int copies = copied ? connection.copies(packet.size()) : 0;
+    int copies = last && traffic != Traffic.BULK ? connection.copies(packet.size()) : 0;
     long bytes = (long) packet.size() * Math.max(1, copies);
     boolean report = pace.sent(bytes, roundTripNanos(), now);
     if (report) {

@@ -8,7 +8,6 @@ final class LinkPace {
   private static final int REPORT_EVERY_BYTES = 16 << 10;
 
   private static final int MOST_REPORTS_OWED = 64;
-  private static final double COPY_SECONDS = 0.025;
 
   private final Pacer own;
   private final Pacer shared;
@@ -27,11 +26,6 @@ final class LinkPace {
   void sentLive(int bytes, long now) {
     own.sentLive(bytes, now);
     shared.sentLive(bytes, now);
-  }
-
-  /** A copy that would hold up others for long is not worth sending. */
-  boolean mayCopy(int bytes) {
-    return bytes <= Math.min(own.bytesPerSecond(), shared.bytesPerSecond()) * COPY_SECONDS;
   }
 
   /** Counts a paced packet. Returns whether the peer should report the queue that it meets. */
