@@ -36,6 +36,9 @@ final class RecentChanges {
   /** Several people typing stay below this. A crowd, a paste or an import does not. */
   private static final int LIGHT_BYTES_PER_SECOND = 8 << 10;
 
+  /** As single entries with their proofs and copies, this much is ten times more on each link. */
+  private static final int LIGHT_BURST_BYTES = 3 << 10;
+
   private final Loop loop;
   private final Histories histories;
   private final IntSupplier gatherMillis;
@@ -109,7 +112,7 @@ final class RecentChanges {
       expire();
     }
     expiry.roughlyWithin(SECOND);
-    if (activity.excessBytes > LIGHT_BYTES_PER_SECOND) {
+    if (activity.excessBytes > LIGHT_BURST_BYTES) {
       activity.typists = activity.typists != null ? activity.typists : new Typists(now);
       activity.typists.add(segment, now);
       if (!isCrowd(activity)) {
