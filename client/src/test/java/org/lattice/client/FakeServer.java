@@ -56,6 +56,9 @@ public final class FakeServer {
   /** The one address whose deltas do not reach the host. */
   String stalled = "";
 
+  /** Whether a delta that does not reach the host is reported as held. */
+  boolean answersHeld = true;
+
   public Session accept(Consumer<ByteString> socket) {
     Session session = new Session(socket);
     sessions.add(session);
@@ -208,7 +211,9 @@ public final class FakeServer {
         order(this, delta);
       } else {
         outbox.add(() -> order(this, delta));
-        send(message().setHeld(Held.newBuilder().setWriter(writer).setNumber(delta.number())));
+        if (answersHeld) {
+          send(message().setHeld(Held.newBuilder().setWriter(writer).setNumber(delta.number())));
+        }
       }
     }
 

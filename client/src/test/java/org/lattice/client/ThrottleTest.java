@@ -47,6 +47,7 @@ final class ThrottleTest {
   @Test
   void aServerThatIsTooBusyToAnswerIsSentLittleMore() {
     world.server.stalled = "bob@a.test";
+    world.server.answersHeld = false;
     long last = 0;
     for (int key = 0; key < 10; key++) {
       last = bob.append("b");

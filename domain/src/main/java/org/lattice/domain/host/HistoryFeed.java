@@ -153,8 +153,8 @@ final class HistoryFeed {
   }
 
   /**
-   * The peer's last leader may have taken the last moments' changes with it. Sending the watched
-   * ones again unasked saves their readers two round trips.
+   * After a change of leader at either end, the peer may lack the last moments' changes. Sending
+   * the watched ones unasked saves their readers up to two round trips.
    */
   void resendRecent() {
     if (loop.nanos() - link.heardBeforeNanos() > Interest.REPEAT_NANOS * 3 / 2) {
@@ -167,7 +167,7 @@ final class HistoryFeed {
           && readable(ledger.conversation(id), link.peer()) >= segment.end()) {
         Unsent entry = unsent.computeIfAbsent(id, _ -> new Unsent(id, segment.after()));
         untoldEntries++;
-        entry.sent = segment.after();
+        entry.sent = Math.min(entry.sent, segment.after());
         raise(entry, Urgency.LIVE, false);
       }
     }

@@ -109,6 +109,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     if (feed == null) {
       return;
     }
+    boolean interestWasUnknown = feed.interest().revision() == 0;
     for (int i = 0; i < packet.getWatchedCount(); i++) {
       feed.interest().add(packet.getWatched(i));
     }
@@ -127,6 +128,9 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     }
     if (packet.hasSubscribe()) {
       subscribe(link, feed, packet.getSubscribe());
+      if (interestWasUnknown) {
+        feed.resendRecent(); // A new leader has ordered what quicker peers sent it again.
+      }
     }
     if (packet.getWantsCount() > 0) {
       // The peer forgets versions beyond the heads in the answers, so no deposed leader may give
