@@ -44,6 +44,16 @@ class BalanceTest extends Story {
   }
 
   @Test
+  void clientsLeaveTheLeaderEvenWhenNoNodeIsEverIdle() {
+    domain.nodes().forEach(node -> node.process().saturate());
+    connect(300);
+
+    federation.runFor(ofSeconds(60));
+
+    assertThat(clients(domain.leader())).isLessThan(50);
+  }
+
+  @Test
   void aFewClientsStayWhereTheyAre() {
     connect(90);
 
