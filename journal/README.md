@@ -75,7 +75,9 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [A failover is cheap; its clients are not](failover-storm.md) | Clients now move, [leader-without-clients](leader-without-clients.md), and silence is noticed sooner, [a-new-leaders-first-second](a-new-leaders-first-second.md). |
 | [A leader without clients](leader-without-clients.md) | |
 | [A new leader's first second](a-new-leaders-first-second.md) | Sending kept pushes again: [one-way-to-send-history](one-way-to-send-history.md). |
-| [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | |
+| [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | A second socket was built after all: [standby-sockets](standby-sockets.md). |
+| [Standby sockets, and resuming the idle last](standby-sockets.md) | |
+| [Why others wait when readers arrive](arrivals-on-one-machine.md) | |
 
 ## A node's time and memory
 
