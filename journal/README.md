@@ -35,6 +35,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Two creations of one name](two-creations-of-one-name.md) | |
 | [Three times for an entry](three-times-for-an-entry.md) | |
 | [Cursors are mapped where they are shown](cursors-mapped-where-shown.md) | |
+| [Cursors in frames that go anyway](cursors-in-frames-that-go-anyway.md) | |
 
 ## Links and catching up
 
@@ -92,7 +93,9 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Stalls that come in step](stalls-in-step.md) | |
 | [One budget of bytes](one-budget-of-bytes.md) | |
 | [A concurrent collector, and a smaller compiler](collector-and-compiler.md) | The compiler's priority: [crowds-restarts-and-headroom](crowds-restarts-and-headroom.md). Fixed cores and heap: [what-a-node-finds](what-a-node-finds.md). |
-| [The cores and memory that a node finds](what-a-node-finds.md) | |
+| [The cores and memory that a node finds](what-a-node-finds.md) | The heap's growth: [heaps-that-grow](heaps-that-grow.md). Compiling sooner: [one-core-tail](one-core-tail.md). |
+| [Heaps that grow under load](heaps-that-grow.md) | |
+| [What sets the p99 on one-core machines](one-core-tail.md) | |
 | [Two copies of zstd](two-copies-of-zstd.md) | |
 | [What an edit costs every node](cost-of-an-edit.md) | |
 | [The largest domain's ordering thread](the-ordering-thread.md) | |
@@ -161,6 +164,6 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [One script for every machine](one-script-for-every-machine.md) | |
 | [Taking delivery samples after the run](samples-after-the-run.md) | |
 | [Seeing the largest domain's load on one machine](focused-runs.md) | |
-| [Runs on one-core and four-core machines](runs-on-small-machines.md) | |
+| [Runs on one-core and four-core machines](runs-on-small-machines.md) | Why the p99 is high: [one-core-tail](one-core-tail.md). |
 | [Putting Lattice beside its peers](peer-comparison.md) | A stale return no longer sends every change: [leaps](leaps.md). |
 | [Packages that depend one way, and plain names](packages-one-way.md) | |

@@ -1,0 +1,34 @@
+# Heaps that grow under load
+
+## The problem
+
+`surge.json` had a p99 of 10 s in one run, and 2.4 s with `-Xms2g`. ZGC lets garbage fill all the heap that it may aim for, and the thread that
+allocates takes the fault for each new page: about 4 s a GiB on our virtual machines. That thread is the loop. It happened in two places.
+
+- The load tool started nodes that share a machine with 256 MiB, untouched.
+- A node aimed for two thirds of its largest heap, which is 4 GiB on a machine of 16, and touched only the first.
+
+In both, the heap grew fastest just when the load came. ZGC also gave back pages that had been unused for five minutes, so it could happen again.
+
+## Options
+
+These were compared by reasoning, not by runs.
+
+| Option | Outcome |
+|---|---|
+| Touch a quarter of the memory at the start | No stall at all. But a node on a large machine would take up to 8 GiB and half a minute to start, and a few on one laptop would exhaust it. The JVM cannot cap the first heap apart from the largest. |
+| A thread that allocates ballast to touch pages | ZGC hands out touched pages first, so the ballast takes those and leaves the loop the new ones. |
+| Stay at 1 GiB | The largest domain [needs about 3 GiB](spare-cores.md). |
+| **Aim for four times what survives a whole collection, and get there at 16 MiB/s** | Chosen. |
+
+An everyday node keeps under 300 MiB, so it stays at about its first heap on any machine. A large one still pays for each page, but once, and at most about 6% of the loop on average.
+The aim takes at once any memory that the collector had to touch anyway. With a test program that kept 490 MiB, on options for 16 GiB, the aim began to rise 5 s later, and the heap followed it.
+
+The load tool's nodes now touch the shipped 1 GiB, or their share of a third of the memory. Only `lattice up` keeps the small untouched heap, because it should start quickly.
+
+## The largest domain
+
+`own/large-domain.json --focus 0 --node-cores 4` on 43c6743, one run of 45 s without history: 22,000 clients and 18,650 versions a second, with options for 16 GiB.
+The p99 was 65 ms, the longest pause 1 ms, and no allocation stalled. The heaps settled at 1.7-2.0 GiB about a minute and a half after the start. The leader then collected for 0.3 s in every 8.
+
+What the change gains in `surge.json` by itself was not measured.
