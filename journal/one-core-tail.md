@@ -45,7 +45,7 @@ Probably gathering. During such a squeeze a queue of 50-100 ms stands for second
 machines, and the final runs' p99 rises with the share that was gathered. **It is not proven.** Four runs below began gathering only at 150 ms, gathered at most 0.1%, and had 278-372 ms with the largest domain on two slow machines. But two runs that began
 at 50 gathered little and had 276 and 305.
 
-[later-gathering.patch](../benchmarks/variants/later-gathering.patch) needs 150 ms to begin and 50 to go on. It has not been run. It also lets a queue of 60 ms stand for ever, which `GatherLevelTest` forbids.
+Gathering now needs a queue of 100 ms to begin, and 50 to go on. We proposed 150, but credit keeps an overloaded node's own queue near 200 ms, which left little room. That change has not been run on one-core machines.
 
 ## Collectors
 

@@ -13,6 +13,12 @@ import org.lattice.protocol.Protocols;
 final class GatherLevel {
   private static final long STANDING_NANOS = 50 * MILLI;
 
+  /**
+   * Gathering delays typists by more than this, so a shorter queue is no reason to begin. Credit
+   * keeps the queue of an overloaded node near 200 ms, which must be.
+   */
+  private static final long FIRST_STANDING_NANOS = 100 * MILLI;
+
   /** A queue lasts once it has stood for this much longer than it has been gone. */
   private static final long LASTING_NANOS = 300 * MILLI;
 
@@ -52,7 +58,8 @@ final class GatherLevel {
    * @param share how busy the loop is
    */
   void sample(long queueNanos, double share, long now) {
-    boolean stands = queueNanos >= STANDING_NANOS;
+    boolean calm = millis == 0 && now - stoodNanos >= RELAPSE_NANOS;
+    boolean stands = queueNanos >= (calm ? FIRST_STANDING_NANOS : STANDING_NANOS);
     long passed = Math.min(now - sampledNanos, Math.max(LONGEST_SAMPLE_NANOS, lastGapNanos));
     lastGapNanos = stands ? now - sampledNanos : 0;
     sampledNanos = now;

@@ -45,8 +45,15 @@ class GatherLevelTest {
   }
 
   @Test
-  void aQueueThatStaysRaisesItToTheLimit() {
-    pass(1500, 60);
+  void aQueueThatCostsLessThanGatheringAsksForNothing() {
+    pass(5000, 90);
+    assertThat(level.millis()).isZero();
+  }
+
+  @Test
+  void onceBegunAShortQueueThatStaysRaisesItToTheLimit() {
+    pass(300, 150);
+    pass(1200, 60);
     assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
   }
 
