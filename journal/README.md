@@ -43,8 +43,10 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 |---|---|
 | [One way to send history](one-way-to-send-history.md) | |
 | [Sending by interest](sending-by-interest.md) | |
-| [Credit, and gathering under pressure](credit-and-pressure.md) | |
-| [Pacing, by the frames that time the queue](pacing-by-timed-frames.md) | |
+| [Credit, and gathering under pressure](credit-and-pressure.md) | Its last guess: [the-first-seconds-of-a-surge](the-first-seconds-of-a-surge.md). |
+| [Pacing, by the frames that time the queue](pacing-by-timed-frames.md) | What counts as a queue, and pacing a crowd: [what-passes-for-a-queue](what-passes-for-a-queue.md). |
+| [What passes for a queue](what-passes-for-a-queue.md) | |
+| [The first seconds of a surge](the-first-seconds-of-a-surge.md) | |
 | [Which copies are behind](which-copies-are-behind.md) | |
 | [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Bulk traffic paces itself by delay](pacing.md) | Pulls, and pushing into an outage: [one-way-to-send-history](one-way-to-send-history.md). The pace was not what stalled a failover: [failover-storm](failover-storm.md). What counts as a queue: [pacing-by-timed-frames](pacing-by-timed-frames.md). |

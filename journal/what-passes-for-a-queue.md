@@ -48,7 +48,14 @@ went straight into the p99 of the busiest conversation. A crowd's keystrokes now
 | Never (before) | 363, 354, 249 ms |
 | Each writer's first 6 kB/s is free | 1,512 and 691: an import's first moments look like typing, and filled the link for 1.3 s |
 | Only after a second in which all its writers stayed under that | 317 and 1,445: on a slow machine the importers were slow enough to pass |
-| **The same, unless a queue of 50 ms has stood on our own link while it carried under 2 MB/s** | THIN_IMPORT |
+| The same, unless a queue of 50 ms has stood on our own link while it carried under 2 MB/s | 316, 297, 452 |
+| Also no copy of a paced packet that takes over 25 ms to send | 343, 309, 417: no gain, so it was taken out again |
+| **Instead, heavy after a burst of 3 KB, not 8** | 333 for the third seed, and 269 for a new one |
+
+By our estimate an import's first 8 KB were 75 KB on each link, since its first entries each travel alone, with a proof and a copy. `own/thin-links.json`, whose twelve typists in one message are a crowd, gave 253, 217 and 226 ms along the way.
+
+Once the crowd was unpaced, `stale.json` showed the other side. A returning backlog makes the conversation heavy, and its typists' keystrokes then moved to a pace of 328 kB/s that had never had to grow.
+Their p99 was 218 ms. A pace that has met no queue for 30 s now starts at four times the live traffic. With the same seed it was 99 ms, and catching up took 3.2 s instead of 3.9.
 
 ## A longer path
 
