@@ -42,7 +42,7 @@ collection by starting the next one sooner. Where we laid the slow seconds besid
 ## Why it is worse than 0.1.0
 
 Probably gathering. During such a squeeze a queue of 50-100 ms stands for seconds, `GatherLevel` doubles, and typists wait 400-700 ms. 0.1.0 gathered next to nothing on the same
-machines, and the final runs' p99 rises with the share that was gathered. **It is not proven.** Four runs below began gathering only at 150 ms, gathered at most 0.1%, and had 278-372 ms with the largest domain on two slow machines. But two runs that began
+machines, and the final runs' p99 rises with the share that was gathered. **It is not proven.** Four runs began gathering only at 150 ms, gathered at most 0.1%, and had 278-373 ms with the largest domain on two slow machines; a fifth, with Shenandoah, gathered 2% and had 995. But two runs that began
 at 50 gathered little and had 276 and 305.
 
 Gathering now needs a queue of 100 ms to begin, and 50 to go on. We proposed 150, but credit keeps an overloaded node's own queue near 200 ms, which left little room. That change has not been run on one-core machines.
