@@ -60,6 +60,8 @@ public final class Room {
     /** At the version that they have been sent, or null while it is not to be had. */
     @Nullable Conversation document();
 
+    boolean hasViewers();
+
     /** It may wait so long for another frame to carry it. */
     void show(Cursors cursors, long delayNanos);
 
@@ -121,7 +123,7 @@ public final class Room {
 
   /** From anywhere, this node included. */
   public void heard(List<Cursor> cursors) {
-    Conversation document = audience.document();
+    Conversation document = audience.hasViewers() ? audience.document() : null;
     if (document == null) {
       return;
     }
@@ -196,7 +198,7 @@ public final class Room {
   }
 
   private void show() {
-    Conversation document = audience.document();
+    Conversation document = audience.hasViewers() ? audience.document() : null;
     if (document == null) {
       unshown.clear();
       return;

@@ -116,8 +116,13 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   /** The document at the version shown, or null while it is being loaded. */
   @Override
   public @Nullable Conversation document() {
-    Conversation document = shown < 0 || viewers.isEmpty() ? null : ledger.documents().of(copy);
+    Conversation document = shown < 0 ? null : ledger.documents().of(copy);
     return document != null && document.hash().equals(shownHash) ? document : null;
+  }
+
+  @Override
+  public boolean hasViewers() {
+    return !viewers.isEmpty();
   }
 
   /** Made when the first cursor appears. */
