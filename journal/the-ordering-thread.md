@@ -13,7 +13,7 @@ twice the typing still falls behind.**
 and the shipped JVM options. The focused leader showed the full run's load: 86% and 48 µs a version. A sampling profiler that also sees native
 code and the kernel ran in every real node. Each row below is one run, and every run that began typing kept every promise.
 
-Time per version cannot show a small change. The election picks the machine, and the same code took 16 to 27 µs a version on
+Time per version cannot show a small change. The election picks the machine, and the same code took 19 to 28 µs a version on
 followers. A busy leader also makes fewer rounds, so its share is not proportional to its cost. We therefore judged each
 change by its share of the leader's profile.
 
@@ -29,7 +29,7 @@ change by its share of the leader's profile.
 | A busy conversation keeps each member's feed, interest and unsent entry (`Recipient`) | 3.7% | 2.5% |
 | Copies are written 32 to a batch | 2.9% | 2.9%: no gain that we could see |
 
-The first two run inline on one core, so they save it little. A verdict on keys stands for one second, so a root that the
+The first two only move work to other threads, so they save one core little. A verdict on keys stands for one second, so a root that the
 operator removes may count that much longer for packets that had already arrived. The longer wait to write means that a
 restarted node applies up to five more seconds of its log.
 
