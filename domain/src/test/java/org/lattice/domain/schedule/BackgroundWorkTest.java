@@ -17,7 +17,8 @@ final class BackgroundWorkTest {
 
   @Test
   void aLoopWithLongTurnsGivesACrowdOfUrgentChoresLongerSlices() {
-    assertThat(stepsInTenLongTurns(100, 0.75)).isBetween(9000, 10_000);
+    // Each of nine slices makes up for its wait of 20 ms twice over, at 80 steps a millisecond.
+    assertThat(stepsInTenLongTurns(100, 0.75)).isBetween(28_000, 29_000);
   }
 
   @Test
