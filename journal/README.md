@@ -17,7 +17,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Log files, and copying a store](log-files-and-rebuilds.md) | When the next file is filled: [stalls-in-step](stalls-in-step.md). |
 | [A read that fails](unreadable-sectors.md) | |
 | [How long a round is](round-length.md) | The leader's announcement of each commit: [a-followers-own-commit](a-followers-own-commit.md). |
-| [A follower commits by itself, and what a round costs](a-followers-own-commit.md) | |
+| [A follower commits by itself, and what a round costs](a-followers-own-commit.md) | The third disk now waits: [the-third-disk](the-third-disk.md). |
+| [The third disk, and what fewer rounds would save](the-third-disk.md) | |
 | [What can keep a leader from its heartbeats](heartbeats-and-crowds.md) | |
 | [Unlike releases in one domain](unlike-releases-in-one-domain.md) | |
 
