@@ -111,8 +111,13 @@ final class ScriptedDomain implements RelayPort.Receiver {
   /** Runs until the peer has subscribed, and has been asked for its own changes. */
   void meet(String peer) {
     heard.clear();
+    int before = link(peer).connections();
     greet(peer);
-    link(peer).offer();
+    // An offer could overtake the answer to the peer's own, and leave each end on another
+    // connection.
+    if (link(peer).connections() == before) {
+      link(peer).offer();
+    }
     federation.await(peer + " subscribes", () -> heard.stream().anyMatch(Packet::hasSubscribe));
     heard.clear();
   }
