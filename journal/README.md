@@ -118,8 +118,9 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The largest domain's leader was not the limit](largest-domain.md) | With 199 peers the leader is the limit: [spare-cores](spare-cores.md). |
 | [Spare cores for the largest domain](spare-cores.md) | Dropped pushes: [one-way-to-send-history](one-way-to-send-history.md). Helper threads now run by default: [what-a-node-finds](what-a-node-finds.md). |
 | [Spending one run](one-run-at-full-load.md) | |
-| [The full typing on 696 cores](full-typing-on-the-fleet.md) | |
+| [The full typing on 696 cores](full-typing-on-the-fleet.md) | Run again: [the second full runs](the-second-full-runs.md). |
 | [Rehearsing the second full runs](rehearsing-the-fleet.md) | |
+| [The second full runs](the-second-full-runs.md) | |
 | [A leader past its capacity](a-leader-past-its-capacity.md) | Left open here, and taken up in [one-way-to-send-history](one-way-to-send-history.md). |
 
 ## APIs and client libraries
