@@ -25,6 +25,7 @@ class Sessions:
         self._ending: set[str] = set()  # Clients whose token may have ended.
         self._too_late: set[str] = set()  # Those whose token had ended by their last Hello.
         self._node: dict[str, str] = {}
+        self._claimed: dict[str, str] = {}  # The URL that its Welcome.node stands for.
         self._nodes: dict[str, list[str]] = {}
 
     def note(self, event: Json) -> None:
@@ -35,6 +36,10 @@ class Sessions:
                 self.tokens.never_repeat.add(client)
             case {"event": "connected", "node": node}:
                 self._node[client] = node
+                self._compare_nodes(client, where)
+            case {"event": "disconnected"}:
+                self._node.pop(client, None)
+                self._claimed.pop(client, None)
             case {"event": "asked_to_move", "node": node}:
                 other = node in self._nodes.get(client, ()) and node != self._node.get(client)
                 self._expect(Promise.TRUE_MOVES, other, where, "not to another of Welcome.nodes")
@@ -54,6 +59,9 @@ class Sessions:
                 self.tokens.welcomed.add(event["address"])
                 own = welcome.get("address") == event["address"]
                 self._expect(Promise.TRUE_NOTICES, own, where, "welcomed as someone else")
+                if "node" in welcome:  # An older release leaves it out, as node 0 does.
+                    self._claimed[client] = "".join(self._nodes[client][welcome["node"] :][:1])
+                    self._compare_nodes(client, where)
                 if client in self._ending:
                     in_time = client not in self._too_late
                     self._expect(Promise.TOKENS_END, in_time, where, "an ended token was welcomed")
@@ -66,3 +74,9 @@ class Sessions:
             case {"event": "still_served"}:
                 ended = client in self.tokens.ended_us
                 self._expect(Promise.TOKENS_END, not ended, where, "it outlived its token")
+
+    def _compare_nodes(self, client: str, where: str) -> None:
+        """`connected` may be noted before or after the Welcome."""
+        if client in self._node and client in self._claimed:
+            same = self._node[client] == self._claimed[client]
+            self._expect(Promise.TRUE_MOVES, same, where, "Welcome.node is another node")

@@ -33,7 +33,9 @@ _FIELDS = {
     "Run": "deleted:int text:text attributes:*Attribute",
     "Unseen": "message:int counts:ints",
     "ClientFrame": "messages:*ClientMessage",
-    "ClientMessage": "hello:Hello open:Open close:text submit:Submit",
+    "ClientMessage": "hello:Hello open:Open close:text submit:Submit cursors:bytes "
+    "watch_inbox:int standby:Standby",
+    "Standby": "token:text node:int",
     "Hello": "protocol:int token:text",
     "Open": "conversation:text version:int hash:bytes create:int writer:int",
     "Submit": "conversation:text delta:bytes",
@@ -41,7 +43,7 @@ _FIELDS = {
     "ServerMessage": "welcome:Welcome snapshot:Snapshot resumed:Resumed update:Update held:Held "
     "saved:Saved refused:Refused deferred:Deferred closed:Closed status:Status cursors:bytes "
     "inbox_changed:text goodbye:Goodbye leap:Leap",
-    "Welcome": "address:text silence_ms:int nodes:*text answer_ms:int",
+    "Welcome": "address:text silence_ms:int nodes:*text answer_ms:int node:int",
     "Snapshot": "conversation:text version:int hash:bytes content:bytes authorships:bytes",
     "Resumed": "conversation:text version:int",
     "Update": "conversation:text version:int hash:bytes changes:*Change",

@@ -23,7 +23,7 @@ async def end_tokens(domain: Domain, random: Random, log: TextIO, until_us: int)
         with suppress(OSError):  # The node that was asked is out: the token may or may not last.
             await ending.play()
         for holder in ending.holders:
-            holder.leave()
+            holder.end()
         holders += ending.holders
         await asyncio.sleep(0.2)
     return [holder.conversation for holder in holders]

@@ -8,6 +8,7 @@ from typing import TextIO
 
 from checker.churn.draft import Draft
 from checker.churn.editor import Account, note
+from checker.churn.standby import stand_by
 from checker.churn.websocket import WebSocket
 from checker.delta import domain_of
 from checker.history import first_hash
@@ -23,7 +24,9 @@ class Holder:
         self._account = account
         self._node_url = node_url
         self._log = log
+        self._random = random
         self._socket: WebSocket | None = None
+        self._standby: WebSocket | None = None
 
     async def begin(self) -> None:
         """Connects and creates its conversation, which shows that its deltas are good."""
@@ -31,15 +34,20 @@ class Holder:
         owner = {"address": self._account.address, "role": "OWNER"}
         self.note("never_repeats", {})
         self._submit([{"set_participant": owner}])
+        if self._random.random() < 0.5:
+            with suppress(OSError, asyncio.IncompleteReadError):
+                async with asyncio.timeout(PATIENCE_S):
+                    _, self._standby = await stand_by(self._account, self._node_url, self._random)
 
     def write(self) -> None:
         self._submit([{"set_attribute": {"key": "title", "value": "too late"}}])
 
     async def connect(self) -> None:
-        """Returns once welcomed or sent away, or if the node is out."""
+        """Returns once welcomed or sent away, or if the node is out. Prefers its standby."""
+        standby, self._standby = self._standby, None
         with suppress(OSError, asyncio.IncompleteReadError):
             async with asyncio.timeout(PATIENCE_S):
-                self._socket = await WebSocket.connect(self._node_url)
+                self._socket = standby or await WebSocket.connect(self._node_url)
                 self.note("sent", {"hello": {"protocol": 1}})
                 hello = {"hello": {"protocol": 1, "token": self._account.token}}
                 self._socket.send(encode("ClientFrame", {"messages": [hello]}))
@@ -67,6 +75,11 @@ class Holder:
             self._socket.close()
             self._socket = None
             self.note("disconnected", {})
+
+    def end(self) -> None:
+        self.leave()
+        if self._standby:
+            self._standby.close()
 
     def note(self, event: str, fields: Json) -> None:
         address = self._account.address

@@ -12,7 +12,7 @@ from checker.churn.domain import Domain
 
 PATIENCE_S = 120
 # Nine nodes share the machine.
-ENVIRONMENT = os.environ | {"LATTICE_JAVA_OPTS": "-XX:ActiveProcessorCount=1 -XX:MaxRAM=4g"}
+ENVIRONMENT = {"LATTICE_JAVA_OPTS": "-XX:ActiveProcessorCount=1 -XX:MaxRAM=4g", **os.environ}
 
 
 def wait_until(what: str, holds: Callable[[], bool]) -> None:

@@ -162,6 +162,12 @@ class SessionsTest(RecordingTest):
             event["node"] = first["node"]
         self.assert_breaks(Promise.TRUE_MOVES)
 
+    def test_node_takes_itself_for_another(self) -> None:
+        connected = self.last("node", event="connected")
+        welcome = self.last("welcome", client=connected["client"])["welcome"]
+        welcome["node"] = 2 if welcome["nodes"][1] == connected["node"] else 1
+        self.assert_breaks(Promise.TRUE_MOVES)
+
     def test_ended_token_is_welcomed(self) -> None:
         event = self.last("goodbye")
         del event["goodbye"]
