@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.ConversationListener;
@@ -52,6 +53,22 @@ final class HotConversationTest {
 
   @Test
   void aCrowdsKeystrokesDoNotWaitBehindAPasteElsewhere() {
+    List<Integer> behind = keysBehindAfterAPaste(HotConversationTest::lossless);
+
+    // Seventy keystrokes are typed in the 140 ms that two hops and their rounds may take.
+    assertThat(Collections.max(behind)).isLessThan(70);
+  }
+
+  @Test
+  void norDoTheyWhenTheRelayLosesFrames() {
+    List<Integer> behind = keysBehindAfterAPaste(usual -> usual);
+
+    // A hundred keystrokes are typed in the 200 ms that two hops and a repair may take.
+    assertThat(Collections.max(behind)).isLessThan(100);
+  }
+
+  /** How far the reader is behind the crowd, at each keystroke of the two seconds that follow. */
+  private List<Integer> keysBehindAfterAPaste(UnaryOperator<Impairment> link) {
     List<String> members = DOMAINS.stream().map(domain -> "user@" + domain).toList();
     OpenConversation log = federation.user("owner@d0.test").create("log", "", members);
     members.forEach(member -> federation.user(member).open(log.id()));
@@ -59,9 +76,9 @@ final class HotConversationTest {
         members.stream().skip(2).map(member -> federation.user(member).open(pad.id())).toList();
     federation.runFor(Duration.ofSeconds(5));
 
-    federation.relay().change(faults -> faults.impair(lossless(faults.impairment())));
+    federation.relay().change(faults -> faults.impair(link.apply(faults.impairment())));
     List<Integer> behind = new ArrayList<>();
-    for (int key = 0; key < 1100; key++) {
+    for (int key = 0; key < 1800; key++) {
       if (key == 800) {
         type(log, new String(new Random(1).ints(200_000, '!', '~').toArray(), 0, 200_000));
       }
@@ -71,9 +88,7 @@ final class HotConversationTest {
         behind.add(key - text(reader).length());
       }
     }
-
-    // Seventy keystrokes are typed in the 140 ms that two hops and their rounds may take.
-    assertThat(Collections.max(behind)).isLessThan(70);
+    return behind;
   }
 
   private static Impairment lossless(Impairment usual) {

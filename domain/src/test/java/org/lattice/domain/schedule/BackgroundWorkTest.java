@@ -22,6 +22,12 @@ final class BackgroundWorkTest {
   }
 
   @Test
+  void noWaitEarnsMoreThanTheLongestSlice() {
+    // A first short slice, and nine of 51.2 ms.
+    assertThat(stepsInTenTurns(200, 100, 0.75)).isEqualTo(64 + 9 * 4096);
+  }
+
+  @Test
   void choresWithHalfTheThreadKeepTheirShortSlices() {
     assertThat(stepsInTenLongTurns(100, 0.5)).isEqualTo(640);
   }
@@ -44,12 +50,16 @@ final class BackgroundWorkTest {
   }
 
   private int stepsInTenLongTurns(int count, double share) {
-    process.setTaskCost(ofMillis(20));
+    return stepsInTenTurns(20, count, share);
+  }
+
+  private int stepsInTenTurns(int turnMillis, int count, double share) {
+    process.setTaskCost(ofMillis(turnMillis));
     BackgroundWork background = new BackgroundWork(process, share);
     for (int i = 0; i < count; i++) {
       background.add(() -> ++steps > 0);
     }
-    scheduler.runFor(ofMillis(190));
+    scheduler.runFor(ofMillis(turnMillis * 19L / 2));
     return steps;
   }
 }

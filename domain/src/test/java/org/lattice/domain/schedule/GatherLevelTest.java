@@ -51,6 +51,12 @@ class GatherLevelTest {
   }
 
   @Test
+  void aQueueThatStaysRaisesItToTheLimit() {
+    pass(1500, 100);
+    assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
+  }
+
+  @Test
   void onceBegunAShortQueueThatStaysRaisesItToTheLimit() {
     pass(300, 150);
     pass(1200, 60);
