@@ -27,6 +27,7 @@ class Holder:
         self._random = random
         self._socket: WebSocket | None = None
         self._standby: WebSocket | None = None
+        self._knows_standbys = False  # A release without Welcome.node has none.
 
     async def begin(self) -> None:
         """Connects and creates its conversation, which shows that its deltas are good."""
@@ -34,7 +35,7 @@ class Holder:
         owner = {"address": self._account.address, "role": "OWNER"}
         self.note("never_repeats", {})
         self._submit([{"set_participant": owner}])
-        if self._random.random() < 0.5:
+        if self._knows_standbys and self._random.random() < 0.7:
             with suppress(OSError, asyncio.IncompleteReadError):
                 async with asyncio.timeout(PATIENCE_S):
                     _, self._standby = await stand_by(self._account, self._node_url, self._random)
@@ -95,4 +96,5 @@ class Holder:
         messages = read("ServerFrame", await socket.receive()).get("messages", [])
         for message in messages:
             self.note("received", message)
+            self._knows_standbys |= "node" in message.get("welcome", {})
         return bool(messages)
