@@ -49,6 +49,9 @@ final class HistoryFeed {
   /** How long before it fell silent the peer's leader may have received what it never committed. */
   private static final long COMMIT_NANOS = 40 * MILLI;
 
+  /** Joined for this long, keystrokes cost a link little more than if they waited longer. */
+  private static final long LONGEST_PACED_NANOS = 250 * MILLI;
+
   private static final int LIVE_SEGMENT_BYTES = 8 << 10;
   private static final int ANSWER_BYTES = 100;
   private static final int LIVE_PACKET_BYTES = 15 << 10;
@@ -237,7 +240,7 @@ final class HistoryFeed {
       raise(entry, kind == RecentChanges.Kind.NEWS ? Urgency.DUE : Urgency.GATHERING, true);
       return false;
     }
-    if (kind == RecentChanges.Kind.HEAVY || entry.urgency == Urgency.URGENT) {
+    if (isPaced(entry, kind)) {
       raise(entry, Urgency.URGENT, false);
       return false;
     }
@@ -296,6 +299,18 @@ final class HistoryFeed {
     }
   }
 
+  /** Keystrokes keep coming however low the pace is, so they leave it if it falls behind them. */
+  private boolean isPaced(Unsent entry, RecentChanges.Kind kind) {
+    if (entry.urgency != Urgency.URGENT) {
+      return kind == RecentChanges.Kind.HEAVY;
+    }
+    return loop.nanos() - entry.queuedNanos < LONGEST_PACED_NANOS || !isTyped(entry);
+  }
+
+  private boolean isTyped(Unsent entry) {
+    return recent.isTypedAfter(entry.conversation, entry.sent);
+  }
+
   /** With room and no wish for gathering, a change need not stand in any queue. */
   private boolean mayGoAtOnce() {
     return directBytes < LIVE_PACKET_BYTES / 2
@@ -310,7 +325,7 @@ final class HistoryFeed {
     }
     Segment segment = recent.recentAfter(entry.conversation, entry.sent);
     if (segment == null
-        || (segment.entryBytes() > LIVE_SEGMENT_BYTES && !recent.hasCrowd(entry.conversation))
+        || (segment.entryBytes() > LIVE_SEGMENT_BYTES && !isTyped(entry))
         || segment.end() > readable(copy, link.peer())) {
       move(entry, Urgency.URGENT, false);
       return 0;

@@ -38,7 +38,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  */
 final class Intake implements Rounds.Source {
   /** A writer with more waiting than this has a backlog. */
-  private static final int LIVE_DELTAS = 16;
+  static final int LIVE_DELTAS = 16;
 
   /** Consecutive deltas of one writer share a signature, and compress well. */
   private static final int SLICE_DELTAS = 32;

@@ -113,9 +113,12 @@ final class RecentChanges {
     }
     expiry.roughlyWithin(SECOND);
     if (activity.excessBytes > LIGHT_BURST_BYTES) {
-      activity.typists = activity.typists != null ? activity.typists : new Typists(now);
+      if (activity.typists == null) {
+        activity.typists = new Typists(segment.after(), now);
+      }
       activity.typists.add(segment, now);
-      if (!isCrowd(activity)) {
+      // On a thin link even typing is paced, so that a crowd does not hold up everyone else.
+      if (!activity.typists.areOnlyTyping(now) || linkIsThin.getAsBoolean()) {
         return Kind.HEAVY;
       }
     } else {
@@ -144,17 +147,10 @@ final class RecentChanges {
     activity.recipients = recipients;
   }
 
-  /** Whether the conversation is busy, but only with typing. */
-  boolean hasCrowd(String conversation) {
+  /** Whether the conversation is busy, and all that it has gained after a version was typed. */
+  boolean isTypedAfter(String conversation, long version) {
     Activity activity = activities.get(conversation);
-    return activity != null && isCrowd(activity);
-  }
-
-  /** On a thin link even typing is paced, so that a crowd does not hold up everyone else. */
-  private boolean isCrowd(Activity activity) {
-    return activity.typists != null
-        && activity.typists.areOnlyTyping(loop.nanos())
-        && !linkIsThin.getAsBoolean();
+    return activity != null && activity.typists != null && activity.typists.typedAllAfter(version);
   }
 
   /** The segments that are still here of those added since a time, newest first. */

@@ -15,18 +15,17 @@ import org.lattice.protocol.Version;
  * slowed to suit a link. Keystrokes keep coming, so pacing them would only make them late.
  */
 final class Typists {
-  /** A key that is held down makes about this much. */
-  private static final int BYTES_PER_SECOND = 6 << 10;
+  /** About twenty keys a second, which no person keeps up and an import does. */
+  private static final int BYTES_PER_SECOND = 1536;
 
   private static final int BURST_BYTES = 2 << 10;
 
-  /** A longer run of one writer's entries is a slice of a backlog. */
-  private static final int LONGEST_RUN = 4;
-
   private static final int MOST_WRITERS = 4096;
 
-  /** Now and then a typist pastes a line, or a few keystrokes arrive together. */
-  private static final int UNTYPED_BYTES_PER_SECOND = 16 << 10;
+  /** Now and then a typist pastes a line, or holds a key down. */
+  private static final int UNTYPED_BYTES_PER_SECOND = 8 << 10;
+
+  private static final int UNTYPED_BURST_BYTES = 16 << 10;
 
   /** An import's first moments look like typing, and would fill a thin link for seconds. */
   private static final long TRIAL_NANOS = SECOND;
@@ -34,14 +33,21 @@ final class Typists {
   private final Map<WriterId, Allowance> allowances = new LruMap<>(MOST_WRITERS);
   private final Allowance untyped;
   private long trialEndNanos;
+  private long untypedVersion;
 
-  Typists(long now) {
-    this.untyped = new Allowance(UNTYPED_BYTES_PER_SECOND, UNTYPED_BYTES_PER_SECOND, now);
+  /** Nothing is known of the history up to this version. */
+  Typists(long version, long now) {
+    this.untypedVersion = version;
+    this.untyped = new Allowance(UNTYPED_BYTES_PER_SECOND, UNTYPED_BURST_BYTES, now);
     this.trialEndNanos = now + TRIAL_NANOS;
   }
 
   boolean areOnlyTyping(long now) {
     return now - trialEndNanos >= 0;
+  }
+
+  boolean typedAllAfter(long version) {
+    return version >= untypedVersion;
   }
 
   void add(Segment segment, long now) {
@@ -53,7 +59,9 @@ final class Typists {
       int bytes = version.entry().bytes().size();
       Allowance allowance =
           allowances.computeIfAbsent(last, _ -> new Allowance(BYTES_PER_SECOND, BURST_BYTES, now));
-      if ((run > LONGEST_RUN || !allowance.take(bytes, now)) && !untyped.take(bytes, now)) {
+      boolean backlog = run > Intake.LIVE_DELTAS;
+      if ((backlog || !allowance.take(bytes, now)) && !untyped.take(bytes, now)) {
+        untypedVersion = version.number();
         trialEndNanos = now + TRIAL_NANOS;
       }
     }

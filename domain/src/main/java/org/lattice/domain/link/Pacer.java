@@ -72,8 +72,9 @@ final class Pacer {
     return rate;
   }
 
+  /** A pace that has outgrown any thin link shows that the queue was something else. */
   boolean isThin(long now) {
-    return now - thinNanos < THIN_MEMORY_NANOS;
+    return now - thinNanos < THIN_MEMORY_NANOS && rate < THIN_BYTES_PER_SECOND;
   }
 
   /** What it may assume of the link, until a queue shows otherwise. */

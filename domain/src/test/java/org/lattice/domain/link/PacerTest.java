@@ -132,6 +132,29 @@ class PacerTest {
   }
 
   @Test
+  void aLinkIsNoLongerThinOnceItsPaceHasOutgrownOne() {
+    Pacer pacer = new Pacer(300_000, 0);
+    long now = 0;
+    for (; now < SECOND; now += MILLI) {
+      sendAtPace(pacer, 200 * MILLI, now);
+    }
+    assertThat(pacer.isThin(now)).isTrue();
+
+    for (; now < 10 * SECOND; now += MILLI) {
+      sendAtPace(pacer, 0, now);
+    }
+    assertThat(pacer.isThin(now)).isFalse();
+  }
+
+  private static void sendAtPace(Pacer pacer, long queueNanos, long now) {
+    if (pacer.waitNanos(0, now) == 0) {
+      pacer.sent(4000, now);
+      pacer.delivered(4000, now);
+    }
+    pacer.reported(queueNanos, 80 * MILLI, now);
+  }
+
+  @Test
   void liveTrafficThatMeetsNoQueueRaisesThePaceToStartFrom() {
     Pacer pacer = new Pacer(300_000, 0);
     for (long now = 0; now < 3 * SECOND; now += MILLI) {
