@@ -1,8 +1,6 @@
 package org.lattice.domain.link;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import java.io.IOException;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Allowance;
@@ -40,7 +38,7 @@ public final class Link {
   private final LinkPace pace;
   private final PacedSender.Queue urgentSources;
   private final PacedSender.Queue bulkSources;
-  private final PacketQueue.Sender inbound;
+  private final IncomingPackets incoming;
   private final Prober prober;
   private final Allowance favours;
   private final Allowance offers;
@@ -50,7 +48,6 @@ public final class Link {
   private boolean flushRequested;
   private boolean blocked;
   private long session;
-  private long handling;
   private int gatherMillis;
   private boolean timesNextFrame;
 
@@ -68,7 +65,7 @@ public final class Link {
     this.delays = new Delays(links.lateness());
     this.congestion = new Congestion(now);
     this.pace = new LinkPace(links.paced().pacer(), now);
-    this.inbound = links.inbound().newSender();
+    this.incoming = new IncomingPackets(this, links.inbound(), links.handler());
     this.urgentSources = new PacedSender.Queue(this, pace.own(), Traffic.URGENT);
     this.bulkSources = new PacedSender.Queue(this, pace.own(), Traffic.BULK);
     this.prober = new Prober(loop, this, links);
@@ -234,7 +231,7 @@ public final class Link {
 
   /** The number of the packet that is being handled. */
   public long packetNumber() {
-    return handling;
+    return incoming.handling();
   }
 
   /**
@@ -243,7 +240,7 @@ public final class Link {
    */
   public void afterEarlierPackets(Runnable task) {
     if (connection != null) {
-      connection.whenHandled(handling, task);
+      connection.whenHandled(incoming.handling(), task);
     }
   }
 
@@ -370,12 +367,7 @@ public final class Link {
     Traffic traffic =
         header.getTraffic() == Traffic.LIVE && isJustBack() ? Traffic.URGENT : header.getTraffic();
     if (fresh && (number != 0 || !packet.isEmpty())) {
-      if (!links
-          .inbound()
-          .add(inbound, traffic, packet.size(), spare -> read(current, header, packet, spare))) {
-        blame("sends more than it was granted");
-        restart();
-      }
+      incoming.add(current, header, packet, traffic);
     }
   }
 
@@ -385,39 +377,7 @@ public final class Link {
         && connectedNanos - silentSinceNanos >= PeerConnection.ABSENT_AFTER_NANOS;
   }
 
-  /** On any thread. */
-  private Runnable read(PeerConnection from, Header header, ByteString bytes, boolean onSpareCore) {
-    Runnable rest;
-    try {
-      CodedInputStream in = bytes.newCodedInput();
-      in.enableAliasing(true);
-      Packet packet = Packet.parseFrom(in);
-      if (Packets.isOversized(packet)) {
-        rest = () -> blame("sent an oversized packet");
-      } else if (header.getNumber() == 0 && !Packets.holdsOnlyCursors(packet)) {
-        rest = () -> blame("sent a packet without its number");
-      } else {
-        rest = links.handler().read(this, packet, header.getTraffic() == Traffic.BULK, onSpareCore);
-      }
-    } catch (IOException e) {
-      rest = () -> blame("sent a packet that cannot be read");
-    }
-    Runnable handle = rest;
-    return () -> handle(from, header, bytes.size(), handle);
-  }
-
-  private void handle(PeerConnection from, Header header, int bytes, Runnable handle) {
-    if (!from.isClosed()) {
-      handling = header.getNumber();
-      handle.run();
-      if (header.getNumber() != 0) {
-        from.handled(header.getNumber(), bytes, header.getTraffic());
-        restartIfOverfull();
-      }
-    }
-  }
-
-  private void restartIfOverfull() {
+  void restartIfOverfull() {
     if (connection != null && connection.isOverfull()) {
       blame("leaves too much unacknowledged");
       restart();

@@ -1,0 +1,73 @@
+package org.lattice.domain.link;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import org.lattice.protocol.Packets;
+import org.lattice.protocol.proto.FederationProto.Header;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Traffic;
+
+/**
+ * Takes one link's new packets to the handler. Each is queued, parsed and checked, and then handled
+ * unless its connection has ended meanwhile.
+ */
+final class IncomingPackets {
+  private final Link link;
+  private final PacketQueue queue;
+  private final PacketQueue.Sender sender;
+  private final Links.Handler handler;
+  private long handling;
+
+  IncomingPackets(Link link, PacketQueue queue, Links.Handler handler) {
+    this.link = link;
+    this.queue = queue;
+    this.sender = queue.newSender();
+    this.handler = handler;
+  }
+
+  /** The number of the packet that is being handled. */
+  long handling() {
+    return handling;
+  }
+
+  /** The packet waits in the given line, which may be a slower one than its header names. */
+  void add(PeerConnection from, Header header, ByteString packet, Traffic line) {
+    if (!queue.add(sender, line, packet.size(), spare -> read(from, header, packet, spare))) {
+      link.blame("sends more than it was granted");
+      link.restart();
+    }
+  }
+
+  /** On any thread. */
+  private Runnable read(PeerConnection from, Header header, ByteString bytes, boolean onSpareCore) {
+    Runnable rest;
+    try {
+      CodedInputStream in = bytes.newCodedInput();
+      in.enableAliasing(true);
+      Packet packet = Packet.parseFrom(in);
+      if (Packets.isOversized(packet)) {
+        rest = () -> link.blame("sent an oversized packet");
+      } else if (header.getNumber() == 0 && !Packets.holdsOnlyCursors(packet)) {
+        rest = () -> link.blame("sent a packet without its number");
+      } else {
+        rest = handler.read(link, packet, header.getTraffic() == Traffic.BULK, onSpareCore);
+      }
+    } catch (IOException e) {
+      rest = () -> link.blame("sent a packet that cannot be read");
+    }
+    Runnable handle = rest;
+    return () -> handle(from, header, bytes.size(), handle);
+  }
+
+  private void handle(PeerConnection from, Header header, int bytes, Runnable handle) {
+    if (!from.isClosed()) {
+      handling = header.getNumber();
+      handle.run();
+      if (header.getNumber() != 0) {
+        from.handled(header.getNumber(), bytes, header.getTraffic());
+        link.restartIfOverfull();
+      }
+    }
+  }
+}
