@@ -46,7 +46,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Sending by interest](sending-by-interest.md) | |
 | [Credit, and gathering under pressure](credit-and-pressure.md) | Its last guess: [the-first-seconds-of-a-surge](the-first-seconds-of-a-surge.md). |
 | [Pacing, by the frames that time the queue](pacing-by-timed-frames.md) | What counts as a queue, and pacing a crowd: [what-passes-for-a-queue](what-passes-for-a-queue.md). |
-| [What passes for a queue](what-passes-for-a-queue.md) | |
+| [What passes for a queue](what-passes-for-a-queue.md) | When a crowd leaves the pace, and what counts as typing: [a-crowd-on-cold-nodes](a-crowd-on-cold-nodes.md). |
+| [A crowd on cold nodes](a-crowd-on-cold-nodes.md) | |
 | [The first seconds of a surge](the-first-seconds-of-a-surge.md) | |
 | [Which copies are behind](which-copies-are-behind.md) | |
 | [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [one-way-to-send-history](one-way-to-send-history.md). |
@@ -120,7 +121,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Spending one run](one-run-at-full-load.md) | |
 | [The full typing on 696 cores](full-typing-on-the-fleet.md) | Run again: [the second full runs](the-second-full-runs.md). |
 | [Rehearsing the second full runs](rehearsing-the-fleet.md) | |
-| [The second full runs](the-second-full-runs.md) | |
+| [The second full runs](the-second-full-runs.md) | The warm-up: [a-crowd-on-cold-nodes](a-crowd-on-cold-nodes.md). |
 | [A leader past its capacity](a-leader-past-its-capacity.md) | Left open here, and taken up in [one-way-to-send-history](one-way-to-send-history.md). |
 
 ## APIs and client libraries
