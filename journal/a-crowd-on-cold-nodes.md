@@ -50,7 +50,17 @@ Beside it, a typist's rate is now a person's, the two definitions of a backlog a
 | After 500 ms | 790 | 582 |
 | **After 250 ms** | 548 | 328 |
 
-The real thin import gave 299 ms on the same seed. `own/thin-links.json` gave 284 ms on the same four cores (seed 7102), against 217-356 in earlier runs on more.
+Real runs on four cores, p99 in ms:
+
+| | Seeds | Before | After | Goal |
+|---|---|---|---|---|
+| `own/thin-import.json`, during the import | 7101, 7103 | 292, not run | 299, 322 | 400 |
+| `own/thin-links.json` | 7102, 7104 | 222, 218 | **284, 293** | 300 |
+| Of that, its crowd of twelve | | 254, 234 | 338, 355 | |
+| Its other writers' readers | | 204, 207 | 211, 225 | |
+
+**`thin-links` is worse,** though within its goal and the 217-356 of earlier runs. Its crowd was paced about three times as often, at a pace of about 100 KB/s, and waited 75-94 ms for it on average, against under 2.
+The 250 ms rule was seldom reached. We have not found which change did this. The stricter typist's rate is the first to try.
 
 We did not delete the trial or the thin link's rule. Without them an import's first moments go unpaced, which [cost 0.7-1.5 s](what-passes-for-a-queue.md#a-crowd-should-not-be-paced).
 Nor can what a link has carried decide: a cold host has carried nothing yet.
