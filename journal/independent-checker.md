@@ -165,3 +165,35 @@ The first five and the removal entry are now in the docs.
 | Which process is the `node` URL of a recording's `connected`? | Not said, so answers from a cut node cannot be singled out. |
 
 713547e refuses every second creation, and puts the simulation's rule back as it was in 6ca62a1. The same 104,000 seeds then passed. The other three runs were not repeated.
+
+## Checking 7f056a6 and a3ebf5e
+
+One seed failed, on a false alarm in `status`. No run lost, repeated or reordered an edit. Each was made once, except as noted.
+
+| Run | 7f056a6 | a3ebf5e |
+|---|---|---|
+| Fresh seeds of the simulation | 24,200 passed | **One failed** of 100,000, from 90,000,000 |
+| 25,000 seeds of the log's simulation | Passed | Passed |
+| The 23 planted bugs | All caught | All caught |
+| `faults.json`, seed 8201, full typing: 1.5 million deltas | Not run | Passed |
+| `faults-small` with helper threads, and again with 12,000 more clients | Both passed | Both passed |
+| Churn with helper threads | Passed | Passed |
+| The upgrade from 0.1.0, under churn | Passed on the second recording | Passed |
+| 12 power cuts, of nodes and whole domains: 61,762 deltas | Not run | Passed |
+| 14 partitions, two with a domain's power cut: 62,211 deltas | Not run | Passed |
+| `.ci/run` and then `./lattice up`, in a fresh clone | Not run | Passed; the tests took 13 minutes on 20 cores |
+
+The first upgrade recording failed `true_notices`, because the test's client sent an uninvited `Standby` to nodes of 0.1.0. The client was mended.
+
+**Seed 90008055 is not fixed.** With its clocks years ahead, `a.test` turned away a hello from `c.test`, to which its leader had no link.
+`Links.rejected` forgets the reason only when a link is made. The two shared no conversation, so none was, and two minutes after healing `a.test`
+still listed `c.test` as unreachable, with an expired key. An operator would see `c.test does not answer` until the two next talk or the leader
+changes. With that row ignored, as a diagnosis, the seed's other checks held. 5a9cb20 has the same list.
+
+**`faults.json`** ran alone on 28 cores of one machine. Its longest wait under a fault of one node was 0.83 s, and its p99 was 108 ms in both
+`before` and `after`. A whole domain's crash cost 14 s, and `host-back` caught up in 2.8 s.
+
+**The power cuts and partitions** used seven machines, with TLS: one domain on four cores a node, one on one core, and the rest on a machine that was
+never hit. The longest waits were 21 and 22 s. Both runs took out whole domains, and their recordings hold no faults, so they give no figure for one node.
+
+**Old data.** `UpgradeTest` opens data folders with held edits, and a backup, from 0.1.0. Both of its cases also passed on an archive written afresh by the jars of 5a9cb20.
