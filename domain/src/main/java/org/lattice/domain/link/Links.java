@@ -3,6 +3,7 @@ package org.lattice.domain.link;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ public final class Links implements RelayPort.Receiver {
   private static final int LONGEST_HELLO_BYTES = 16 << 10;
   private static final long GREETING_GAP_NANOS = 50 * MILLI;
 
+  /** A domain that has something for us tries at least three times as often. */
+  private static final long REJECTED_NANOS = 90 * SECOND;
+
   private final String domain;
   private final Loop loop;
   private final BackgroundWork background;
@@ -55,9 +59,11 @@ public final class Links implements RelayPort.Receiver {
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Windows windows = new Windows(links::size);
   private final Map<String, Long> greetedNanos = new LruMap<>(MOST_STRANGERS);
-  private final Map<String, String> rejected = new LruMap<>(MOST_STRANGERS);
+  private final Map<String, Rejection> rejected = new LruMap<>(MOST_STRANGERS);
   private List<Link> unflushed = new ArrayList<>();
   private int waitingHellos;
+
+  private record Rejection(String reason, long nanos) {}
 
   /** What happens on the links, and what they need to know of the node. */
   public interface Handler extends PacketQueue.Log {
@@ -128,9 +134,10 @@ public final class Links implements RelayPort.Receiver {
     return links.values();
   }
 
-  /** Domains without a link whose frames were turned away, and why. */
+  /** Domains without a link whose frames were lately turned away, and why. */
   public Map<String, String> rejected() {
-    return rejected;
+    rejected.values().removeIf(last -> loop.nanos() - last.nanos() > REJECTED_NANOS);
+    return Maps.transformValues(rejected, Rejection::reason);
   }
 
   public void drop(Link link) {
@@ -278,7 +285,10 @@ public final class Links implements RelayPort.Receiver {
     Link known = links.get(from);
     if (known != null) {
       known.blame(reason);
-    } else if (!reason.equals(rejected.put(from, reason))) {
+      return;
+    }
+    Rejection last = rejected.put(from, new Rejection(reason, loop.nanos()));
+    if (last == null || !last.reason().equals(reason)) {
       log(from, reason);
     }
   }

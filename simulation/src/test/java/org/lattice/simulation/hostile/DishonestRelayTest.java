@@ -123,6 +123,17 @@ class DishonestRelayTest extends HostileStory {
   }
 
   @Test
+  void aStrangerThatWasTurnedAwayIsListedOnlyWhileItKeepsTrying() {
+    for (int i = 0; i < 3; i++) {
+      federation.relay().inject(new Parcel("new.test", A, hello(trust.untrusted("new.test"))));
+      pause(60);
+      assertThat(peer(A, "new.test").lastError()).contains("no root is trusted");
+    }
+    pause(40);
+    assertThat(status(A).peers()).extracting(PeerStatus::domain).doesNotContain("new.test");
+  }
+
+  @Test
   void noiseFromManyNamesIsForgotten() {
     for (int i = 0; i < 20_000; i++) {
       byte[] noise = new byte[random.nextInt(100)];
