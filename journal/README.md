@@ -49,6 +49,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [What passes for a queue](what-passes-for-a-queue.md) | When a crowd leaves the pace, and what counts as typing: [a-crowd-on-cold-nodes](a-crowd-on-cold-nodes.md). |
 | [A crowd on cold nodes](a-crowd-on-cold-nodes.md) | |
 | [The first seconds of a surge](the-first-seconds-of-a-surge.md) | |
+| [What a surge finds cold](what-a-surge-finds-cold.md) | |
 | [Which copies are behind](which-copies-are-behind.md) | |
 | [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Bulk traffic paces itself by delay](pacing.md) | Pulls, and pushing into an outage: [one-way-to-send-history](one-way-to-send-history.md). The pace was not what stalled a failover: [failover-storm](failover-storm.md). What counts as a queue: [pacing-by-timed-frames](pacing-by-timed-frames.md). |
@@ -111,6 +112,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The baseline](baseline.md) | |
 | [Release 0.1.0 on one machine](first-release-on-one-machine.md) | |
 | [Timed by turns with the last release](by-turns-with-5a9cb20.md) | |
+| [The first runs of protocol 2](first-runs-of-protocol-2.md) | Most figures: [the-second-full-runs](the-second-full-runs.md), and the later sections of [by-turns-with-5a9cb20](by-turns-with-5a9cb20.md). |
 | [Release 0.1.0 on separate machines](first-release-on-separate-machines.md) | |
 | [Release 0.1.0: every call, and the browser's frames](first-release-calls-and-frames.md) | |
 | [Each part, timed alone](parts-timed-alone.md) | |

@@ -102,3 +102,16 @@ It has a price: in two of the final runs the largest domain's leader was still c
 
 Not tried: the JDK's ahead-of-time cache, which must be made by the JDK that runs it; writing to many sockets in one call with io_uring, which containers often forbid;
 and the parallel collector.
+
+## Run again with the later threshold
+
+a3ebf5e and 0.1.0, on another 36 machines, each node in the same place throughout.
+
+| Code | Seed | p50 | p99 | Longest | Actions gathered | Actions per CPU-second | The largest domain's followers' loops |
+|---|---|---|---|---|---|---|---|
+| a3ebf5e | 9231 | 104 | 165 | 457 | 0.001% | 270 | 67%, 58% |
+| 0.1.0 | 9231 | 109 | 244 | 638 | 0.01% | 251 | |
+| a3ebf5e | 9232 | 110 | 301 | 1,855 | 0.18% | 278 | 85%, 84% |
+| a3ebf5e | 9233 | 111 | 398 | 1,164 | 1.4% | 286 | 80%, 74% |
+
+The one pair favours the new code, and the other two runs are worse than any of 0.1.0's. Another node led the largest domain in those two. So whether it is still worse is not settled.
