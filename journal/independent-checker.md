@@ -185,7 +185,7 @@ One seed failed, on a false alarm in `status`. No run lost, repeated or reordere
 
 The first upgrade recording failed `true_notices`, because the test's client sent an uninvited `Standby` to nodes of 0.1.0. The client was mended.
 
-**Seed 90008055 is not fixed.** With its clocks years ahead, `a.test` turned away a hello from `c.test`, to which its leader had no link.
+**Seed 90008055 found a false alarm.** With its clocks years ahead, `a.test` turned away a hello from `c.test`, to which its leader had no link.
 `Links.rejected` forgets the reason only when a link is made. The two shared no conversation, so none was, and two minutes after healing `a.test`
 still listed `c.test` as unreachable, with an expired key. An operator would see `c.test does not answer` until the two next talk or the leader
 changes. With that row ignored, as a diagnosis, the seed's other checks held. 5a9cb20 has the same list.
