@@ -73,3 +73,22 @@ Each ran just after that commit's hot run. Seed 904 and 5a9cb20 were not run, fo
 | Largest node, MiB | 1,374 | 1,357 | |
 
 Both converged, with no promise broken and nothing missing. stale.json and arrivals.json were not run.
+
+## The round's last code
+
+a3ebf5e, by the same method. `stale.json` ran on 24 cores of a machine whose other eight ran tests. All 24 runs passed, and in a3ebf5e's everyday, hot and surge runs no leader changed.
+
+| | Seeds | 5a9cb20 | a3ebf5e |
+|---|---|---|---|
+| everyday: p99, ms | 1301-1303 | 106, 105, 106 | 106, 105, 105 |
+| Actions per CPU-second | | 235, 251, 248 | 284, 290, 288 |
+| hot, first minute: p50, ms | 1301-1303 | 100, 98, 100 | 102, 103, 101 |
+| p99 | | 126, 124, 125 | 146, **192, 181** |
+| p99.9 | | 158, 154, 147 | 199, 350, 293 |
+| hot, second minute: p99 | | 124, 124, 122 | 127, **151, 152** |
+| stale: caught up, s | 1321-1323 | 1.41, 1.35, 1.48 | 3.22, 3.31, 3.79 |
+| surge: `steady` p99, s | 1311-1313 | 33.5, 34.7, 33.6 | 1.30, 1.69, 1.30 |
+| Recovery, s | | 17.8, 15.4, 15.1 | 3.1, 2.6, 2.5 |
+
+**`hot.json` has regressed since c5acf38,** which had 125-128 ms in its two good runs. The 12 s wait did not come back. In a shortened run most seconds had a p99 near 120 ms, and a few 190-250.
+Nothing was paced in that run. One member's leader had p99s of 34 ms for a round and 15 for its commit.
