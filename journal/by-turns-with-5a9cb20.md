@@ -92,3 +92,14 @@ a3ebf5e, by the same method. `stale.json` ran on 24 cores of a machine whose oth
 
 **`hot.json` has regressed since c5acf38,** which had 125-128 ms in its two good runs. The 12 s wait did not come back. In a shortened run most seconds had a p99 near 120 ms, and a few 190-250.
 Nothing was paced in that run. One member's leader had p99s of 34 ms for a round and 15 for its commit.
+
+Two guesses at the cause were wrong. Each row is one run of seed 1302, cut to 40 s, on a machine whose speed drifts.
+
+| Change | p99, ms |
+|---|---|
+| None | 146 |
+| The JVM's usual thresholds for compiling | 177 |
+| A copy is written after 5 s again, not 10 | 203 |
+
+Collections were spread evenly over the last run. But seconds 19, 55 and 59 of the typing were slow in all three, and 19 and 55 with another seed too.
+So something is done in step, by the clock or by the amount typed. Stored documents and log files are the next suspects: see [stalls-in-step](stalls-in-step.md).
