@@ -28,7 +28,7 @@ public final class TcpSiblings {
       String domain, int self, List<InetSocketAddress> nodes, InetSocketAddress listen) {}
 
   private static final Protocol PROTOCOL =
-      new Protocol("lattice-siblings/2", Multiplexer.MAX_FRAME_BYTES, 4L << 20);
+      new Protocol("lattice-siblings/3", Multiplexer.MAX_FRAME_BYTES, 4L << 20);
 
   private final Members members;
   private final Endpoint endpoint;

@@ -45,16 +45,20 @@ final class Application {
   private final long index;
   private final long startVersion;
 
+  /** Of the log entry, which is decided by the rules of the release that wrote it. */
+  private final int format;
+
   /** Newly ordered versions that are not yet a segment of the copy. */
   private List<Version> ordered = new ArrayList<>(0);
 
   private long orderedBytes;
   private @Nullable Cut cut;
 
-  Application(Ledger ledger, ConversationCopy copy, long index) {
+  Application(Ledger ledger, ConversationCopy copy, long index, int format) {
     this.ledger = ledger;
     this.copy = copy;
     this.index = index;
+    this.format = format;
     this.startVersion = copy.version;
   }
 
@@ -112,8 +116,8 @@ final class Application {
     Entry entry;
     try {
       checkBase(document, delta);
-      if (order.getKeyTimeMs() == 0) {
-        entry = document.order(delta, order.getTimeMs()); // As release 0.1.0, which logged it.
+      if (format == 1) {
+        entry = document.order(delta, order.getTimeMs());
       } else {
         checkAccounts(document, delta);
         entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());

@@ -27,7 +27,7 @@ import org.lattice.protocol.Segment;
  */
 public final class Stored {
   /** The version of the log's entries, the store's rows and the siblings' notes. */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   private static final int OLDEST_FORMAT = 1;
 
