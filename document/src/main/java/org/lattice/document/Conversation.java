@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,21 +133,53 @@ public final class Conversation extends Document {
   public Entry order(Delta delta, long timeMillis, long keyTimeMillis) throws Refusal {
     Draft draft = new Draft(this, delta, timeMillis);
     Entry entry =
-        Entry.of(delta, draft.rebased(), timeMillis, Math.max(keyTimeMillis, head.keyTimeMillis));
+        Entry.of(delta, draft.rebase(), timeMillis, Math.max(keyTimeMillis, head.keyTimeMillis));
     commit(draft, entry);
     return entry;
   }
 
+  /** As {@link #order(Delta, long)}, under the limit on writers that release 0.1.0 had. */
+  public Entry orderAsFirstRelease(Delta delta, long timeMillis) throws Refusal {
+    if (writers.count() >= Limits.FIRST_RELEASE_WRITERS) {
+      int earlier = new Draft(this, delta, timeMillis).earlierWriters();
+      Budget.check(earlier + 1L, Limits.FIRST_RELEASE_WRITERS, "writers in a conversation");
+    }
+    return order(delta, timeMillis);
+  }
+
   /** As a follower: repeats {@link #order}, and refuses an entry that differs from the result. */
   public void replay(Entry entry) throws Refusal {
+    replay(entry, () -> false);
+  }
+
+  /**
+   * As {@link #replay(Entry)}, but a {@link Misplacement} is applied as it was recorded if {@code
+   * excused}, which is asked only about such an entry.
+   */
+  public void replay(Entry entry, BooleanSupplier excused) throws Refusal {
     Draft draft = new Draft(this, entry.delta(), entry.timeMillis());
     if (entry.keyTimeMillis() < head.keyTimeMillis) {
       throw new Refusal(Refusal.BAD_ENTRY, "The entry's time is before the previous entry's.");
     }
-    if (!Ops.equal(draft.rebased(), entry.ops())) {
-      throw new Refusal(Refusal.BAD_ENTRY, "The entry is not what its delta rebases to.");
+    try {
+      if (!Ops.equal(draft.rebase(), entry.ops())) {
+        throw new Refusal(Refusal.BAD_ENTRY, "The entry is not what its delta rebases to.");
+      }
+    } catch (Refusal refusal) {
+      if (writers.count() < Misplacement.LEAST_WRITERS
+          || !Misplacement.isOf(entry.ops(), entry.delta())
+          || !excused.getAsBoolean()) {
+        throw refusal;
+      }
+      draft = new Draft(this, entry.delta(), entry.timeMillis());
+      draft.takeAsRebased(entry.ops());
     }
     commit(draft, entry);
+  }
+
+  /** Whether a history this long can hold what {@link #replay(Entry, BooleanSupplier)} excuses. */
+  public static boolean mayHoldMisplacements(long version) {
+    return version >= Misplacement.LEAST_WRITERS;
   }
 
   private void commit(Draft draft, Entry entry) {

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A delta, checked and rebased but not yet applied. Dropping a draft leaves the conversation as it
- * was; {@link #commit} cannot fail.
+ * A delta that is being checked and rebased, and is not yet applied. Dropping a draft leaves the
+ * conversation as it was; {@link #commit} cannot fail.
  *
  * <p>An operation counts what the ones before it inserted, so edits go into forks of their
  * messages. The last operation has nothing after it and waits for the commit, so a keystroke copies
@@ -21,7 +21,7 @@ final class Draft {
   private final long timeMillis;
   private final Writers.Writer writer;
   private final Stamp stamp;
-  private final List<Op> rebased;
+  private List<Op> staged = List.of();
 
   // A keystroke needs none of these three.
   private @Nullable RoleChanges roles;
@@ -50,11 +50,22 @@ final class Draft {
     this.stamp = new Stamp(head + 1, writer.index, view);
     this.attributes = conversation.attributes;
     this.totals = conversation.totals;
-    this.rebased = stageAll(delta.ops());
   }
 
-  List<Op> rebased() {
-    return rebased;
+  /** Checks the delta's operations, and returns them as they apply to the head. */
+  List<Op> rebase() throws Refusal {
+    staged = stageAll(delta.ops(), stamp.view());
+    return staged;
+  }
+
+  /** In place of {@link #rebase}, for operations that count the head's items already. */
+  void takeAsRebased(List<Op> ops) throws Refusal {
+    staged = stageAll(ops, new View(stamp.version(), View.NO_WRITER));
+  }
+
+  /** How many writers the conversation had before this delta's. */
+  int earlierWriters() {
+    return writer.index;
   }
 
   /** Comes first, and tells a stranger nothing: not even whether the conversation exists. */
@@ -94,18 +105,18 @@ final class Draft {
     WriterLimit.check(conversation, delta, writer);
   }
 
-  private List<Op> stageAll(List<Op> ops) throws Refusal {
+  private List<Op> stageAll(List<Op> ops, View view) throws Refusal {
     if (ops.size() == 1) {
-      return List.of(stage(ops.getFirst(), true));
+      return List.of(stage(ops.getFirst(), view, true));
     }
-    Op[] staged = new Op[ops.size()];
-    for (int i = 0; i < staged.length; i++) {
-      staged[i] = stage(ops.get(i), i + 1 == staged.length);
+    Op[] all = new Op[ops.size()];
+    for (int i = 0; i < all.length; i++) {
+      all[i] = stage(ops.get(i), view, i + 1 == all.length);
     }
-    return List.of(staged);
+    return List.of(all);
   }
 
-  private Op stage(Op op, boolean isLast) throws Refusal {
+  private Op stage(Op op, View view, boolean isLast) throws Refusal {
     if (authorRole == null) {
       throw notParticipant();
     }
@@ -115,7 +126,7 @@ final class Draft {
     }
     switch (op) {
       case Op.Edit edit -> {
-        return stageEdit(edit, isLast);
+        return stageEdit(edit, view, isLast);
       }
       case Op.AddMessage add -> stageMessage(add);
       case Op.DeleteMessage delete -> message(delete.id());
@@ -160,10 +171,10 @@ final class Draft {
     added.put(add.id(), message);
   }
 
-  private Op.Edit stageEdit(Op.Edit edit, boolean isLast) throws Refusal {
+  private Op.Edit stageEdit(Op.Edit edit, View view, boolean isLast) throws Refusal {
     ItemTree fork = forks == null ? null : forks.get(edit.message());
     ItemTree items = fork == null ? message(edit.message()).items : fork;
-    Op.Edit result = items.rebase(edit, stamp.view(), ItemTree.Side.LEFT);
+    Op.Edit result = items.rebase(edit, view, ItemTree.Side.LEFT);
     if (result == null) {
       throw new Refusal(
           Refusal.DOES_NOT_FIT, "An edit runs past the end of message " + edit.message() + ".");
@@ -179,8 +190,8 @@ final class Draft {
   }
 
   void commit() {
-    for (int i = 0; i < rebased.size(); i++) {
-      Op op = rebased.get(i);
+    for (int i = 0; i < staged.size(); i++) {
+      Op op = staged.get(i);
       if (op instanceof Op.AddMessage add) {
         conversation.place(conversation.messageCount(), requireNonNull(find(add.id())));
       } else if (op instanceof Op.SetStanding set) {
@@ -195,7 +206,7 @@ final class Draft {
     if (forks != null) {
       forks.forEach((id, fork) -> conversation.get(id).items = fork);
     }
-    if (rebased.getLast() instanceof Op.Edit edit) {
+    if (staged.getLast() instanceof Op.Edit edit) {
       apply(edit, conversation.get(edit.message()).items);
     }
     if (roles != null) {

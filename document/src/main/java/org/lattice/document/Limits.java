@@ -35,6 +35,9 @@ public final class Limits {
 
   public static final int WRITERS_PER_AUTHOR = 4_000_000;
 
+  /** In release 0.1.0. It still decides what that release logged. */
+  static final int FIRST_RELEASE_WRITERS = 1_000_000;
+
   public static final int VERSIONS = 2_000_000_000;
 
   /** The attributes of one step, and of the conversation itself. */

@@ -11,18 +11,17 @@ final class RecentInserts {
   private static final int LEAST_ENTRIES = 16;
   static final int MOST_ENTRIES = 32_768;
 
-  /** The list takes at most two bytes for each of the branch's items. */
+  /** The list takes under three bytes for each of the branch's items. */
   private static final int ITEMS_PER_ENTRY = 4;
 
-  // From the top, an entry holds the version, the writer, the child, and the items less one.
+  // A stamp is the version above the writer. A span is the child above the items less one.
   private static final int VERSION_SHIFT = 32;
-  private static final int WRITER_SHIFT = 12;
   private static final int CHILD_SHIFT = 7;
-  private static final int CHILD_MASK = Branch.MAX_CHILDREN - 1;
   private static final int ITEMS_MASK = Leaf.MAX_ITEMS - 1;
 
-  /** A copy shares this, which is safe since entries are only ever added at the end. */
-  private long[] entries;
+  // A copy shares these, which is safe since entries are only ever added at the end.
+  private long[] stamps;
+  private short[] spans;
 
   private int size;
 
@@ -36,18 +35,19 @@ final class RecentInserts {
   private int oldestBaseAsked = Integer.MAX_VALUE;
 
   RecentInserts(int since) {
-    this(new long[LEAST_ENTRIES], 0, since, new int[Branch.MAX_CHILDREN]);
+    this(new long[LEAST_ENTRIES], new short[LEAST_ENTRIES], since, new int[Branch.MAX_CHILDREN]);
   }
 
-  private RecentInserts(long[] entries, int size, int since, int[] splitAt) {
-    this.entries = entries;
-    this.size = size;
+  private RecentInserts(long[] stamps, short[] spans, int since, int[] splitAt) {
+    this.stamps = stamps;
+    this.spans = spans;
     this.since = since;
     this.splitAt = splitAt;
   }
 
   RecentInserts copy() {
-    RecentInserts copy = new RecentInserts(entries, size, since, splitAt.clone());
+    RecentInserts copy = new RecentInserts(stamps, spans, since, splitAt.clone());
+    copy.size = size;
     copy.oldestBaseAsked = oldestBaseAsked;
     return copy;
   }
@@ -64,9 +64,8 @@ final class RecentInserts {
     int writer = view.writer();
     int first = firstAfter(view.base());
     for (int i = first; i < size; i++) {
-      int entry = (int) entries[i];
-      if (entry >>> WRITER_SHIFT != writer) {
-        unseen[(entry >>> CHILD_SHIFT) & CHILD_MASK] += (entry & ITEMS_MASK) + 1;
+      if ((int) stamps[i] != writer) {
+        unseen[childOf(i)] += (spans[i] & ITEMS_MASK) + 1;
       }
     }
     return size - first;
@@ -83,7 +82,7 @@ final class RecentInserts {
 
   /** Notes an insert into one leaf. Returns false instead if nobody uses the list any longer. */
   boolean add(Stamp stamp, int child, int items, int branchItems) {
-    if (size == entries.length) {
+    if (size == stamps.length) {
       if (oldestBaseAsked == Integer.MAX_VALUE) {
         return false;
       }
@@ -91,11 +90,9 @@ final class RecentInserts {
     }
     // On a client, other people's inserts have version 0, and every view sees them.
     if (stamp.version() > since) {
-      entries[size++] =
-          (long) stamp.version() << VERSION_SHIFT
-              | (long) stamp.writer() << WRITER_SHIFT
-              | (long) child << CHILD_SHIFT
-              | (items - 1);
+      stamps[size] =
+          (long) stamp.version() << VERSION_SHIFT | Integer.toUnsignedLong(stamp.writer());
+      spans[size++] = (short) (child << CHILD_SHIFT | (items - 1));
     }
     return true;
   }
@@ -103,18 +100,20 @@ final class RecentInserts {
   private void makeRoom(int mostEntries) {
     int first = Math.max(firstAfter(oldestBaseAsked), size - mostEntries / 2);
     if (first > 0) {
-      since = (int) (entries[first - 1] >>> VERSION_SHIFT);
+      since = (int) (stamps[first - 1] >>> VERSION_SHIFT);
     }
     size -= first;
-    entries = Arrays.copyOfRange(entries, first, first + Math.max(2 * size, LEAST_ENTRIES));
+    int end = first + Math.max(2 * size, LEAST_ENTRIES);
+    stamps = Arrays.copyOfRange(stamps, first, end);
+    spans = Arrays.copyOfRange(spans, first, end);
     oldestBaseAsked = Integer.MAX_VALUE;
   }
 
   /** A child whose largest stamp was {@code newest} has become two. */
   void childSplit(int child, int newest) {
-    entries = entries.clone();
+    spans = spans.clone();
     for (int i = 0; i < size; i++) {
-      entries[i] += childOf(entries[i]) > child ? 1 << CHILD_SHIFT : 0;
+      spans[i] += (short) (childOf(i) > child ? 1 << CHILD_SHIFT : 0);
     }
     splitAt[child] = Math.max(splitAt[child], newest);
     System.arraycopy(splitAt, child, splitAt, child + 1, splitAt.length - child - 1);
@@ -123,24 +122,26 @@ final class RecentInserts {
   /** The list for a branch that holds only the children {@code from} up to {@code to}. */
   RecentInserts part(int from, int to) {
     int[] splits = Arrays.copyOfRange(splitAt, from, from + Branch.MAX_CHILDREN);
-    RecentInserts part = new RecentInserts(new long[entries.length], 0, since, splits);
+    RecentInserts part =
+        new RecentInserts(new long[stamps.length], new short[spans.length], since, splits);
     for (int i = 0; i < size; i++) {
-      if (childOf(entries[i]) >= from && childOf(entries[i]) < to) {
-        part.entries[part.size++] = entries[i] - (from << CHILD_SHIFT);
+      if (childOf(i) >= from && childOf(i) < to) {
+        part.stamps[part.size] = stamps[i];
+        part.spans[part.size++] = (short) (spans[i] - (from << CHILD_SHIFT));
       }
     }
     return part;
   }
 
-  private static int childOf(long entry) {
-    return ((int) entry >>> CHILD_SHIFT) & CHILD_MASK;
+  private int childOf(int entry) {
+    return spans[entry] >> CHILD_SHIFT;
   }
 
   private int firstAfter(int version) {
     int low = 0;
     for (int high = size; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (entries[middle] >>> VERSION_SHIFT > version) {
+      if (stamps[middle] >>> VERSION_SHIFT > version) {
         high = middle;
       } else {
         low = middle + 1;

@@ -45,7 +45,7 @@ final class Rehearsal implements Runnable {
     try {
       write();
       Segment block = new Segment(ID, Conversation.firstHash(ID), history, null);
-      Replay.onto(Conversation.empty(ID), Segment.parse(block.bytes()), block::hashAt);
+      Replay.onto(Conversation.empty(ID), Segment.parse(block.bytes()), block::hashAt, _ -> false);
     } catch (Refusal | BadHistoryException e) {
       throw new IllegalStateException("the rehearsal's own edits are wrong", e);
     }

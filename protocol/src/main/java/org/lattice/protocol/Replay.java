@@ -2,6 +2,7 @@ package org.lattice.protocol;
 
 import com.google.protobuf.ByteString;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Refusal;
@@ -14,9 +15,13 @@ public final class Replay {
    * Moves the document to the segment's end. On failure it may stand anywhere in between.
    *
    * @param earlierHashes the history hash at each version before the segment
+   * @param excused whether to take a version that release 0.2.0 may have rebased wrongly
    */
   public static void onto(
-      Conversation document, Segment segment, LongFunction<ByteString> earlierHashes)
+      Conversation document,
+      Segment segment,
+      LongFunction<ByteString> earlierHashes,
+      Predicate<Version> excused)
       throws BadHistoryException {
     long start = document.version();
     if (start < segment.after()
@@ -35,7 +40,7 @@ public final class Replay {
             "version " + version.number() + " was written against another history");
       }
       try {
-        document.replay(version.entry());
+        document.replay(version.entry(), () -> excused.test(version));
       } catch (Refusal refusal) {
         throw new BadHistoryException(
             "version %d is not allowed (%s: %s)"

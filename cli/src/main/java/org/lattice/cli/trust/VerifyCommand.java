@@ -114,6 +114,13 @@ public final class VerifyCommand implements Callable<Integer> {
         .forEach(
             (domain, fingerprint) ->
                 out.printf("Vouched for   %s, by %s: root %s%n", domain, host, fingerprint));
+    audit
+        .misplaced()
+        .forEach(
+            version ->
+                out.printf(
+                    "Misplaced     version %d: the host put this edit elsewhere than its author did%n",
+                    version));
     out.flush();
   }
 }

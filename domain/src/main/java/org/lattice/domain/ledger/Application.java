@@ -25,6 +25,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.platform.Store;
 import org.lattice.protocol.BadHistoryException;
@@ -48,17 +49,20 @@ final class Application {
   /** Of the log entry, which is decided by the rules of the release that wrote it. */
   private final int format;
 
+  private final long roundMillis;
+
   /** Newly ordered versions that are not yet a segment of the copy. */
   private List<Version> ordered = new ArrayList<>(0);
 
   private long orderedBytes;
   private @Nullable Cut cut;
 
-  Application(Ledger ledger, ConversationCopy copy, long index, int format) {
+  Application(Ledger ledger, ConversationCopy copy, long index, Round round) {
     this.ledger = ledger;
     this.copy = copy;
     this.index = index;
-    this.format = format;
+    this.format = round.getFormat();
+    this.roundMillis = round.getTimeMs();
     this.startVersion = copy.version;
   }
 
@@ -117,7 +121,7 @@ final class Application {
     try {
       checkBase(document, delta);
       if (format == 1) {
-        entry = document.order(delta, order.getTimeMs());
+        entry = document.orderAsFirstRelease(delta, order.getTimeMs());
       } else {
         checkAccounts(document, delta);
         entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
@@ -249,6 +253,11 @@ final class Application {
     }
     if (!append.getVerified()) {
       copy.verifiedAfter = segment.end();
+    }
+    if (copy.exactFromMillis == 0
+        && !copy.hosted()
+        && Conversation.mayHoldMisplacements(segment.end())) {
+      copy.exactFromMillis = roundMillis;
     }
     noteRecency(append.getRecency());
     extend(segment);
@@ -400,9 +409,13 @@ final class Application {
     }
   }
 
-  private void resume(boolean evenForked) {
-    if (copy.stop != null && !copy.stop.getRootConflict() && (evenForked || !copy.forked())) {
+  private void resume(boolean byOperator) {
+    if (copy.stop != null && !copy.stop.getRootConflict() && (byOperator || !copy.forked())) {
       setStop(null);
+    }
+    if (byOperator && copy.exactFromMillis != 0) {
+      touch();
+      copy.exactFromMillis = 0;
     }
   }
 

@@ -13,6 +13,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
 
 /**
  * One conversation as this node holds it in memory. Version 0 stands for one that it does not hold.
@@ -45,6 +46,9 @@ public final class ConversationCopy {
 
   /** The first version that this domain ordered after a restore, or 0. See {@link Restores}. */
   long reorderedFrom;
+
+  /** Followed entries from this time on must be rebased exactly. 0 while none has to be. */
+  long exactFromMillis;
 
   // What the store has of it.
   long storedIndex;
@@ -227,6 +231,13 @@ public final class ConversationCopy {
     return Names.isAt(address, ownDomain);
   }
 
+  /** Whether to take a version that the host may have misplaced under release 0.2.0. */
+  boolean excuses(Version version) {
+    return exactFromMillis == 0
+        || version.number() <= checked
+        || version.entry().keyTimeMillis() < exactFromMillis;
+  }
+
   boolean dirty() {
     return firstDirtyIndex != 0;
   }
@@ -260,6 +271,7 @@ public final class ConversationCopy {
     storedDocumentVersion = row.getDocumentVersion();
     lastDocumentWeight = row.getDocumentWeight();
     reorderedFrom = row.getReorderedFrom();
+    exactFromMillis = row.getExactFromMs();
     verifiedAfter = version;
     lastOwnDeltas.startAfter(version);
   }
@@ -278,6 +290,7 @@ public final class ConversationCopy {
             .setDocumentVersion(storedDocumentVersion)
             .setDocumentWeight(documentWeight())
             .setReorderedFrom(reorderedFrom)
+            .setExactFromMs(exactFromMillis)
             .setMembers(members.bytes())
             .addAllLocals(locals)
             .setHasRefusals(hasRefusals)

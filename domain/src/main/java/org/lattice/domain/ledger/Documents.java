@@ -106,7 +106,7 @@ public final class Documents {
   void replay(ConversationCopy copy, Conversation document, Segment segment)
       throws BadHistoryException {
     long start = document.version();
-    Replay.onto(document, segment, version -> histories.hashAt(copy, version));
+    Replay.onto(document, segment, version -> histories.hashAt(copy, version), copy::excuses);
     for (Version version : segment.versionsAfter(start)) {
       copy.lastHashes.add(version.number(), version.hash());
     }

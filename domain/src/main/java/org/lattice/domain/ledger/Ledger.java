@@ -132,7 +132,7 @@ public final class Ledger {
         write(command.getRows().getRowsList(), index);
       } else if (index > copy.storedIndex) {
         if (copy.application == null) {
-          copy.application = new Application(this, copy, index, round.getFormat());
+          copy.application = new Application(this, copy, index, round);
           copies.add(copy);
         }
         copy.application.apply(command);

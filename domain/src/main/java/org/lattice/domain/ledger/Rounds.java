@@ -195,7 +195,7 @@ public final class Rounds {
         callbacks.add(next.applied());
       }
     }
-    if (bytes > 0 && log.propose(Stored.round(commands))) {
+    if (bytes > 0 && log.propose(Stored.round(commands, loop.wallMillis()))) {
       unapplied.add(new Proposed(loop.nanos(), callbacks));
       waitingBytes -= bytes;
       Stage waits = loop.meters().stage("wait_for_round");

@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import static com.google.protobuf.CodedOutputStream.computeBytesSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32Size;
+import static com.google.protobuf.CodedOutputStream.computeUInt64Size;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -82,8 +83,10 @@ public final class Stored {
   }
 
   /** A log entry of commands that are already encoded. */
-  static byte[] round(List<ByteString> commands) {
-    int size = computeUInt32Size(Round.FORMAT_FIELD_NUMBER, FORMAT);
+  static byte[] round(List<ByteString> commands, long timeMillis) {
+    int size =
+        computeUInt32Size(Round.FORMAT_FIELD_NUMBER, FORMAT)
+            + computeUInt64Size(Round.TIME_MS_FIELD_NUMBER, timeMillis);
     for (ByteString command : commands) {
       size += computeBytesSize(Round.COMMANDS_FIELD_NUMBER, command);
     }
@@ -94,6 +97,7 @@ public final class Stored {
       for (ByteString command : commands) {
         out.writeBytes(Round.COMMANDS_FIELD_NUMBER, command);
       }
+      out.writeUInt64(Round.TIME_MS_FIELD_NUMBER, timeMillis);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

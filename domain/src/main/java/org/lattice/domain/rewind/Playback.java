@@ -54,7 +54,7 @@ final class Playback {
     try {
       for (Version version : segment.versionsAfter(document.version())) {
         if (version.number() <= through) {
-          document.replay(version.entry());
+          document.replay(version.entry(), () -> true);
         }
       }
     } catch (Refusal _) {

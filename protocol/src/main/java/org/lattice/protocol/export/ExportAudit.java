@@ -47,6 +47,7 @@ public final class ExportAudit {
   /** A follower that dropped bad history keeps the good part of its block without a signed head. */
   private final List<Segment> unsigned = new ArrayList<>();
 
+  private final List<Long> misplaced = new ArrayList<>();
   private long read;
 
   private ExportAudit(String conversation, Trust trust, long nowMillis) {
@@ -93,6 +94,13 @@ public final class ExportAudit {
   /** The fingerprints of the roots that were taken on the host's word, by domain. */
   public SetMultimap<String, String> vouchedRoots() {
     return vouchedRoots;
+  }
+
+  /**
+   * The versions whose edits stand elsewhere than they were made, as release 0.2.0 could put them.
+   */
+  public List<Long> misplaced() {
+    return misplaced;
   }
 
   private void checkFile(Page first, InputStream in) throws IOException, BadHistoryException {
@@ -170,7 +178,11 @@ public final class ExportAudit {
       domains.add(claim.domain());
     }
     signatures.verify(segment);
-    Replay.onto(document, segment, version -> hashes.get(Math.toIntExact(version)));
+    Replay.onto(
+        document,
+        segment,
+        version -> hashes.get(Math.toIntExact(version)),
+        version -> misplaced.add(version.number()));
     segment.versions().forEach(version -> hashes.add(version.hash()));
   }
 

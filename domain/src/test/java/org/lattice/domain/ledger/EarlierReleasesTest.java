@@ -1,0 +1,178 @@
+package org.lattice.domain.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lattice.protocol.testing.ScriptedHistory.MESSAGE;
+import static org.lattice.protocol.testing.ScriptedHistory.insert;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Entry;
+import org.lattice.document.Op;
+import org.lattice.document.Refusal;
+import org.lattice.document.Role;
+import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Store;
+import org.lattice.platform.simulated.MemoryStore;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+import org.lattice.trust.testing.TestFederation;
+
+/** What earlier releases logged and signed in a conversation of a million writers. */
+class EarlierReleasesTest {
+  private static final String ID = "a.test/bot";
+  private static final String ANN = "ann@a.test";
+  private static final long NOW = 1_800_000_000_000L;
+
+  private static ByteString atFirstLimit = ByteString.EMPTY;
+  private static ByteString crowded = ByteString.EMPTY;
+
+  private final TestFederation trust = new TestFederation(1);
+  private final MemoryStore store = MemoryStore.opened();
+
+  @BeforeAll
+  static void crowd() throws Refusal {
+    Conversation document = Conversation.empty(ID);
+    Op[] creation = {
+      new Op.SetParticipant(ANN, Role.OWNER), new Op.AddMessage(MESSAGE, 0), insert(0, "hello")
+    };
+    document.order(delta(document.version(), document.hash(), creation), 1);
+    grow(document, 1_000_000);
+    atFirstLimit = document.save();
+    grow(document, 1 << 20);
+    crowded = document.save();
+  }
+
+  @Test
+  void aWriteThatTheFirstReleaseRefusedIsRefusedByANodeThatCatchesUp() {
+    Ledger host = ledger("a.test", atFirstLimit);
+    ConversationCopy copy = host.conversation(ID);
+    Delta late = delta(copy.version(), copy.hash(), insert(0, "!"));
+
+    apply(host, 1, command().setOrder(Order.newBuilder().setDelta(late.bytes()).setTimeMs(NOW)));
+
+    assertThat(copy.version()).isEqualTo(1_000_000);
+    assertThat(host.refusals().covering(copy, late))
+        .extracting(refusal -> refusal.getCode())
+        .isEqualTo(Refusal.TOO_LARGE);
+  }
+
+  @Test
+  void theSameWriteIsSavedIfALaterReleaseLoggedIt() {
+    Ledger host = ledger("a.test", atFirstLimit);
+    ConversationCopy copy = host.conversation(ID);
+    Delta late = delta(copy.version(), copy.hash(), insert(0, "!"));
+
+    apply(host, 2, command().setOrder(Order.newBuilder().setDelta(late.bytes()).setKeyTimeMs(NOW)));
+
+    assertThat(copy.version()).isEqualTo(1_000_001);
+  }
+
+  @Test
+  void aHostLoadsItsOwnMisplacedEdit() throws Exception {
+    Ledger host = ledger("a.test", crowded);
+    append(host, 1, 2, NOW + 1);
+    host.cache().flushOldest();
+
+    Ledger restarted = ledger("a.test");
+    assertThat(restarted.documents().of(restarted.conversation(ID)).text(MESSAGE))
+        .isEqualTo("he!llo");
+  }
+
+  @Test
+  void aFollowerTakesAMisplacedEditFromBeforeItWasInStep() throws Exception {
+    Ledger follower = ledger("b.test", crowded);
+
+    append(follower, 1, 2, NOW - 1);
+
+    assertThat(shown(follower)).isEqualTo("he!llo");
+  }
+
+  @Test
+  void aFollowerInStepTakesANewOneOnlyOnItsOperatorsWord() throws Exception {
+    Ledger follower = ledger("b.test", crowded);
+    append(follower, 0, 0, NOW - 1);
+    assertThat(shown(follower)).isEqualTo("!hello");
+
+    append(follower, 1, 2, NOW + 1);
+    assertThatThrownBy(() -> shown(follower)).isInstanceOf(Documents.FailedCheck.class);
+
+    apply(follower, Stored.FORMAT, command().setResume(true));
+    assertThat(shown(follower)).isEqualTo("!h!ello");
+  }
+
+  private static String shown(Ledger ledger) throws Documents.FailedCheck {
+    ConversationCopy copy = ledger.conversation(ID);
+    while (ledger.documents().advance(copy)) {
+      // Checks it all, as a reader would.
+    }
+    return ledger.documents().of(copy).text(MESSAGE);
+  }
+
+  private static void append(Ledger ledger, int typedAt, int savedAt, long timeMillis)
+      throws Refusal {
+    ConversationCopy copy = ledger.conversation(ID);
+    Delta delta = delta(copy.version(), copy.hash(), insert(typedAt, "!"));
+    Entry entry = Entry.of(delta, List.of(insert(savedAt, "!")), timeMillis);
+    Version version = new Version(copy.version() + 1, entry, entry.hashAfter(copy.hash()), null);
+    Segment segment = new Segment(ID, copy.hash(), List.of(version), null);
+    apply(ledger, Stored.FORMAT, Appends.command(ledger.domain(), segment, true, 0).toBuilder());
+  }
+
+  private static void apply(Ledger ledger, int format, Command.Builder command) {
+    Round round = Round.newBuilder().setFormat(format).setTimeMs(NOW).addCommands(command).build();
+    ledger.apply(ledger.appliedIndex() + 1, round.toByteArray());
+  }
+
+  private static Command.Builder command() {
+    return Command.newBuilder().setConversation(ID);
+  }
+
+  /** With a store that holds the document, and nothing before it. */
+  private Ledger ledger(String domain, ByteString saved) {
+    Conversation document = Conversation.load(saved);
+    ConversationRow row =
+        ConversationRow.newBuilder()
+            .setFormat(2)
+            .setVersion(document.version())
+            .setHash(document.hash())
+            .setDocumentVersion(document.version())
+            .build();
+    store.write(
+        new Store.Batch()
+            .put(Keys.CONVERSATION.of(ID), row.toByteArray())
+            .put(Keys.DOCUMENT.of(ID), saved.toByteArray()));
+    return ledger(domain);
+  }
+
+  private Ledger ledger(String domain) {
+    return new Ledger(
+        Settings.of(domain, 0, List.of("ws://node0")),
+        new ScopedLoop(new Scheduler(1).newProcess("node")),
+        (_, _, _) -> {},
+        store,
+        trust.keyring(domain),
+        _ -> {});
+  }
+
+  private static void grow(Conversation document, int versions) throws Refusal {
+    while (document.version() < versions) {
+      document.order(delta(document.version(), document.hash(), new Op.SetAttribute("n", "1")), 1);
+    }
+  }
+
+  private static Delta delta(long base, ByteString hash, Op... ops) {
+    return Delta.of(new WriterId(ANN, base + 1), 1, base, hash, ByteString.EMPTY, List.of(ops));
+  }
+}
