@@ -23,5 +23,23 @@
       <artifactId>jackson-databind</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.openjdk.jol</groupId>
+      <artifactId>jol-core</artifactId>
+      <version>0.17</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- WeightTest measures objects, which are laid out here as on a node. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>--sun-misc-unsafe-memory-access=allow -XX:-UseCompressedOops -XX:+UseCompactObjectHeaders -Djdk.attach.allowAttachSelf -XX:+EnableDynamicAgentLoading -Djol.magicFieldOffset=true -Djol.skipHotspotSAAttach=true</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

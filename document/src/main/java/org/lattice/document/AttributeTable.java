@@ -8,24 +8,36 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Saves each distinct set of attributes once: in full at its first use, by number after that. */
+/** Saves a set of attributes in full at its first use, and by number while it is still in use. */
 final class AttributeTable {
+  /** A message may have millions, and a map of them all would take more room than the message. */
+  private static final int MOST_REMEMBERED = 1 << 16;
+
   private final List<Attributes> byNumber = new ArrayList<>(List.of(Attributes.NONE));
-  private final Map<Attributes, Integer> numbers = new HashMap<>(Map.of(Attributes.NONE, 0));
-  private int lastWritten;
+  private final Map<Attributes, Integer> numbers = new HashMap<>();
+  private int written;
+  private Attributes last = Attributes.NONE;
+  private int lastNumber;
 
   void write(CodedOutputStream out, Attributes attributes) throws IOException {
-    if (!byNumber.get(lastWritten).equals(attributes)) {
-      lastWritten = numbers.computeIfAbsent(attributes, _ -> byNumber.size());
-    }
-    out.writeUInt32NoTag(lastWritten);
-    if (lastWritten == byNumber.size()) {
-      byNumber.add(attributes);
-      out.writeUInt32NoTag(attributes.size());
-      for (int i = 0; i < attributes.size(); i++) {
-        out.writeStringNoTag(attributes.key(i));
-        out.writeStringNoTag(attributes.value(i));
+    if (!attributes.equals(last)) {
+      if (numbers.size() == MOST_REMEMBERED) {
+        numbers.clear();
       }
+      last = attributes;
+      lastNumber = last.isEmpty() ? 0 : numbers.computeIfAbsent(last, _ -> written + 1);
+    }
+    out.writeUInt32NoTag(lastNumber);
+    if (lastNumber > written) {
+      written++;
+      out.writeUInt32NoTag(attributes.size());
+      attributes.forEach(
+          (array, at, keyBytes, valueBytes) -> {
+            out.writeUInt32NoTag(keyBytes);
+            out.writeRawBytes(array, at, keyBytes);
+            out.writeUInt32NoTag(valueBytes);
+            out.writeRawBytes(array, at + keyBytes, valueBytes);
+          });
     }
   }
 

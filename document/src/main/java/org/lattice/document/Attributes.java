@@ -1,8 +1,10 @@
 package org.lattice.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,18 +12,32 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable set of attributes, sorted by key. In a format, an empty value removes its key. */
-public final class Attributes {
-  public static final Attributes NONE = new Attributes(new String[0], 0);
+/**
+ * An immutable set of attributes, sorted by key. In a format, an empty value removes its key. Their
+ * order among themselves means nothing, but keeps a hash map quick when hash codes collide.
+ */
+public final class Attributes implements Comparable<Attributes> {
+  public static final Attributes NONE = new Attributes(new byte[0], 0);
 
-  /** Key, value, key, value. */
-  private final String[] pairs;
+  /** The key's length in one byte, and the value's in two. */
+  private static final int HEADER_BYTES = 3;
 
-  private final int weight;
+  /**
+   * For each pair a header, the key and the value, in UTF-8. That is less than its weight, where
+   * strings would take ten times as much.
+   */
+  private final byte[] pairs;
 
-  private Attributes(String[] pairs, int weight) {
+  private final int size;
+
+  /** Takes a pair as it lies in an array: the value follows the key. */
+  interface PairReader<E extends Exception> {
+    void read(byte[] array, int at, int keyBytes, int valueBytes) throws E;
+  }
+
+  private Attributes(byte[] pairs, int size) {
     this.pairs = pairs;
-    this.weight = weight;
+    this.size = size;
   }
 
   public static Attributes of(String key, String value) {
@@ -39,28 +55,35 @@ public final class Attributes {
     if (pairs.isEmpty()) {
       return NONE;
     }
-    int weight = 0;
+    int bytes = 0;
     for (int i = 0; i < pairs.size(); i += 2) {
       checkArgument(
           i == 0 || pairs.get(i - 2).compareTo(pairs.get(i)) < 0,
           "attributes must be sorted by key, each key once");
-      weight += Limits.ATTRIBUTE_WEIGHT + Valid.attribute(pairs.get(i), pairs.get(i + 1));
+      bytes += HEADER_BYTES + Valid.attribute(pairs.get(i), pairs.get(i + 1));
     }
-    return new Attributes(pairs.toArray(String[]::new), weight);
+    ByteBuffer packed = ByteBuffer.allocate(bytes);
+    for (int i = 0; i < pairs.size(); i += 2) {
+      byte[] key = pairs.get(i).getBytes(UTF_8);
+      byte[] value = pairs.get(i + 1).getBytes(UTF_8);
+      packed.put((byte) key.length).putShort((short) value.length).put(key).put(value);
+    }
+    return new Attributes(packed.array(), pairs.size() / 2);
   }
 
   public int size() {
-    return pairs.length / 2;
+    return size;
   }
 
   public boolean isEmpty() {
-    return pairs.length == 0;
+    return size == 0;
   }
 
   public @Nullable String get(String key) {
-    for (int i = 0; i < size(); i++) {
-      if (key(i).equals(key)) {
-        return value(i);
+    byte[] wanted = key.getBytes(UTF_8);
+    for (int at = 0; at < pairs.length; at = next(at)) {
+      if (Arrays.equals(pairs, at + HEADER_BYTES, valueAt(at), wanted, 0, wanted.length)) {
+        return new String(pairs, valueAt(at), valueBytes(at), UTF_8);
       }
     }
     return null;
@@ -69,31 +92,24 @@ public final class Attributes {
   /** An immutable copy, in key order. */
   public Map<String, String> asMap() {
     ImmutableMap.Builder<String, String> map = ImmutableMap.builder();
-    for (int i = 0; i < size(); i++) {
-      map.put(key(i), value(i));
-    }
+    forEach(
+        (array, at, keyBytes, valueBytes) ->
+            map.put(
+                new String(array, at, keyBytes, UTF_8),
+                new String(array, at + keyBytes, valueBytes, UTF_8)));
     return map.buildOrThrow();
+  }
+
+  <E extends Exception> void forEach(PairReader<E> reader) throws E {
+    for (int at = 0; at < pairs.length; at = next(at)) {
+      reader.read(pairs, at + HEADER_BYTES, pairs[at], valueBytes(at));
+    }
   }
 
   /** These attributes after a format. */
   public Attributes with(Attributes format) {
-    List<String> merged = new ArrayList<>();
-    int mine = 0;
-    for (int i = 0; i < format.size(); i++) {
-      for (; mine < size() && key(mine).compareTo(format.key(i)) <= 0; mine++) {
-        if (!key(mine).equals(format.key(i))) {
-          copyPair(mine, merged);
-        }
-      }
-      if (!format.value(i).isEmpty()) {
-        format.copyPair(i, merged);
-      }
-    }
-    for (; mine < size(); mine++) {
-      copyPair(mine, merged);
-    }
+    Attributes result = merge(format, true);
     // Sharing the format's instance keeps the common case, plain text made bold, free.
-    Attributes result = ofSorted(merged);
     return result.equals(format) ? format : result;
   }
 
@@ -109,53 +125,85 @@ public final class Attributes {
 
   /** These attributes less the keys of {@code other}. */
   Attributes without(Attributes other) {
-    List<String> kept = new ArrayList<>();
-    for (int i = 0; i < size(); i++) {
-      if (other.get(key(i)) == null) {
-        copyPair(i, kept);
-      }
-    }
-    return kept.size() == pairs.length ? this : ofSorted(kept);
+    Attributes result = merge(other, false);
+    return result.size == size ? this : result;
   }
 
   boolean removesAny() {
-    for (int i = 0; i < size(); i++) {
-      if (value(i).isEmpty()) {
+    for (int at = 0; at < pairs.length; at = next(at)) {
+      if (valueBytes(at) == 0) {
         return true;
       }
     }
     return false;
   }
 
-  String key(int index) {
-    return pairs[2 * index];
-  }
-
-  String value(int index) {
-    return pairs[2 * index + 1];
-  }
-
   /** What one item with these attributes adds towards {@link Limits#CONVERSATION_BYTES}. */
   int weight() {
-    return weight;
+    return textBytes() + Limits.ATTRIBUTE_WEIGHT * size;
   }
 
   /** The keys and values in UTF-8. */
   int textBytes() {
-    return weight - Limits.ATTRIBUTE_WEIGHT * size();
+    return pairs.length - HEADER_BYTES * size;
   }
 
-  private void copyPair(int index, List<String> target) {
-    target.add(key(index));
-    target.add(value(index));
+  /** Drops the other's keys, and then adds those of its pairs that have a value, if asked to. */
+  private Attributes merge(Attributes other, boolean adding) {
+    ByteBuffer merged = ByteBuffer.allocate(pairs.length + other.pairs.length);
+    int count = 0;
+    int mine = 0;
+    for (int theirs = 0; mine < pairs.length || theirs < other.pairs.length; ) {
+      int order = compareKeys(mine, other, theirs);
+      if (order < 0) {
+        merged.put(pairs, mine, next(mine) - mine);
+        count++;
+      } else if (adding && other.valueBytes(theirs) > 0) {
+        merged.put(other.pairs, theirs, other.next(theirs) - theirs);
+        count++;
+      }
+      mine = order <= 0 ? next(mine) : mine;
+      theirs = order >= 0 ? other.next(theirs) : theirs;
+    }
+    return count == 0
+        ? NONE
+        : new Attributes(Arrays.copyOf(merged.array(), merged.position()), count);
+  }
+
+  /** The end comes after every key. */
+  private int compareKeys(int mine, Attributes other, int theirs) {
+    if (mine == pairs.length || theirs == other.pairs.length) {
+      return mine == pairs.length ? 1 : -1;
+    }
+    return Arrays.compare(
+        pairs,
+        mine + HEADER_BYTES,
+        valueAt(mine),
+        other.pairs,
+        theirs + HEADER_BYTES,
+        other.valueAt(theirs));
+  }
+
+  private int valueAt(int pair) {
+    return pair + HEADER_BYTES + pairs[pair];
+  }
+
+  private int valueBytes(int pair) {
+    return pairs[pair + 1] << Byte.SIZE | Byte.toUnsignedInt(pairs[pair + 2]);
+  }
+
+  private int next(int pair) {
+    return valueAt(pair) + valueBytes(pair);
+  }
+
+  @Override
+  public int compareTo(Attributes other) {
+    return Arrays.compare(pairs, other.pairs);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other
-        || (other instanceof Attributes that
-            && weight == that.weight
-            && Arrays.equals(pairs, that.pairs));
+    return this == other || (other instanceof Attributes that && Arrays.equals(pairs, that.pairs));
   }
 
   @Override

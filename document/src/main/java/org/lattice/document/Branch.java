@@ -18,6 +18,7 @@ final class Branch extends Node {
 
   private Node[] children;
   private int[] totals;
+  private long heapBytes;
   private Object identity = new Object();
   private @Nullable RecentInserts recent;
 
@@ -29,11 +30,13 @@ final class Branch extends Node {
       refresh(i);
     }
     sumTotals();
+    sumHeapBytes();
   }
 
   private Branch(Branch original) {
     children = original.children.clone();
     totals = original.totals.clone();
+    heapBytes = original.heapBytes;
     identity = original.identity;
     recent = original.recent == null ? null : original.recent.copy();
     sumTotals();
@@ -85,6 +88,11 @@ final class Branch extends Node {
   }
 
   @Override
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  @Override
   boolean isFull() {
     return children.length == MAX_CHILDREN;
   }
@@ -103,7 +111,9 @@ final class Branch extends Node {
       }
     }
     Node child = children[index];
+    heapBytes -= child.heapBytes();
     int count = child.insert(offset, insertion);
+    heapBytes += child.heapBytes();
     size += count;
     live += child.live - live(index);
     newest = Math.max(newest, child.newest);
@@ -123,7 +133,9 @@ final class Branch extends Node {
     for (int index = 0, start = 0; start < to; start += size(index++)) {
       if (from < start + size(index)) {
         Node child = writable(index);
+        heapBytes -= child.heapBytes();
         weight += child.update(Math.max(from - start, 0), Math.min(to - start, child.size), update);
+        heapBytes += child.heapBytes();
         live += child.live - live(index);
         refresh(index);
       }
@@ -142,6 +154,7 @@ final class Branch extends Node {
     resize(half);
     identity = new Object();
     sumTotals();
+    sumHeapBytes();
     return right;
   }
 
@@ -168,6 +181,7 @@ final class Branch extends Node {
     children[index + 1] = right;
     refresh(index);
     refresh(index + 1);
+    sumHeapBytes();
   }
 
   private void resize(int childCount) {
@@ -178,7 +192,9 @@ final class Branch extends Node {
   private Node writable(int index) {
     // Storing only a copy spares the usual case the collector's write barrier.
     if (children[index].generation != generation) {
+      heapBytes -= children[index].heapBytes();
       children[index] = children[index].writableBy(generation);
+      heapBytes += children[index].heapBytes();
     }
     return children[index];
   }
@@ -188,6 +204,13 @@ final class Branch extends Node {
     totals[TOTALS_PER_CHILD * index] = child.size;
     totals[TOTALS_PER_CHILD * index + 1] = child.live;
     totals[TOTALS_PER_CHILD * index + 2] = child.newest;
+  }
+
+  private void sumHeapBytes() {
+    heapBytes = 0;
+    for (Node child : children) {
+      heapBytes += child.heapBytes();
+    }
   }
 
   private void sumTotals() {

@@ -19,14 +19,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.lattice.document.proto.DocumentProto;
 
 /** Writes a document's {@code Content} around its messages' runs, which may be encoded already. */
 final class ContentForm {
-  private static final byte[] NO_BYTES = {};
+  private static final int BUFFER_BYTES = 256;
 
   private ContentForm() {}
 
@@ -60,51 +58,46 @@ final class ContentForm {
   }
 
   /** As the last field of a message. Every backspace starts a run, so there are very many. */
-  static ByteString encode(List<Run> runs) {
-    byte[][] texts = new byte[runs.size()][];
-    byte[][] attributes = new byte[runs.size()][];
-    int[] sizes = new int[runs.size()];
-    Map<Attributes, byte[]> encoded = new HashMap<>();
-    int bytes = 0;
-    for (int i = 0; i < sizes.length; i++) {
-      Run run = runs.get(i);
-      texts[i] = run.text().getBytes(UTF_8);
-      attributes[i] =
-          run.attributes().isEmpty()
-              ? NO_BYTES
-              : encoded.computeIfAbsent(run.attributes(), ContentForm::encode);
-      sizes[i] =
-          (run.deleted() == 0 ? 0 : fieldBytes(run.deleted()))
-              + (texts[i].length == 0 ? 0 : fieldBytes(texts[i].length) + texts[i].length)
-              + attributes[i].length;
-      bytes += fieldBytes(sizes[i]) + sizes[i];
-    }
-    byte[] all = new byte[bytes];
-    CodedOutputStream out = CodedOutputStream.newInstance(all);
+  static ByteString encodeRuns(ItemTree items) {
+    ByteString.Output bytes = ByteString.newOutput(BUFFER_BYTES);
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
     try {
-      for (int i = 0; i < sizes.length; i++) {
-        out.writeTag(RUNS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        out.writeUInt32NoTag(sizes[i]);
-        if (runs.get(i).deleted() != 0) {
-          out.writeUInt32(DocumentProto.Run.DELETED_FIELD_NUMBER, runs.get(i).deleted());
-        }
-        if (texts[i].length != 0) {
-          out.writeByteArray(DocumentProto.Run.TEXT_FIELD_NUMBER, texts[i]);
-        }
-        out.writeRawBytes(attributes[i]);
-      }
+      Run.forEach(items, run -> writeRun(out, run));
+      out.flush();
     } catch (IOException e) {
-      throw new UncheckedIOException("a message's size was miscounted", e);
+      throw new UncheckedIOException("writing to memory failed", e);
     }
-    out.checkNoSpaceLeft();
-    return UnsafeByteOperations.unsafeWrap(all);
+    return bytes.toByteString();
   }
 
-  private static byte[] encode(Attributes attributes) {
-    return DocumentProto.Run.newBuilder()
-        .addAllAttributes(Ops.encode(attributes))
-        .build()
-        .toByteArray();
+  private static void writeRun(CodedOutputStream out, Run run) throws IOException {
+    byte[] text = run.text().getBytes(UTF_8);
+    int[] size = {(run.deleted() == 0 ? 0 : fieldBytes(run.deleted())) + textBytes(text.length)};
+    run.attributes()
+        .forEach((_, _, key, value) -> size[0] += textBytes(textBytes(key) + textBytes(value)));
+    out.writeTag(RUNS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    out.writeUInt32NoTag(size[0]);
+    if (run.deleted() != 0) {
+      out.writeUInt32(DocumentProto.Run.DELETED_FIELD_NUMBER, run.deleted());
+    }
+    if (text.length != 0) {
+      out.writeByteArray(DocumentProto.Run.TEXT_FIELD_NUMBER, text);
+    }
+    run.attributes()
+        .forEach(
+            (array, at, key, value) -> {
+              out.writeTag(
+                  DocumentProto.Run.ATTRIBUTES_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+              out.writeUInt32NoTag(textBytes(key) + textBytes(value));
+              out.writeByteArray(DocumentProto.Attribute.KEY_FIELD_NUMBER, array, at, key);
+              out.writeByteArray(
+                  DocumentProto.Attribute.VALUE_FIELD_NUMBER, array, at + key, value);
+            });
+  }
+
+  /** A field of this many bytes, which is left out when empty. */
+  private static int textBytes(int length) {
+    return length == 0 ? 0 : fieldBytes(length) + length;
   }
 
   /** A one-byte tag, and a count or a length. */

@@ -18,18 +18,16 @@ public final class Conversation extends Document {
   private static final String FIRST_HASH_PREFIX = "lattice-conversation-1:";
 
   private static final int EMPTY_BYTES = 900;
-  private static final int PARTICIPANT_BYTES = 160;
-  private static final int MESSAGE_BYTES = 400;
+  private static final int MESSAGE_BYTES = 260;
   private static final int EDITOR_BYTES = 80;
-  private static final int PACKED_ITEM_BYTES = 3;
-  private static final int STAMPED_ITEM_BYTES = 14;
-  private static final int ITEMS_STAMPED_PER_VERSION = 32;
+  private static final int WORK_PER_BYTE = 3;
 
   /** Where a history ends. */
   record Head(int version, ByteString hash, long keyTimeMillis) {}
 
   private final String id;
   private Head head;
+  private long work;
   private @Nullable ByteString content;
   private @Nullable ByteString authorships;
 
@@ -37,9 +35,7 @@ public final class Conversation extends Document {
   final Writers writers = new Writers();
   Attributes attributes = Attributes.NONE;
   Totals totals = Totals.ZERO;
-
-  /** Summed over the messages. */
-  long editors;
+  final Footprint footprint = new Footprint();
 
   Conversation(String id, Head head) {
     this.id = id;
@@ -106,18 +102,31 @@ public final class Conversation extends Document {
     return head.keyTimeMillis;
   }
 
-  /** About how many bytes of heap this takes. It does not walk the messages. */
+  /** About how many bytes of heap this takes now. It does not walk the messages. */
   public long weight() {
-    long stampedItems = Math.min(totals.items(), ITEMS_STAMPED_PER_VERSION * version());
     return EMPTY_BYTES
         + attributes.weight()
-        + (long) PARTICIPANT_BYTES * participants.count()
-        + (long) MESSAGE_BYTES * totals.messages()
-        + EDITOR_BYTES * editors
-        + PACKED_ITEM_BYTES * totals.items()
-        + STAMPED_ITEM_BYTES * stampedItems
+        + participants.weight()
+        + footprint.bytes()
         + totals.attributeWeight()
-        + writers.weight();
+        + writers.weight()
+        + (content == null ? 0 : content.size())
+        + (authorships == null ? 0 : authorships.size());
+  }
+
+  /** About how many items' worth of work applying the operations takes, besides their size. */
+  public long effort(List<Op> ops) {
+    return Effort.of(ops, this);
+  }
+
+  /** The {@link #effort} and the bytes of all entries since it was loaded. */
+  public long work() {
+    return work;
+  }
+
+  /** Has a task run whenever a read or a save changes the {@link #weight}. */
+  public void watchWeight(Runnable task) {
+    footprint.watch(task);
   }
 
   /**
@@ -183,6 +192,7 @@ public final class Conversation extends Document {
   }
 
   private void commit(Draft draft, Entry entry) {
+    work += effort(entry.ops()) + (long) WORK_PER_BYTE * entry.bytes().size();
     draft.commit();
     head = new Head(head.version + 1, entry.hashAfter(head.hash), entry.keyTimeMillis());
     content = null;
@@ -190,7 +200,16 @@ public final class Conversation extends Document {
   }
 
   void changed(long message, String address, long timeMillis) {
-    editors += get(message).changedBy(address, timeMillis) ? 1 : 0;
+    if (get(message).changedBy(address, timeMillis)) {
+      footprint.add(EDITOR_BYTES + address.length());
+    }
+  }
+
+  /** Adds a new message to the footprint. */
+  void count(Message message) {
+    footprint.add(MESSAGE_BYTES + message.info.author().length());
+    message.editors.forEach(editor -> footprint.add(EDITOR_BYTES + editor.length()));
+    message.items.countIn(footprint);
   }
 
   /** The number of the writer's last applied delta, or 0. */
@@ -248,6 +267,7 @@ public final class Conversation extends Document {
   public ByteString content() {
     if (content == null) {
       content = super.content();
+      footprint.reshaped();
     }
     return content;
   }

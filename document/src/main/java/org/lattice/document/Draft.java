@@ -193,7 +193,9 @@ final class Draft {
     for (int i = 0; i < staged.size(); i++) {
       Op op = staged.get(i);
       if (op instanceof Op.AddMessage add) {
-        conversation.place(conversation.messageCount(), requireNonNull(find(add.id())));
+        Message message = requireNonNull(find(add.id()));
+        conversation.place(conversation.messageCount(), message);
+        conversation.count(message);
       } else if (op instanceof Op.SetStanding set) {
         conversation.participants.setStanding(set.address(), set.standing());
       } else if (op instanceof Op.DeleteMessage delete) {
@@ -204,7 +206,7 @@ final class Draft {
       }
     }
     if (forks != null) {
-      forks.forEach((id, fork) -> conversation.get(id).items = fork);
+      forks.forEach((id, fork) -> conversation.get(id).replaceItems(fork));
     }
     if (staged.getLast() instanceof Op.Edit edit) {
       apply(edit, conversation.get(edit.message()).items);

@@ -41,6 +41,11 @@ final class EncodedItems extends Extent {
     attributeWeight += (long) length * run.attributes().weight();
   }
 
+  @Override
+  long heapBytes() {
+    return runs.length;
+  }
+
   /** Fills one leaf after another, which is much quicker than inserting. */
   Node unpack() {
     List<Leaf> leaves = new ArrayList<>(List.of(new Leaf()));

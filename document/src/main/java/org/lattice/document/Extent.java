@@ -10,4 +10,7 @@ abstract sealed class Extent permits Node, PackedItems, EncodedItems {
 
   /** The largest stamp of any item. */
   int newest;
+
+  /** About the heap that it takes, but for the text of attributes. */
+  abstract long heapBytes();
 }

@@ -31,6 +31,11 @@ final class ItemTree {
 
   private int beforeLastWriter;
 
+  /** Null unless this tree is part of a server's document. */
+  private @Nullable Footprint footprint;
+
+  private long countedBytes;
+
   ItemTree() {
     top = new Leaf();
   }
@@ -58,6 +63,27 @@ final class ItemTree {
     return new ItemTree(this);
   }
 
+  /** From now on, keeps its share of a footprint up to date. */
+  void countIn(Footprint whole) {
+    footprint = whole;
+    recount();
+  }
+
+  /** Takes over the share of the tree that it was forked from. */
+  void replace(ItemTree original) {
+    footprint = original.footprint;
+    countedBytes = original.countedBytes;
+    recount();
+  }
+
+  private void recount() {
+    if (footprint != null) {
+      long bytes = top.heapBytes() + (top instanceof PackedItems ? 0 : savedRuns.size());
+      footprint.add(bytes - countedBytes);
+      countedBytes = bytes;
+    }
+  }
+
   /** Returns a root that never changes: from now on this tree copies a node before changing it. */
   Extent freeze() {
     generation++;
@@ -78,6 +104,7 @@ final class ItemTree {
     if (top == frozenRoot) {
       top = copy.top;
       savedRuns = copy.savedRuns;
+      recount();
     }
   }
 
@@ -90,6 +117,10 @@ final class ItemTree {
       top = packed.unpack();
     } else {
       top = ((EncodedItems) top).unpack();
+    }
+    if (footprint != null) {
+      recount();
+      footprint.reshaped();
     }
     return (Node) top;
   }
@@ -112,7 +143,7 @@ final class ItemTree {
   /** The items as the {@code runs} of a content's message. */
   ByteString encodedRuns() {
     ByteString known = top instanceof PackedItems packed ? packed.runs : savedRuns;
-    return known.isEmpty() ? ContentForm.encode(Run.of(this)) : known;
+    return known.isEmpty() ? ContentForm.encodeRuns(this) : known;
   }
 
   /** Items, deleted ones included. */
@@ -250,6 +281,7 @@ final class ItemTree {
       }
       at = end;
     }
+    recount();
   }
 
   /** Only within {@link #apply}, or on a tree that is never forked or frozen. */

@@ -13,6 +13,9 @@ final class Leaf extends Node {
   static final int MAX_ITEMS = 128;
   private static final int GROWTH = 16;
 
+  /** With its columns' headers, and its place in a branch. */
+  private static final int OWN_BYTES = 144;
+
   /** An insertion this large splits a leaf where it lands, so that a paste fills whole leaves. */
   private static final int BULK_ITEMS = 32;
 
@@ -199,6 +202,12 @@ final class Leaf extends Node {
       deleted += wide[i] >>> 31;
     }
     return position - deleted;
+  }
+
+  @Override
+  long heapBytes() {
+    int itemBytes = (wide == null ? 1 : Integer.BYTES) + (isUniform() ? 0 : 2 * Integer.BYTES);
+    return OWN_BYTES + (long) capacity * itemBytes + styles.heapBytes();
   }
 
   @Override

@@ -64,6 +64,11 @@ final class Message {
     return true;
   }
 
+  void replaceItems(ItemTree fork) {
+    fork.replace(items);
+    items = fork;
+  }
+
   void markDeleted() {
     info = new MessageInfo(info.id(), info.parent(), info.author(), info.timeMillis(), true);
   }

@@ -68,9 +68,7 @@ public final class Ops {
 
   static List<DocumentProto.Attribute> encode(Attributes attributes) {
     List<DocumentProto.Attribute> out = new ArrayList<>(attributes.size());
-    for (int i = 0; i < attributes.size(); i++) {
-      out.add(encode(attributes.key(i), attributes.value(i)));
-    }
+    attributes.asMap().forEach((key, value) -> out.add(encode(key, value)));
     return out;
   }
 

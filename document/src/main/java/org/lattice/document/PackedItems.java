@@ -14,10 +14,11 @@ import java.util.List;
  */
 final class PackedItems extends Extent {
   private static final int BUFFER_BYTES = 512;
+  private static final int OWN_BYTES = 128;
 
   private final ByteString leaves;
 
-  /** As {@link ContentForm#encode} gives them, or empty if that was not worth keeping. */
+  /** As {@link ContentForm#encodeRuns} gives them, or empty if that was not worth keeping. */
   final ByteString runs;
 
   private PackedItems(int size, int live, int newest, ByteString leaves, ByteString runs) {
@@ -39,6 +40,11 @@ final class PackedItems extends Extent {
     }
     out.flush();
     return new PackedItems(items.size(), items.live(), items.newest(), bytes.toByteString(), runs);
+  }
+
+  @Override
+  long heapBytes() {
+    return (long) OWN_BYTES + leaves.size() + runs.size();
   }
 
   Node unpack() {

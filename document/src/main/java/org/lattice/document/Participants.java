@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Who is in a conversation, and on which domains. */
 final class Participants {
+  private static final int PARTICIPANT_BYTES = 112;
+
   private final Map<String, Role> roles = new TreeMap<>();
   private final Map<String, Integer> countByDomain = new TreeMap<>();
 
@@ -17,6 +19,7 @@ final class Participants {
 
   private @Nullable ImmutableSet<String> domains;
   private int owners;
+  private long addressBytes;
   private long revision = 1;
 
   @Nullable Role role(String address) {
@@ -34,6 +37,12 @@ final class Participants {
 
   int count() {
     return roles.size();
+  }
+
+  /** About how many bytes of heap they take, as if each had a domain of their own. */
+  long weight() {
+    return (long) PARTICIPANT_BYTES * (roles.size() + countByDomain.size() + absent.size())
+        + 2 * addressBytes;
   }
 
   /** How many owners are present. */
@@ -88,6 +97,7 @@ final class Participants {
       absent.remove(address);
     }
     if ((before == null) != (role == null)) {
+      addressBytes += role == null ? -address.length() : address.length();
       int domainCount = countByDomain.size();
       countByDomain.merge(
           Names.domainOf(address), role == null ? -1 : 1, (a, b) -> a + b == 0 ? null : a + b);

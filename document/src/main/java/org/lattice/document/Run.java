@@ -5,9 +5,19 @@ import java.util.List;
 
 /** Deleted items, then live items that share their attributes. */
 record Run(int deleted, String text, Attributes attributes) {
+  interface Action<E extends Exception> {
+    void accept(Run run) throws E;
+  }
+
   /** A message's items in as few runs as possible. */
   static List<Run> of(ItemTree items) {
     List<Run> runs = new ArrayList<>();
+    forEach(items, runs::add);
+    return runs;
+  }
+
+  /** As {@link #of}, one at a time. All together they can take many times the items' memory. */
+  static <E extends Exception> void forEach(ItemTree items, Action<E> action) throws E {
     StringBuilder text = new StringBuilder();
     Attributes attributes = Attributes.NONE;
     int deleted = 0;
@@ -16,7 +26,7 @@ record Run(int deleted, String text, Attributes attributes) {
         to = leaf.alikeEnd(from);
         boolean live = leaf.item(from) >= 0;
         if (!text.isEmpty() && !(live && leaf.attributes(from).equals(attributes))) {
-          runs.add(new Run(deleted, text.toString(), attributes));
+          action.accept(new Run(deleted, text.toString(), attributes));
           text.setLength(0);
           deleted = 0;
         }
@@ -29,8 +39,7 @@ record Run(int deleted, String text, Attributes attributes) {
       }
     }
     if (deleted > 0 || !text.isEmpty()) {
-      runs.add(new Run(deleted, text.toString(), attributes));
+      action.accept(new Run(deleted, text.toString(), attributes));
     }
-    return runs;
   }
 }

@@ -46,6 +46,7 @@ public final class Save {
     for (int i = 0; i < encoded.size(); i++) {
       original.inOrder().get(i).items.adopt(frozen.messages.get(i).root(), encoded.get(i).items);
     }
+    original.footprint.reshaped();
   }
 
   private PackedItems pack(ItemTree items) throws IOException {

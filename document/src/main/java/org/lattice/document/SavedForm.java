@@ -77,7 +77,6 @@ final class SavedForm {
 
   static Conversation read(ByteString saved) {
     CodedInputStream in = saved.newCodedInput();
-    in.enableAliasing(true);
     try {
       int format = in.readUInt32();
       checkArgument(format == FORMAT, "a saved conversation has the unknown format %s", format);
@@ -97,7 +96,7 @@ final class SavedForm {
       for (int i = 0, count = in.readUInt32(); i < count; i++) {
         Message message = readMessage(in);
         conversation.place(i, message);
-        conversation.editors += message.editors.size();
+        conversation.count(message);
         conversation.totals = conversation.totals.plusMessage().plus(message.items);
       }
       return conversation;

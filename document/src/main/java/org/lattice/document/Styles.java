@@ -17,6 +17,8 @@ final class Styles {
   /** Older styles are listed again, not searched, so that no writer can make a format slow. */
   private static final int SEARCHED = 4;
 
+  private static final int STYLE_BYTES = 56;
+
   private final Attributes[] byNumber;
 
   private Styles(Attributes[] byNumber) {
@@ -65,6 +67,11 @@ final class Styles {
       }
     }
     return count;
+  }
+
+  /** As if no other leaf shared them, and without their text. */
+  int heapBytes() {
+    return (byNumber.length - 1) * STYLE_BYTES;
   }
 
   boolean isPlain() {

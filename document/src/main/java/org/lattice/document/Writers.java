@@ -22,6 +22,7 @@ final class Writers {
   private static final int MAX_RECENT = 4096;
 
   private static final int WRITER_BYTES = 280;
+  private static final int AUTHOR_BYTES = 128;
   private static final int REMEMBERED_BRANCH_BYTES = 144;
 
   /** A writer's last delta. The index stands for the writer in stamps. */
@@ -105,6 +106,8 @@ final class Writers {
 
   private final Map<String, Author> byAddress = HashMap.newHashMap(2);
 
+  private long authorBytes;
+
   /** Least recently used first. */
   private final LinkedHashMap<Writer, View> keptViews = new LinkedHashMap<>();
 
@@ -132,7 +135,7 @@ final class Writers {
     writer.isRecent = true;
     if (writer.index == authors.size()) {
       Author author = byAddress.computeIfAbsent(id.author(), Author::new);
-      author.writers++;
+      authorBytes += author.writers++ == 0 ? AUTHOR_BYTES + author.address.length() : 0;
       authors.add(author.address);
     }
   }
@@ -172,7 +175,8 @@ final class Writers {
   }
 
   long weight() {
-    long weight = (long) WRITER_BYTES * recent.size() + (packed == null ? 0 : packed.weight());
+    long weight =
+        authorBytes + (long) WRITER_BYTES * recent.size() + (packed == null ? 0 : packed.weight());
     if (!keptViews.isEmpty()) {
       for (View view : keptViews.values()) {
         weight += (long) REMEMBERED_BRANCH_BYTES * view.rememberedBranches();

@@ -209,7 +209,6 @@ final class EncodingTest {
         .returns(original.domains(), Conversation::domains)
         .returns(original.content(), Conversation::content)
         .returns(original.authorships(), Conversation::authorships)
-        .returns(original.editors, conversation -> conversation.editors)
         .returns(original.totals, conversation -> conversation.totals);
   }
 

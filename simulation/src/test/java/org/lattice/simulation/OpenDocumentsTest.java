@@ -80,6 +80,8 @@ class OpenDocumentsTest {
     federation.runFor(ofSeconds(1));
     assertThat(greedy.received(ServerMessage::hasSnapshot)).hasSize(7);
 
+    // No snapshot of these is kept, so it takes a third paste to make them as heavy.
+    pads.forEach(pad -> type(pad, PASTE));
     pads.forEach(this::enlarge);
     federation.runFor(ofSeconds(1));
 

@@ -15,8 +15,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -32,7 +34,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Lines up authenticated deltas for the log: each writer's in number order, without repeats, and a
- * backlog or a run of pastes in slices, so that it delays nobody who is typing.
+ * backlog or a run of pastes or long formats in slices, so that it delays nobody who is typing.
  *
  * <p>Whatever it drops is "not now": senders try again until the history or a refusal answers them.
  */
@@ -51,6 +53,11 @@ final class Intake implements Rounds.Source {
   private static final int ROUND_BYTES = 512 << 10;
   private static final int ROUND_PASTE_BYTES = 128 << 10;
   private static final int MOST_PASTERS = 4096;
+  private static final int EFFORT_PER_BYTE = 4;
+
+  /** A change of participants may write the list of member domains anew. */
+  private static final int MEMBER_BYTES = 4;
+
   private static final int MOST_AHEAD = 4096;
   private static final long DOMAIN_BYTES = 16 << 20;
   private static final long TOTAL_BYTES = 96 << 20;
@@ -86,6 +93,9 @@ final class Intake implements Rounds.Source {
 
   private record Key(String conversation, WriterId writer) {}
 
+  /** A delta's {@code cost} is its size, with its other work counted as so many more bytes. */
+  private record Waiting(Order order, long cost) {}
+
   /** One domain's writers. Domains take turns, however many writers each has. */
   private static final class Sender {
     /** Least recently used first. */
@@ -100,7 +110,7 @@ final class Intake implements Rounds.Source {
     final String conversation;
     final WriterId writer;
     private final Sender sender;
-    private final TreeMap<Long, Order> waiting = new TreeMap<>();
+    private final TreeMap<Long, Waiting> waiting = new TreeMap<>();
     private long proposed;
     private long received;
     private long progressNanos;
@@ -124,7 +134,7 @@ final class Intake implements Rounds.Source {
     }
 
     private boolean isAtPaste() {
-      return proposed < received && waiting.firstEntry().getValue().getDelta().size() > PASTE_BYTES;
+      return proposed < received && waiting.firstEntry().getValue().cost() > PASTE_BYTES;
     }
 
     /** Short backlogs go first, so that most writers are soon live again. None waits for ever. */
@@ -162,7 +172,8 @@ final class Intake implements Rounds.Source {
     if (queue == null) {
       return null;
     }
-    long saved = term.ledger().documents().of(copy).lastNumber(delta.writer());
+    Conversation document = term.ledger().documents().of(copy);
+    long saved = document.lastNumber(delta.writer());
     while (!queue.waiting.isEmpty() && queue.waiting.firstKey() <= saved) {
       take(queue);
     }
@@ -177,7 +188,7 @@ final class Intake implements Rounds.Source {
       if (proof != null) {
         order.setProof(proof);
       }
-      queue.waiting.put(number, order.build());
+      queue.waiting.put(number, new Waiting(order.build(), cost(copy, document, delta)));
       waits.begin(delta.writer().id() + number);
       count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
       if (!backlog && delta.bytes().size() <= KEYSTROKE_BYTES) {
@@ -217,7 +228,7 @@ final class Intake implements Rounds.Source {
       return;
     }
     while (!queue.waiting.isEmpty()) {
-      Order order = take(queue);
+      Order order = take(queue).order();
       if (!order.hasProof()) {
         term.rounds().add(command(copy.id(), order));
       }
@@ -315,11 +326,11 @@ final class Intake implements Rounds.Source {
   private long propose(WriterQueue queue, int most, long budget) {
     long added = 0;
     for (int i = 0; i < most && added < budget && queue.proposed < queue.received; i++) {
-      Order order = take(queue);
+      Waiting next = take(queue);
       queue.proposed++;
       waits.end(queue.writer.id() + queue.proposed);
-      added += order.getDelta().size();
-      term.rounds().add(command(queue.conversation, order));
+      added += next.cost();
+      term.rounds().add(command(queue.conversation, next.order()));
     }
     if (added > 0) {
       queue.progressNanos = term.loop().nanos();
@@ -365,10 +376,20 @@ final class Intake implements Rounds.Source {
     }
   }
 
-  private Order take(WriterQueue queue) {
-    Order order = queue.waiting.pollFirstEntry().getValue();
-    count(queue, -order.getDelta().size() - DELTA_OVERHEAD_BYTES);
-    return order;
+  private Waiting take(WriterQueue queue) {
+    Waiting next = queue.waiting.pollFirstEntry().getValue();
+    count(queue, -next.order().getDelta().size() - DELTA_OVERHEAD_BYTES);
+    return next;
+  }
+
+  private static long cost(ConversationCopy copy, Conversation document, Delta delta) {
+    long cost = delta.bytes().size() + document.effort(delta.ops()) / EFFORT_PER_BYTE;
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant) {
+        return cost + (long) MEMBER_BYTES * copy.members().count();
+      }
+    }
+    return cost;
   }
 
   private void count(WriterQueue queue, long change) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -124,6 +125,9 @@ final class Application {
         entry = document.orderAsFirstRelease(delta, order.getTimeMs());
       } else {
         checkAccounts(document, delta);
+        if (format >= 3) {
+          checkDomains(document, delta);
+        }
         entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
       }
     } catch (Refusal refusal) {
@@ -171,6 +175,24 @@ final class Application {
           && !ledger.invitations().existedBefore(set.address(), index)) {
         throw new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no account " + set.address() + ".");
       }
+    }
+  }
+
+  private void checkDomains(Conversation document, Delta delta) throws Refusal {
+    if (copy.members.count() + delta.ops().size() <= Members.MOST || !mayInvite(document, delta)) {
+      return;
+    }
+    Set<String> added = new HashSet<>();
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant set) {
+        added.add(Names.domainOf(set.address()));
+      }
+    }
+    added.removeIf(copy.members.domains()::contains);
+    if (!added.isEmpty() && copy.members.count() + added.size() > Members.MOST) {
+      throw new Refusal(
+          Refusal.TOO_LARGE,
+          "A conversation may have had participants of at most " + Members.MOST + " domains.");
     }
   }
 

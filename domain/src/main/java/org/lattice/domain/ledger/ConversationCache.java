@@ -43,6 +43,7 @@ public final class ConversationCache {
   private static final int CACHE_BYTES_PER_DIRTY_BYTE = 32;
   private static final int DIRTY_BYTES_PER_COPY = 1 << 10;
   private static final int SHARED_MEMBER_LISTS = 256;
+  private static final int MOST_SHARED_LIST_BYTES = 64 << 10;
 
   /** The collector's work grows with what is alive, so room in the cache is no reason to stay. */
   private static final long IDLE_NANOS = 30 * SECOND;
@@ -213,8 +214,21 @@ public final class ConversationCache {
     }
   }
 
+  /** Reading or storing its document has changed what that weighs. */
+  void reshaped(ConversationCopy copy) {
+    if (copy.equals(copies.get(copy.id()))) {
+      weigh(copy);
+      ConversationCopy.Reader reader = copy.reader();
+      if (reader != null) {
+        reader.reweigh();
+      }
+    }
+  }
+
   Members share(Members members) {
-    return memberLists.computeIfAbsent(members.bytes(), _ -> members);
+    return members.weight() > MOST_SHARED_LIST_BYTES
+        ? members
+        : memberLists.computeIfAbsent(members.bytes(), _ -> members);
   }
 
   /** Marks a copy as changed by the log entry that is being applied. */
@@ -422,6 +436,9 @@ public final class ConversationCache {
         return false;
       }
       rotation.remove();
+      if (!due && copy.dirty() && copy.ownWeight() >= Loads.LARGE_BYTES) {
+        flush(List.of(copy));
+      }
       boolean needed = copy.pinned() || copy.dirty() || !copy.outbox.isEmpty();
       if (!needed && !copy.used) {
         keepDocument(copy);

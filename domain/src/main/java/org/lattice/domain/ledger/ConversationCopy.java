@@ -54,7 +54,7 @@ public final class ConversationCopy {
   long storedIndex;
   long storedChangedIndex;
   long storedDocumentVersion;
-  long storedDocumentWeight;
+  long storedDocumentWork;
   long documentDueNanos;
 
   /** Its document is being encoded for the store. */
@@ -108,6 +108,9 @@ public final class ConversationCopy {
 
     /** The writer's outbox grew. */
     void held(WriterId writer);
+
+    /** The document takes more or less memory, at the same version. */
+    void reweigh();
   }
 
   ConversationCopy(String id, String ownDomain, OutboxShares outboxShares) {
@@ -200,6 +203,15 @@ public final class ConversationCopy {
     return document == null ? lastDocumentWeight : document.weight();
   }
 
+  /** About what it takes besides its document. */
+  public long ownWeight() {
+    return EMPTY_WEIGHT
+        + 80L * locals.size()
+        + members.weight()
+        + lastHashes.weight()
+        + lastOwnDeltas.weight();
+  }
+
   /** The weight that using its document would bring into memory. */
   public long unloadedWeight() {
     return document == null ? lastDocumentWeight : 0;
@@ -247,11 +259,7 @@ public final class ConversationCopy {
   }
 
   long weight() {
-    return EMPTY_WEIGHT
-        + 80L * locals.size()
-        + lastHashes.weight()
-        + lastOwnDeltas.weight()
-        + (document == null ? 0 : document.weight());
+    return ownWeight() + (document == null ? 0 : document.weight());
   }
 
   void restore(ConversationRow row, Members parsedMembers) {

@@ -6,7 +6,6 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Save;
-import org.lattice.domain.budget.Loads;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
@@ -18,6 +17,7 @@ import org.lattice.platform.Worker;
 final class DocumentSaver {
   private static final long GAP_NANOS = 20 * SECOND;
   private static final int RUSH_VERSIONS = 2048;
+  private static final int LEAST_WORK = 1 << 20;
 
   private final ScopedLoop loop;
   private final Worker aside;
@@ -104,19 +104,22 @@ final class DocumentSaver {
         });
   }
 
-  /** Replaying an entry costs about as much as storing 4 KiB of document, and a paste far more. */
+  /**
+   * Replaying an entry costs about as much as storing 4 KiB of document, and a paste or a long
+   * format far more.
+   */
   private static boolean isWorthStoring(Conversation document, ConversationCopy copy) {
     long versions = document.version() - copy.storedDocumentVersion;
-    long growth = document.weight() - copy.storedDocumentWeight;
+    long work = document.work() - copy.storedDocumentWork;
     return versions >= Math.max(64, document.weight() / 4096)
-        || (versions > 0 && growth >= Math.max(Loads.LARGE_BYTES, document.weight() / 8));
+        || work >= Math.max(LEAST_WORK, document.weight() / 8);
   }
 
   private final class Job {
     private final ConversationCopy copy;
     private final Conversation document;
     private final long version;
-    private final long weight;
+    private final long work;
     private final byte @Nullable [] checkpoint;
     private final Save save;
     private final Store.Batch batch = new Store.Batch();
@@ -125,7 +128,7 @@ final class DocumentSaver {
       this.copy = copy;
       this.document = document;
       this.version = document.version();
-      this.weight = document.weight();
+      this.work = document.work();
       this.checkpoint =
           Checkpoints.isDue(document, copy.storedDocumentVersion)
               ? Checkpoints.key(document)
@@ -151,7 +154,7 @@ final class DocumentSaver {
       if (copy.document == document) {
         save.finish();
         copy.storedDocumentVersion = version;
-        copy.storedDocumentWeight = weight;
+        copy.storedDocumentWork = work;
         copy.documentDueNanos = nextDueNanos();
         write.accept(copy, batch);
       }

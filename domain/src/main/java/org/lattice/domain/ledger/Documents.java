@@ -19,6 +19,9 @@ import org.lattice.protocol.Version;
 public final class Documents {
   private static final int FAR_BEHIND_VERSIONS = 8192;
 
+  /** A step of a check ends once it has taken this much {@link Conversation#effort}. */
+  private static final int STEP_EFFORT = 1 << 20;
+
   private final Store store;
   private final ConversationCache cache;
   private final Histories histories;
@@ -66,13 +69,15 @@ public final class Documents {
     if (document == null) {
       document = load(copy);
       copy.document = document;
+      document.watchWeight(() -> cache.reshaped(copy));
       cache.weigh(copy);
     }
     return document;
   }
 
   /**
-   * Checks the next segment of a followed history, if there is one. Returns whether more remain.
+   * Checks the next segment of a followed history, or a part of a costly one. Returns whether more
+   * remain.
    */
   public boolean advance(ConversationCopy copy) throws FailedCheck {
     Conversation document = of(copy);
@@ -91,7 +96,7 @@ public final class Documents {
       if (segment.end() > copy.checked && start < copy.verifiedAfter) {
         signatures.verify(segment);
       }
-      replay(copy, document, segment);
+      replay(copy, document, firstStep(document, segment));
     } catch (BadHistoryException e) {
       if (document.version() != start) {
         copy.document = null;
@@ -101,6 +106,17 @@ public final class Documents {
       cache.weigh(copy);
     }
     return document.version() < copy.version;
+  }
+
+  private static Segment firstStep(Conversation document, Segment segment) {
+    long effort = 0;
+    for (Version version : segment.versionsAfter(document.version())) {
+      effort += document.effort(version.entry().ops());
+      if (effort >= STEP_EFFORT) {
+        return segment.prefix(version.number());
+      }
+    }
+    return segment;
   }
 
   void replay(ConversationCopy copy, Conversation document, Segment segment)
@@ -121,7 +137,7 @@ public final class Documents {
     try {
       Conversation document =
           saved == null ? Conversation.empty(copy.id()) : Conversation.load(Stored.wrap(saved));
-      copy.storedDocumentWeight = document.weight();
+      copy.storedDocumentWork = 0;
       while (copy.hosted() && document.version() < copy.version) {
         replay(copy, document, histories.after(copy, document.version()));
       }

@@ -15,7 +15,11 @@ import org.lattice.domain.proto.LedgerProto.MemberList;
 public final class Members {
   static final Members NONE = new Members(Map.of());
 
+  /** Past ones too. Each change of them is written whole, and none is ever forgotten. */
+  static final int MOST = 65_536;
+
   private static final long PRESENT = 0;
+  private static final int MEMBER_BYTES = 80;
 
   private final ImmutableSortedMap<String, Long> removedAt;
   private final int count;
@@ -68,6 +72,11 @@ public final class Members {
       return 0;
     }
     return at == PRESENT ? head : Math.min(at, head);
+  }
+
+  /** About its size in memory. */
+  long weight() {
+    return (long) MEMBER_BYTES * count + 2L * bytes.size();
   }
 
   ByteString bytes() {

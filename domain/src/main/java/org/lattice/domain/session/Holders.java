@@ -14,8 +14,8 @@ import org.lattice.domain.ledger.ConversationCopy;
  * nor one more viewer in a crowd costs a pass over them.
  */
 final class Holders {
-  /** A view, with its copy and its timers. */
-  private static final int VIEW_BYTES = 2048;
+  /** A view, with its timers. */
+  private static final int VIEW_BYTES = 1024;
 
   /** A viewer or a run. */
   private static final int USE_BYTES = 256;
@@ -98,6 +98,6 @@ final class Holders {
   }
 
   private long weight() {
-    return VIEW_BYTES + copy.documentWeight();
+    return VIEW_BYTES + copy.ownWeight() + copy.documentWeight();
   }
 }

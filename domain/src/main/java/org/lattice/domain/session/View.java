@@ -235,6 +235,11 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     return working;
   }
 
+  @Override
+  public void reweigh() {
+    holders.reweigh();
+  }
+
   private boolean isLargeAndUnloaded() {
     return copy.unloadedWeight() >= Loads.LARGE_BYTES;
   }

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
+import org.lattice.document.Op;
+import org.lattice.document.Step;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -20,6 +23,7 @@ import org.lattice.trust.testing.TestFederation;
 class DocumentSaverTest {
   private static final String ID = "b.test/c";
   private static final String AUTHOR = "bo@b.test";
+  private static final int LONG_MESSAGE = 200_000;
 
   private final Scheduler scheduler = new Scheduler(1);
   private final ScopedLoop loop = new ScopedLoop(scheduler.newProcess("node"));
@@ -98,6 +102,42 @@ class DocumentSaverTest {
     assertThat(store.get(Keys.DOCUMENT.of(ID))).isNotNull();
   }
 
+  @Test
+  void aFewLongFormatsAreWorthStoring() throws Exception {
+    storeLongMessage();
+    format(10);
+    type(0);
+
+    ledger.cache().keepDocument(copy());
+    aside.remove().run();
+
+    assertThat(copy().storedDocumentVersion).isEqualTo(history.version());
+  }
+
+  @Test
+  void aBlockOfLongFormatsIsCheckedInSeveralSteps() throws Exception {
+    storeLongMessage();
+    format(50);
+    log(50);
+
+    assertThat(ledger.documents().advance(copy())).isTrue();
+    assertThat(copy().unchecked()).isBetween(40L, 49L);
+  }
+
+  private void storeLongMessage() throws Exception {
+    history.type(AUTHOR, "x".repeat(LONG_MESSAGE));
+    type(0);
+    ledger.cache().putAway(copy());
+  }
+
+  private void format(int times) {
+    for (int i = 0; i < times; i++) {
+      Step step = new Step.Format(0, LONG_MESSAGE, Attributes.of("n", Integer.toString(i)));
+      List<Op> ops = List.of(new Op.Edit(ScriptedHistory.MESSAGE, List.of(step)));
+      history.order(history.draft(AUTHOR, history.version(), ops));
+    }
+  }
+
   private Ledger ledger() {
     return new Ledger(
         Settings.of("a.test", 0, List.of("ws://node0")),
@@ -121,13 +161,17 @@ class DocumentSaverTest {
     for (int i = 0; i < keys; i++) {
       history.type(AUTHOR, "x");
     }
-    Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
-    for (var segment : history.segmentsAfter(copy().version(), keys)) {
-      round.addCommands(Appends.command(ledger.domain(), segment, true, 0));
-    }
-    ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
+    log(keys);
     while (ledger.documents().advance(copy())) {
       // Checks it all, as a reader would.
     }
+  }
+
+  private void log(int entriesPerSegment) {
+    Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
+    for (var segment : history.segmentsAfter(copy().version(), entriesPerSegment)) {
+      round.addCommands(Appends.command(ledger.domain(), segment, true, 0));
+    }
+    ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
   }
 }

@@ -41,7 +41,7 @@ class OutdatedDocumentsTest {
   }
 
   private void storeAsAnEarlierRelease() {
-    Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
+    Round.Builder round = Round.newBuilder().setFormat(1);
     for (int version = 1; version <= OutdatedDocuments.LONG_VERSIONS; version++) {
       if (version > 1) {
         history.type(ANN, "x");
