@@ -3,6 +3,7 @@ package org.lattice.domain;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +66,17 @@ public final class Domain implements DomainAccess {
     };
   }
 
+  /** The hosted conversations of which this node holds another history than the leader's. */
+  public List<String> splitConversations() {
+    return services == null ? List.of() : List.copyOf(services.ledger().splits().conversations());
+  }
+
   public Accounts accounts() {
     return new Accounts(this);
   }
 
   public Inspector inspector() {
-    return new Inspector(this);
+    return new Inspector(new AnyHistory());
   }
 
   public Operator operator() {
@@ -79,7 +85,8 @@ public final class Domain implements DomainAccess {
 
   @Override
   public ReplicatedLog.Status logStatus() {
-    return environment.log().status();
+    ReplicatedLog.Status status = environment.log().status();
+    return services == null ? status : services.limit(status);
   }
 
   @Override
@@ -89,7 +96,11 @@ public final class Domain implements DomainAccess {
 
   @Override
   public <T> CompletableFuture<T> call(Function<Services, CompletableFuture<T>> call) {
-    ReplicatedLog.Status status = logStatus();
+    return call(logStatus(), call);
+  }
+
+  private <T> CompletableFuture<T> call(
+      ReplicatedLog.Status status, Function<Services, CompletableFuture<T>> call) {
     if (services == null || !status.serving()) {
       return CompletableFuture.failedFuture(
           new UnavailableException("this node is not serving: " + status.state()));
@@ -105,6 +116,34 @@ public final class Domain implements DomainAccess {
     }
   }
 
+  /** Lets an operator read a history that the node does not serve, as it is not the leader's. */
+  private final class AnyHistory implements DomainAccess {
+    @Override
+    public <T> CompletableFuture<T> call(Function<Services, CompletableFuture<T>> call) {
+      return Domain.this.call(environment.log().status(), call);
+    }
+
+    @Override
+    public @Nullable Services services() {
+      return services;
+    }
+
+    @Override
+    public Settings settings() {
+      return settings;
+    }
+
+    @Override
+    public ReplicatedLog.Status logStatus() {
+      return Domain.this.logStatus();
+    }
+
+    @Override
+    public ClientInput connect(ClientLink link) {
+      return Domain.this.connect(link);
+    }
+  }
+
   private final class Machine implements ReplicatedLog.StateMachine {
     private final Stage applying = environment.loop().meters().stage("apply_round");
     private final Counter leaderships =
@@ -116,7 +155,7 @@ public final class Domain implements DomainAccess {
       // Assigned before the store is read, so that it is closed even if that fails. Left running,
       // its timers would later tell the next log that entries were stored which are not.
       services = new Services(settings, environment);
-      services.ledger().open(index);
+      services.open(index);
     }
 
     @Override

@@ -153,7 +153,7 @@ public final class Node {
     HttpServer server = new HttpServer(loop, socketLoops, router, domain.settings().budget());
     PasswordHasher passwords = new PasswordHasher(loop);
     router
-        .add("GET", "/health", _ -> Response.json(new Health(log.status().state())).now())
+        .add("GET", "/health", _ -> Response.json(new Health(domain.logStatus().state())).now())
         .add("GET", "/ready", _ -> ready().now())
         .add(
             "GET",
@@ -222,7 +222,7 @@ public final class Node {
   }
 
   private Response ready() {
-    ReplicatedLog.Status status = log.status();
+    ReplicatedLog.Status status = domain.logStatus();
     if (stopping || !status.serving()) {
       throw HttpException.unavailable(stopping ? "stopping" : status.state());
     }

@@ -56,7 +56,7 @@ public final class SimulatedNode {
   }
 
   public boolean isServing() {
-    return process().isAlive() && !process().isPaused() && replica().status().serving();
+    return process().isAlive() && !process().isPaused() && domain().logStatus().serving();
   }
 
   public boolean isLeading() {

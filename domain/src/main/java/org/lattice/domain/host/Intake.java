@@ -55,6 +55,9 @@ final class Intake implements Rounds.Source {
   private static final int MOST_PASTERS = 4096;
   private static final int EFFORT_PER_BYTE = 4;
 
+  /** Deltas with long work then hold every node's loop for about a quarter of the time. */
+  private static final long WORK_BYTES_PER_SECOND = 8 << 20;
+
   /** A change of participants may write the list of member domains anew. */
   private static final int MEMBER_BYTES = 4;
 
@@ -74,6 +77,9 @@ final class Intake implements Rounds.Source {
   private final Map<String, Sender> senders = new LinkedHashMap<>();
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
   private final Alarm sweep;
+
+  private final Alarm rest;
+
   private final RoundSpacing spacing;
   private final Stage waits;
 
@@ -90,11 +96,16 @@ final class Intake implements Rounds.Source {
 
   private long bytes;
   private long lastPasteTurn;
+  private long restEndNanos;
 
   private record Key(String conversation, WriterId writer) {}
 
-  /** A delta's {@code cost} is its size, with its other work counted as so many more bytes. */
-  private record Waiting(Order order, long cost) {}
+  /** {@code work} is what a delta takes besides its size, counted as so many more bytes. */
+  private record Waiting(Order order, long work) {
+    long cost() {
+      return order.getDelta().size() + work;
+    }
+  }
 
   /** One domain's writers. Domains take turns, however many writers each has. */
   private static final class Sender {
@@ -137,6 +148,10 @@ final class Intake implements Rounds.Source {
       return proposed < received && waiting.firstEntry().getValue().cost() > PASTE_BYTES;
     }
 
+    private boolean isAtLongWork() {
+      return proposed < received && waiting.firstEntry().getValue().work() > PASTE_BYTES;
+    }
+
     /** Short backlogs go first, so that most writers are soon live again. None waits for ever. */
     private long dueNanos() {
       return progressNanos + Math.min(received - proposed, 100) * 20 * MILLI;
@@ -155,6 +170,8 @@ final class Intake implements Rounds.Source {
     this.waits = term.loop().meters().stage("wait_to_be_ordered");
     this.takesEdits = takesEdits;
     this.sweep = new Alarm(term.loop(), this::sweep);
+    this.rest = new Alarm(term.loop(), this::spacingEnded);
+    this.restEndNanos = term.loop().nanos();
     this.spacing = new RoundSpacing(term.loop(), publisher, this::spacingEnded);
     term.rounds().register(this);
   }
@@ -188,7 +205,7 @@ final class Intake implements Rounds.Source {
       if (proof != null) {
         order.setProof(proof);
       }
-      queue.waiting.put(number, new Waiting(order.build(), cost(copy, document, delta)));
+      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta)));
       waits.begin(delta.writer().id() + number);
       count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
       if (!backlog && delta.bytes().size() <= KEYSTROKE_BYTES) {
@@ -202,7 +219,7 @@ final class Intake implements Rounds.Source {
     if (queue.received > queue.proposed) {
       queue.sender.ready.add(queue);
       ready.add(queue.sender);
-      if (!spacing.mustWait(queue.conversation)) {
+      if (!mustWait(queue)) {
         term.rounds().request();
       }
     }
@@ -253,7 +270,15 @@ final class Intake implements Rounds.Source {
     inRound.clear();
     return ready.stream()
         .flatMap(sender -> sender.ready.stream())
-        .anyMatch(queue -> !spacing.mustWait(queue.conversation));
+        .anyMatch(queue -> !mustWait(queue));
+  }
+
+  private boolean mustWait(WriterQueue queue) {
+    return spacing.mustWait(queue.conversation) || isResting(queue);
+  }
+
+  private boolean isResting(WriterQueue queue) {
+    return queue.isAtLongWork() && term.loop().nanos() - restEndNanos < 0;
   }
 
   private void spacingEnded() {
@@ -270,7 +295,7 @@ final class Intake implements Rounds.Source {
     for (int turns = sender.ready.size(); turns > 0 && added < budget && left > 0; turns--) {
       WriterQueue queue = sender.ready.removeFirst();
       sender.ready.add(queue);
-      if (spacing.mustWait(queue.conversation)) {
+      if (mustWait(queue)) {
         continue;
       }
       long waiting = queue.received - queue.proposed;
@@ -280,7 +305,7 @@ final class Intake implements Rounds.Source {
         added += propose(queue, 1, budget - added);
       }
       left -= queue.isAtPaste() ? 0 : Math.min(waiting, LIVE_DELTAS);
-      if (waiting > LIVE_DELTAS) {
+      if (waiting > LIVE_DELTAS && !queue.isAtLongWork()) {
         backlogs.add(queue);
       } else if (queue.isAtPaste()) {
         pastes.add(queue);
@@ -296,9 +321,7 @@ final class Intake implements Rounds.Source {
       WriterQueue queue = Collections.min(pastes, pasteOrder);
       pasteTurns.put(queue.writer.author(), ++lastPasteTurn);
       added += propose(queue, 1, ROUND_PASTE_BYTES);
-      if (!queue.isAtPaste()) {
-        pastes.remove(queue);
-      }
+      pastes.removeIf(other -> !other.isAtPaste() || isResting(other));
     }
     return added;
   }
@@ -325,7 +348,15 @@ final class Intake implements Rounds.Source {
   /** Returns the bytes added. */
   private long propose(WriterQueue queue, int most, long budget) {
     long added = 0;
-    for (int i = 0; i < most && added < budget && queue.proposed < queue.received; i++) {
+    for (int i = 0;
+        i < most && added < budget && queue.proposed < queue.received && !isResting(queue);
+        i++) {
+      if (queue.isAtLongWork()) {
+        long restNanos =
+            queue.waiting.firstEntry().getValue().work() * SECOND / WORK_BYTES_PER_SECOND;
+        restEndNanos = term.loop().nanos() + restNanos;
+        rest.after(restNanos);
+      }
       Waiting next = take(queue);
       queue.proposed++;
       waits.end(queue.writer.id() + queue.proposed);
@@ -382,14 +413,14 @@ final class Intake implements Rounds.Source {
     return next;
   }
 
-  private static long cost(ConversationCopy copy, Conversation document, Delta delta) {
-    long cost = delta.bytes().size() + document.effort(delta.ops()) / EFFORT_PER_BYTE;
+  private static long work(ConversationCopy copy, Conversation document, Delta delta) {
+    long work = document.effort(delta.ops()) / EFFORT_PER_BYTE;
     for (Op op : delta.ops()) {
       if (op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant) {
-        return cost + (long) MEMBER_BYTES * copy.members().count();
+        return work + (long) MEMBER_BYTES * copy.members().count();
       }
     }
-    return cost;
+    return work;
   }
 
   private void count(WriterQueue queue, long change) {

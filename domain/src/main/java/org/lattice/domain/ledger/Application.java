@@ -25,6 +25,7 @@ import org.lattice.domain.proto.LedgerProto.Append;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Hold;
+import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Stop;
@@ -81,6 +82,7 @@ final class Application {
       case RESUME -> resume(command.getResume());
       case ROOTS_AGREE -> rootsAgree();
       case CHECKED -> checked(command.getChecked());
+      case LEADERS_HEAD -> compare(command.getLeadersHead());
       case ROWS, KIND_NOT_SET -> throw new IllegalStateException("unknown command at " + index);
     }
   }
@@ -454,6 +456,11 @@ final class Application {
     Store.Batch batch = new Store.Batch();
     ledger.store().write(stop == null ? batch.delete(key) : batch.put(key, Keys.NOTHING));
     announce(listener -> listener.stopChanged(copy));
+  }
+
+  private void compare(LeadersHead head) {
+    ledger.splits().compare(copy, head);
+    announce(listener -> listener.compared(copy, head));
   }
 
   private void checked(long version) {

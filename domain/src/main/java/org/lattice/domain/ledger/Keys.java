@@ -79,6 +79,8 @@ public enum Keys {
   RESTORED('R'),
   /** Conversation that was stopped, and may lack history behind its host's cursor: nothing. */
   LACKING('L'),
+  /** Hosted conversation of which this node's history is not the leader's: nothing. */
+  SPLIT('S'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

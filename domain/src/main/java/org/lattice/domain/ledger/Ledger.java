@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -41,6 +42,7 @@ public final class Ledger {
   private final Refusals refusals;
   private final Invitations invitations;
   private final Access access;
+  private final Splits splits;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Consumer<Listener>> events = new ArrayList<>();
   private final Trust trust;
@@ -79,6 +81,9 @@ public final class Ledger {
     /** The conversation was stopped or resumed. Its history may have been cut. */
     default void stopChanged(ConversationCopy copy) {}
 
+    /** A hosted history has been held against the leader's. */
+    default void compared(ConversationCopy copy, LeadersHead head) {}
+
     /** A command that wrote rows or carried a ticket. */
     default void applied(Command command) {}
   }
@@ -105,12 +110,14 @@ public final class Ledger {
     this.refusals = new Refusals(store);
     this.invitations = new Invitations(store);
     this.access = new Access(invitations);
+    this.splits = new Splits(store, histories);
   }
 
   /** Starts from a store that is complete up to a log index. */
   public void open(long index) {
     appliedIndex = index;
     cache.restores().open();
+    splits.open();
     cache.applied(index, List.of());
     OutdatedDocuments.rebuild(this);
     for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {
@@ -262,6 +269,10 @@ public final class Ledger {
 
   public Access access() {
     return access;
+  }
+
+  public Splits splits() {
+    return splits;
   }
 
   public Signers signers() {

@@ -2,7 +2,6 @@ package org.lattice.domain.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.platform.Store;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,22 +38,10 @@ final class OutdatedDocuments {
 
   private static List<String> longHosted(Ledger ledger) {
     List<String> ids = new ArrayList<>();
-    String prefix = ledger.domain() + "/";
-    ledger
-        .store()
-        .scan(
-            Keys.CONVERSATION.of(prefix),
-            Keys.end(Keys.CONVERSATION.of()),
-            (key, row) -> {
-              String id = Keys.name(key, 1);
-              if (!id.startsWith(prefix)) {
-                return false;
-              }
-              if (Stored.parse(ConversationRow.parser(), row).getVersion() >= LONG_VERSIONS) {
-                ids.add(id);
-              }
-              return true;
-            });
+    HostedRows rows = new HostedRows(ledger, LONG_VERSIONS);
+    while (rows.visitSome(ids::add)) {
+      // The node does not serve yet, so nobody waits between the steps.
+    }
     return ids;
   }
 }

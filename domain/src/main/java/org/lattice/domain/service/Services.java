@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.inbox.Inboxes;
+import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Auditor;
@@ -37,6 +38,8 @@ public final class Services {
   private final Inboxes inboxes;
   private final Rewinds rewinds;
   private final Standings standings;
+  private final BackgroundWork background;
+  private final Agreement agreement;
 
   public Services(Settings settings, Environment environment) {
     scope = new ScopedLoop(environment.loop());
@@ -49,7 +52,7 @@ public final class Services {
             environment.keyring(),
             environment.log()::settled);
     leadership = new Leadership(settings, environment.on(scope), ledger);
-    BackgroundWork background = new BackgroundWork(scope, BACKGROUND_SHARE);
+    background = new BackgroundWork(scope, BACKGROUND_SHARE);
     calls = new PendingCalls(scope, environment.log(), background);
     SessionParts parts = new SessionParts(scope, ledger, environment.log(), leadership, background);
     views = new Views(parts, settings.budget());
@@ -64,12 +67,16 @@ public final class Services {
     rewinds = new Rewinds(scope, ledger, calls);
     scope.execute(ledger.keyClock()::keepSaving);
     standings = new Standings(scope, ledger, leadership::send);
+    ReplicatedLog log = environment.log();
+    agreement =
+        new Agreement(settings, scope, log, ledger, leadership, () -> changed(log.status()));
     leadership.listen(views);
 
     ledger.listen(views);
     ledger.listen(sessions);
     ledger.listen(inboxes);
     ledger.listen(standings);
+    ledger.listen(agreement);
     ledger.listen(new Auditor(scope, ledger, leadership::send));
     // With the signers in memory, a new leader seals its first frames without waiting for hellos.
     ledger.listen(
@@ -78,6 +85,17 @@ public final class Services {
             environment.store(),
             environment.keyring(),
             signer -> ledger.signers().find(signer.id())));
+  }
+
+  /** Starts from a store that is complete up to a log index. */
+  public void open(long index) {
+    ledger.open(index);
+    scope.execute(() -> agreement.start(background));
+  }
+
+  /** The log's status, less what this node may not do with the state that it has. */
+  public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
+    return agreement.limit(status);
   }
 
   public Loop loop() {
@@ -145,8 +163,12 @@ public final class Services {
     }
   }
 
-  public void changed(ReplicatedLog.Status status) {
+  public void changed(ReplicatedLog.Status ofLog) {
+    ReplicatedLog.Status status = limit(ofLog);
     leadership.changed(status);
+    if (status.leading()) {
+      agreement.leading();
+    }
     standings.setLeading(status.leading());
     sessions.setServing(status.serving());
     balance.changed(status.serving(), status.leading());
@@ -155,6 +177,8 @@ public final class Services {
   public void receive(int sibling, Note note) {
     if (note.hasNodeLoad()) {
       balance.heard(sibling, note.getNodeLoad());
+    } else if (note.getSplitCount() > 0) {
+      agreement.heard(sibling, note.getSplitList());
     } else if (note.hasTargetQuestion() || note.hasTargetAnswer()) {
       views.targets().receive(note);
     } else {

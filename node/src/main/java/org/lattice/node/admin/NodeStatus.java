@@ -16,6 +16,7 @@ import org.lattice.replication.Replica;
  * @param keysDigest of the signing keys and trust files, which should be the same on every node
  * @param unreported the peers that a recovery from backup still waits for
  * @param untrusted some of the domains that were invited, but have no trusted root
+ * @param split the conversations of which this node holds another history than the leader's
  */
 public record NodeStatus(
     String domain,
@@ -34,7 +35,8 @@ public record NodeStatus(
     List<PeerStatus> peers,
     List<Inspector.Stopped> stopped,
     List<String> unreported,
-    List<String> untrusted) {
+    List<String> untrusted,
+    List<String> split) {
 
   static NodeStatus of(Machinery node, Problems problems) {
     Inspector.Status status = node.domain().inspector().status();
@@ -55,6 +57,7 @@ public record NodeStatus(
         status.peers(),
         status.stopped(),
         status.unreported(),
-        status.untrusted());
+        status.untrusted(),
+        node.domain().splitConversations());
   }
 }

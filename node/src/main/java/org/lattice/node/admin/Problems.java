@@ -68,6 +68,13 @@ final class Problems {
   List<Problem> in(Inspector.Status status) {
     List<Problem> problems = new ArrayList<>();
     addConnections(problems);
+    List<String> split = node.domain().splitConversations();
+    if (!split.isEmpty()) {
+      problems.add(
+          new Problem(
+              "this node serves nobody, as it holds other histories than the leader's",
+              some(split)));
+    }
     problems.addAll(node.keys().problems(Instant.now()));
     saveWaitSeconds()
         .forEach(

@@ -1,0 +1,179 @@
+package org.lattice.domain.lead;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.common.collect.Iterables;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.HostedRows;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.LeadersHead;
+import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.replication.ReplicatedLog;
+
+/**
+ * Checks that a domain's nodes made the same history of their log. The leader, whose history other
+ * domains get, logs the heads that have changed. A node that has another still votes and stores
+ * entries, but neither serves nor leads, until an operator replaces it or the leader's is gone.
+ */
+public final class Agreement implements Ledger.Listener {
+  private static final long COMPARE_NANOS = 3 * SECOND;
+  private static final long REPORT_NANOS = SECOND;
+  private static final long HEARD_NANOS = 3 * REPORT_NANOS;
+  private static final int MOST_REPORTED = 100;
+
+  /** Releases before 0.3.0 could split only conversations of this many versions. */
+  private static final long LONG_VERSIONS = 1_000_000;
+
+  private final int siblings;
+  private final Loop loop;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Leadership leadership;
+  private final Runnable statusChanged;
+  private final Alarm compare;
+  private final Alarm report;
+
+  /** Every node keeps these, so that a new leader goes on where the last one stopped. */
+  private final Set<String> uncompared = new LinkedHashSet<>();
+
+  /** When each sibling last said that it has another history. */
+  private final Map<Integer, Long> splitNanos = new HashMap<>();
+
+  private boolean wasSplit;
+
+  public Agreement(
+      Settings settings,
+      Loop loop,
+      ReplicatedLog log,
+      Ledger ledger,
+      Leadership leadership,
+      Runnable statusChanged) {
+    this.siblings = settings.nodeUrls().size() - 1;
+    this.loop = loop;
+    this.log = log;
+    this.ledger = ledger;
+    this.leadership = leadership;
+    this.statusChanged = statusChanged;
+    this.compare = new Alarm(loop, this::logHeads);
+    this.report = new Alarm(loop, this::report);
+  }
+
+  /** Once the ledger is open. */
+  public void start(BackgroundWork background) {
+    HostedRows rows = new HostedRows(ledger, LONG_VERSIONS);
+    background.add(() -> rows.visitSome(this::compareSoon));
+    report();
+  }
+
+  /** The log's status, less what this node may not do. */
+  public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
+    return !isSplit()
+        ? status
+        : new ReplicatedLog.Status(
+            status.term(),
+            status.leader(),
+            false,
+            false,
+            "holds another history of "
+                + ledger.splits().conversations().getFirst()
+                + " than the leader's");
+  }
+
+  public void leading() {
+    if (!uncompared.isEmpty()) {
+      compare.within(COMPARE_NANOS);
+    }
+  }
+
+  /** A sibling has another history of these. It asks again, since this leader's may be its own. */
+  public void heard(int sibling, List<String> conversations) {
+    splitNanos.put(sibling, loop.nanos());
+    conversations.forEach(this::compareSoon);
+  }
+
+  @Override
+  public void appended(ConversationCopy copy, Segment segment) {
+    if (copy.hosted()) {
+      compareSoon(copy.id());
+    }
+  }
+
+  @Override
+  public void refused(ConversationCopy copy, Refusal refusal) {
+    if (copy.hosted()) {
+      compareSoon(copy.id());
+    }
+  }
+
+  @Override
+  public void compared(ConversationCopy copy, LeadersHead head) {
+    if (copy.version() <= head.getVersion()) {
+      uncompared.remove(copy.id());
+    }
+    if (isSplit() != wasSplit) {
+      report.after(0);
+    }
+  }
+
+  private boolean isSplit() {
+    return !ledger.splits().conversations().isEmpty();
+  }
+
+  private void compareSoon(String conversation) {
+    if (uncompared.add(conversation)) {
+      compare.within(COMPARE_NANOS);
+    }
+  }
+
+  private void logHeads() {
+    if (leadership.leader() == null || isSplit() || uncompared.isEmpty()) {
+      return;
+    }
+    for (String id : uncompared) {
+      ConversationCopy copy = ledger.conversation(id);
+      LeadersHead.Builder head =
+          LeadersHead.newBuilder()
+              .setVersion(copy.version())
+              .setHash(copy.hash())
+              .setAppliedIndex(ledger.appliedIndex());
+      leadership.send(Command.newBuilder().setConversation(id).setLeadersHead(head).build());
+    }
+    compare.after(COMPARE_NANOS);
+  }
+
+  private void report() {
+    if (isSplit() && log.status().leading()) {
+      if (splitSiblings() == siblings) {
+        ledger.splits().forget();
+      } else {
+        log.stepDown();
+      }
+    }
+    if (isSplit()) {
+      leadership.tellSiblings(
+          Note.newBuilder()
+              .addAllSplit(Iterables.limit(ledger.splits().conversations(), MOST_REPORTED)));
+      report.after(REPORT_NANOS);
+    }
+    if (isSplit() != wasSplit) {
+      wasSplit = isSplit();
+      statusChanged.run();
+    }
+  }
+
+  private long splitSiblings() {
+    return splitNanos.values().stream().filter(at -> loop.nanos() - at <= HEARD_NANOS).count();
+  }
+}
