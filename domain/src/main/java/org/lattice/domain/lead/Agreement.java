@@ -142,7 +142,7 @@ public final class Agreement implements Ledger.Listener {
       return;
     }
     for (String id : uncompared) {
-      ConversationCopy copy = ledger.conversation(id);
+      ConversationCopy copy = ledger.cache().glance(id);
       LeadersHead.Builder head =
           LeadersHead.newBuilder()
               .setVersion(copy.version())

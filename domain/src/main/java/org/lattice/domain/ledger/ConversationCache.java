@@ -115,6 +115,12 @@ public final class ConversationCache {
     return copy;
   }
 
+  /** As {@link #get}, for a use that is no reason to keep the copy in memory any longer. */
+  public ConversationCopy glance(String id) {
+    ConversationCopy copy = copies.get(id);
+    return copy != null ? copy : get(id);
+  }
+
   public OutboxShares outboxShares() {
     return outboxShares;
   }
@@ -396,7 +402,7 @@ public final class ConversationCache {
     } else if (!dirty.isEmpty()) {
       tidy.after(untilDue(dirty.getFirst()));
     } else if (!rotation.isEmpty()) {
-      tidy.after(IDLE_NANOS);
+      tidy.after(Math.max(SECOND, rotation.getFirst().consideredNanos + IDLE_NANOS - loop.nanos()));
     }
   }
 

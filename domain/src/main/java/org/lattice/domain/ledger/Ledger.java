@@ -301,8 +301,11 @@ public final class Ledger {
   private ConversationCopy[] copies(List<Command> commands) {
     ConversationCopy[] copies = new ConversationCopy[commands.size()];
     for (int i = 0; i < copies.length; i++) {
-      if (!commands.get(i).hasRows()) {
-        copies[i] = cache.get(commands.get(i).getConversation());
+      Command command = commands.get(i);
+      if (command.hasLeadersHead()) {
+        copies[i] = cache.glance(command.getConversation());
+      } else if (!command.hasRows()) {
+        copies[i] = cache.get(command.getConversation());
       }
     }
     return copies;
