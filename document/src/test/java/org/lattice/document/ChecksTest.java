@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** What a host refuses, and a follower too. A refusal never leaves a trace. */
@@ -22,6 +23,22 @@ final class ChecksTest {
   private Host host = Host.withText("hello");
 
   ChecksTest() throws Exception {}
+
+  /** Most tests end at the edge of a limit. */
+  @AfterEach
+  void theWarmDocumentAReloadedOneAndTheFollowersAgree() throws Exception {
+    Conversation warm = host.conversation;
+    Conversation reloaded = Conversation.load(warm.save());
+    if (warm.role(BOB) == Role.EDITOR && warm.lengthAt(2, ROOT) >= 3) {
+      reloaded.replay(host.order(host.deltaAt(2, BOB, edit(new Step.Delete(1, 2)))));
+    }
+    assertThat(List.of(reloaded, host.follower))
+        .allSatisfy(
+            other ->
+                assertThat(other)
+                    .returns(warm.hash(), Conversation::hash)
+                    .returns(warm.contentHash(), Conversation::contentHash));
+  }
 
   private void assertRefused(String code, String author, Op... ops) throws Refusal {
     assertRefused(code, host.delta(author, ops));
@@ -33,6 +50,9 @@ final class ChecksTest {
         .isThrownBy(() -> host.order(delta))
         .returns(code, Refusal::code);
     assertThat(host.conversation.save()).isEqualTo(before);
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> Conversation.load(before).order(delta, 0))
+        .returns(code, Refusal::code);
     assertReplayRefused(code, Entry.of(delta, delta.ops(), host.follower.keyTimeMillis()));
   }
 
@@ -212,6 +232,7 @@ final class ChecksTest {
     long before = host.conversation.keyTimeMillis();
     Entry entry = host.conversation.order(host.delta(BOB, edit(insert(0, "x"))), before - 500);
     assertThat(entry.timeMillis()).isEqualTo(before);
+    host.follower.replay(entry);
   }
 
   @Test

@@ -75,7 +75,10 @@ final class WritersTest {
     assertRefused(Refusal.TOO_LARGE, host.delta(ALICE, RETITLE));
     assertRefused(Refusal.TOO_LARGE, host.delta(ALICE, new Op.RemoveParticipant("no@a.example")));
 
-    order(BOB, Host.edit(Host.insert(5, "!")));
+    Conversation reloaded = Conversation.load(host.conversation.save());
+    Delta stale = host.deltaAt(2, BOB, Host.edit(Host.insert(5, "!")));
+    reloaded.replay(host.conversation.order(stale, 0));
+    assertThat(reloaded.content()).isEqualTo(host.conversation.content());
     order(ALICE, Host.edit(new Step.Delete(0, 1)));
     assertRefused(Refusal.TOO_LARGE, host.delta(ALICE, Host.edit(new Step.Delete(0, 1))));
     order(ALICE, Host.edit(new Step.Delete(1, 5)), new Op.DeleteMessage(ROOT));
