@@ -1,6 +1,6 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { EventEmitter } from "node:events";
-import type { Socket } from "../../src/client";
+import { isConversation, type Socket } from "../../src/client";
 import * as wire from "../../src/client/generated/lattice/client_pb";
 import { type Delta, DeltaSchema } from "../../src/client/generated/lattice/document_pb";
 
@@ -23,6 +23,9 @@ export class FakeNode implements Socket {
   binaryType = "";
   closed = false;
   readonly received: wire.ClientMessage["kind"][] = [];
+  /** The size of each frame. */
+  readonly frames: number[] = [];
+  private read = 0;
   private readonly events = new EventEmitter();
 
   constructor(readonly url: string) {}
@@ -36,7 +39,9 @@ export class FakeNode implements Socket {
   }
 
   get opens(): wire.Open[] {
-    return this.received.flatMap((kind) => (kind.case === "open" ? [kind.value] : []));
+    return this.received
+      .flatMap((kind) => (kind.case === "open" ? [kind.value] : []))
+      .filter(({ conversation }) => isConversation(conversation));
   }
 
   accept(nodes: string[]): void {
@@ -50,6 +55,15 @@ export class FakeNode implements Socket {
 
   welcome(nodes: string[]): void {
     this.tell({ case: "welcome", value: { silenceMs: 3000, nodes } });
+  }
+
+  /** Turns down the Opens so far that name no conversation, as a node does when it reads them. */
+  answerFences(): void {
+    const unread = this.received.slice(this.read);
+    this.read = this.received.length;
+    for (const kind of unread)
+      if (kind.case === "open" && !isConversation(kind.value.conversation))
+        this.tell({ case: "closed", value: { conversation: kind.value.conversation } });
   }
 
   heartbeat(nextMs: number, moveTo = "", standbyAt = ""): void {
@@ -67,6 +81,7 @@ export class FakeNode implements Socket {
   }
 
   send(data: Uint8Array): void {
+    this.frames.push(data.length);
     this.received.push(
       ...fromBinary(wire.ClientFrameSchema, data).messages.map(({ kind }) => kind),
     );

@@ -1,8 +1,20 @@
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Client, type Conversation, LimitError, type Refusal } from "../../src/client";
+import {
+  attributesOf,
+  Client,
+  type Conversation,
+  type Edits,
+  LimitError,
+  type Refusal,
+  typedText,
+} from "../../src/client";
 import { encodeOp } from "../../src/client/document/codec";
-import { Goodbye_Cause } from "../../src/client/generated/lattice/client_pb";
+import {
+  Closed_Cause,
+  Goodbye_Cause,
+  Status_State,
+} from "../../src/client/generated/lattice/client_pb";
 import { ContentSchema } from "../../src/client/generated/lattice/document_pb";
 import { Pair, typeAt } from "../support/documents";
 import { FakeNode } from "../support/fake-node";
@@ -10,6 +22,8 @@ import { FakeNode } from "../support/fake-node";
 const ID = "host.example/talk";
 const ME = "ann@a.example";
 const NODES = ["https://one.example", "https://two.example", "https://three.example"];
+
+const STORED = { conversation: ID, writer: 1, number: 1 };
 
 let sockets: FakeNode[];
 let refusals: Refusal[];
@@ -20,16 +34,20 @@ let content: Uint8Array;
 const tick = (ms = 0) => vi.advanceTimersByTimeAsync(ms);
 const node = () => sockets.at(-1) ?? expect.unreachable();
 const message = () => conversation.document?.messages[0] ?? expect.unreachable();
-const snapshot = () =>
-  node().tell({
-    case: "snapshot",
-    value: { conversation: ID, version: 1n, hash: Uint8Array.of(1), content },
-  });
 const answer = (number: number) => ({
   conversation: ID,
   writer: node().deltas.at(-1)?.writer,
   number: BigInt(number),
 });
+
+async function snapshot(): Promise<void> {
+  await tick();
+  node().answerFences();
+  node().tell({
+    case: "snapshot",
+    value: { conversation: ID, version: 1n, hash: Uint8Array.of(1), content },
+  });
+}
 
 async function type(text: string): Promise<void> {
   for (const char of text)
@@ -43,13 +61,7 @@ async function reconnect(): Promise<void> {
   await tick();
 }
 
-beforeEach(async () => {
-  vi.useFakeTimers();
-  const pair = new Pair(">");
-  pair.iDo((edits) => edits.setParticipant(ME, "editor"));
-  content = pair.mine.content();
-  sockets = [];
-  refusals = [];
+function start(): void {
   client = new Client({
     address: ME,
     token: "ann.secret",
@@ -59,10 +71,20 @@ beforeEach(async () => {
       return node();
     },
   });
+}
+
+beforeEach(async () => {
+  vi.useFakeTimers();
+  const pair = new Pair(">");
+  pair.iDo((edits) => edits.setParticipant(ME, "editor"));
+  content = pair.mine.content();
+  sockets = [];
+  refusals = [];
+  start();
   client.refusals.subscribe((refusal) => refusals.push(refusal));
   conversation = client.open(ID);
   await reconnect();
-  snapshot();
+  await snapshot();
 });
 
 afterEach(() => {
@@ -272,7 +294,7 @@ test("after a refusal, keeps the text and carries on as a new writer", async () 
   node().tell({ case: "refused", value: { ...old, reason: "No." } });
   expect(refusals).toMatchObject([{ text: "lost words", reason: "No." }]);
   expect(conversation.canEdit).toBe(false);
-  snapshot();
+  await snapshot();
   await type("x");
   expect(message().text).toBe(">x");
   expect(node().deltas.at(-1)?.number).toBe(1n);
@@ -336,13 +358,221 @@ test("waits when deferred, then sends the rest in order", async () => {
   expect(node().deltas.map((delta) => delta.number)).toEqual([1n, 2n, 2n, 3n]);
 });
 
-test("does not resend for ever what the server calls malformed", async () => {
-  await type("odd");
-  node().tell({ case: "goodbye", value: { cause: Goodbye_Cause.BAD_REQUEST } });
-  await tick(4000);
+test("resends from the lowest number that was deferred", async () => {
+  await type("abc");
+  for (const number of [3, 2])
+    node().tell({ case: "deferred", value: { ...answer(number), retryMs: 500 } });
+  await tick(500);
+  expect(node().deltas.map((delta) => delta.number)).toEqual([1n, 2n, 3n, 2n, 3n]);
+});
+
+test("finds the delta that the server calls malformed, and gives up nothing else", async () => {
+  const rejected = async () => {
+    node().tell({ case: "goodbye", value: { cause: Goodbye_Cause.BAD_REQUEST } });
+    await tick(4000);
+    await reconnect();
+  };
+  const sent = () => node().deltas.map(({ writer, number }) => ({ writer, number }));
+  const save = async () => {
+    node().tell({ case: "saved", value: { conversation: ID, ...sent().at(-1) } });
+    await tick();
+  };
+  await type("+odd");
+  const other = client.create();
+  for (const text of ["Good", "Good too"]) other.edit((edits) => edits.post(text));
+  await tick();
+  await rejected();
+  await save();
+  await save();
+  expect(sent().map(({ number }) => number)).toEqual([1n, 1n, 2n]);
+  expect(refusals).toEqual([]);
+  const innocent = sent()[1]?.writer;
+  await rejected();
+  expect(refusals).toMatchObject([{ conversation: ID, text: "odd" }]);
+  expect(sent()).toEqual([2n, 3n].map((number) => ({ writer: innocent, number })));
+});
+
+test("a refused edit is not called saved until the program has dismissed the refusal", async () => {
+  await type("a");
+  node().tell({ case: "refused", value: { ...answer(1), reason: "No." } });
+  await snapshot();
+  await type("b");
+  node().tell({ case: "saved", value: answer(1) });
+  expect([conversation.saveState, conversation.refusal?.text]).toEqual(["refused", "a"]);
+  client.dismissRefusal(ID);
+  expect(conversation.saveState).toBe("saved");
+});
+
+test("a client with no listener for refusals does not say saved after one", async () => {
+  client.close();
+  start();
+  client.create();
   await reconnect();
-  expect(node().submissions).toEqual([]);
-  expect(refusals).toMatchObject([{ text: "odd" }]);
+  node().tell({ case: "refused", value: answer(1) });
+  expect(client.saveState).toBe("refused");
+});
+
+test("a refusal tells all that it undid", async () => {
+  conversation.edit((edits) => edits.setParticipant("typo@a.example", "editor"));
+  conversation.edit((edits) => edits.removeParticipant("gina@a.example"));
+  conversation.edit((edits) => edits.deleteMessage(message()));
+  await tick();
+  node().tell({ case: "refused", value: answer(1) });
+  expect(refusals[0]?.undone.map(({ kind }) => kind)).toEqual([
+    "setParticipant",
+    "removeParticipant",
+    "edit",
+    "deleteMessage",
+  ]);
+});
+
+test("refused text keeps addresses, strikes and list marks, with or without its document", async () => {
+  conversation.edit((edits) => {
+    const { items } = edits.post("100 80, see this\none\ntwo\ndone");
+    const posted = edits.document.messages[1] ?? expect.unreachable();
+    const format = (from: number, to: number, attributes: Record<string, string>) =>
+      edits.format(posted, items.slice(from, to), attributesOf(attributes));
+    format(0, 3, { strike: "1" });
+    format(12, 16, { link: "https://a.example/7" });
+    format(16, 17, { line: "number", start: "4" });
+    format(20, 21, { line: "number" });
+    format(24, 25, { line: "check", checked: "1" });
+    edits.format(message(), message().items.slice(), attributesOf({ link: "https://a.example/8" }));
+  });
+  await tick();
+  const stored = node().submissions.map((bytes) => ({ ...STORED, bytes }));
+  node().tell({ case: "refused", value: answer(1) });
+  const text =
+    "~~100~~ 80, see this (https://a.example/7)\n4. one\n5. two\n[x] done\n\nhttps://a.example/8";
+  expect([refusals[0]?.text, typedText(stored)]).toEqual([text, text]);
+});
+
+test("refused text lacks a letter that was deleted after someone else's change", async () => {
+  await type("wordz");
+  const changes = [{ author: "bob@b.example", writer: 9n }];
+  node().tell({ case: "update", value: { conversation: ID, version: 2n, changes } });
+  conversation.edit((edits) => edits.delete(message(), message().items.slice(5)));
+  await type("s");
+  node().tell({ case: "refused", value: answer(1) });
+  expect(refusals).toMatchObject([{ text: "words", undone: [] }]);
+});
+
+test.fails("takes keys while it loads again after a refusal", async () => {
+  await type("a");
+  node().tell({ case: "refused", value: answer(1) });
+  expect(conversation.canEdit).toBe(true);
+});
+
+const span = (attributes: Record<string, string>) => [
+  { text: "x", attributes: attributesOf(attributes) },
+];
+const keys = (count: number, value: string) =>
+  Object.fromEntries(Array.from({ length: count }, (_, i) => [`k${i}`, value]));
+
+test.each<[string, (edits: Edits) => unknown]>([
+  ["an address in capitals", (edits) => edits.setParticipant("Bob@b.example", "editor")],
+  ["the removal of no address", (edits) => edits.removeParticipant("bob")],
+  ["a key with a space", (edits) => edits.setAttribute("a b", "1")],
+  ["an inserted attribute with no value", (e) => e.insert(message(), undefined, span({ a: "" }))],
+  ["65 attributes", (edits) => edits.insert(message(), undefined, span(keys(65, "1")))],
+  [
+    "more attributes than fit a delta",
+    (edits) => edits.insert(message(), undefined, span(keys(40, "x".repeat(8000)))),
+  ],
+  ["a post with half a surrogate pair", (edits) => edits.post("\ud83d")],
+  ["a reply to no message's id", (edits) => edits.post("x", 0.5)],
+  ["a message of another document", (e) => e.insert(new Pair("x").message, undefined, span({}))],
+  ["an item of another message", (e) => e.delete(message(), new Pair("x").message.items.slice())],
+])("throws for %s, and changes nothing", async (_name, change) => {
+  expect(() => conversation.edit(change)).toThrow();
+  await tick();
+  expect([conversation.document?.content(), node().submissions]).toEqual([content, []]);
+});
+
+test("an item that is named twice is changed once", async () => {
+  const twice = [...message().items.slice(), ...message().items.slice()];
+  conversation.edit((edits) => edits.delete(message(), twice));
+  await tick();
+  expect(node().deltas[0]?.ops).toEqual([
+    encodeOp({
+      kind: "edit",
+      message: message().id,
+      steps: [{ keep: 0, kind: "delete", count: 1 }],
+    }),
+  ]);
+});
+
+test("takes no edits once their call has returned, or the conversation is released", () => {
+  const kept = conversation.edit((edits) => edits);
+  expect(() => kept.post("late")).toThrow();
+  const released = conversation;
+  client.release(released);
+  expect(() => released.edit((edits) => edits.post("late"))).toThrow();
+  conversation = client.open(ID);
+  client.release(released);
+  expect(client.open(ID)).toBe(conversation);
+});
+
+test("a Closed or a Status for an earlier Open is not taken for the latest one's", async () => {
+  client.release(conversation);
+  conversation = client.open(ID);
+  node().tell({ case: "status", value: { conversation: ID, state: Status_State.STOPPED } });
+  node().tell({ case: "closed", value: { conversation: ID, cause: Closed_Cause.TOO_MANY } });
+  await snapshot();
+  expect([conversation.access, conversation.host.state]).toEqual(["open", "live"]);
+});
+
+test("does not call an unreachable host live just because it has asked again", async () => {
+  node().tell({
+    case: "status",
+    value: { conversation: ID, state: Status_State.HOST_UNREACHABLE },
+  });
+  node().close();
+  await reconnect();
+  expect(conversation.host.state).toBe("unreachable");
+  node().tell({ case: "resumed", value: { conversation: ID, version: 1n } });
+  expect(conversation.host.state).toBe("live");
+});
+
+test("opens a conversation that its stored deltas have yet to create", async () => {
+  const { id } = client.create();
+  await tick();
+  const [bytes = expect.unreachable()] = node().submissions;
+  client.close();
+  start();
+  client.resend([{ ...STORED, conversation: id, bytes }]);
+  client.open(id);
+  await reconnect();
+  expect(node().opens).toMatchObject([{ conversation: id, create: true }]);
+});
+
+test("in the end, allows a large frame as long as it takes", async () => {
+  const lasted: number[] = [];
+  while ((lasted.at(-1) ?? 0) < 100 && lasted.length < 10) {
+    const count = sockets.length;
+    node().heartbeat(600);
+    let seconds = 0;
+    for (; sockets.length === count; seconds++) await tick(1000);
+    lasted.push(seconds);
+    await reconnect();
+  }
+  expect(lasted.at(-1)).toBeGreaterThanOrEqual(100);
+});
+
+test("sends Hello ahead of a paste, and does not doubt a node that is still being sent one", async () => {
+  conversation.edit((edits) => edits.post("x".repeat(400_000)));
+  node().close();
+  await reconnect();
+  expect(node().frames[0]).toBeLessThan(1000);
+  node().tell({ case: "welcome", value: { silenceMs: 3000, answerMs: 600 } });
+  await type("a");
+  await tick(2000);
+  expect(sockets).toHaveLength(2);
+});
+
+test("never learns a plain address from a node that it reached over TLS", () => {
+  node().welcome(["http://four.example"]);
+  expect(client.nodes).toEqual(NODES);
 });
 
 test("stops reconnecting when the token is no good", async () => {
@@ -354,11 +584,8 @@ test("stops reconnecting when the token is no good", async () => {
 test("never applies an update that skips a version", async () => {
   node().tell({ case: "update", value: { conversation: ID, version: 3n, changes: [{}] } });
   await tick();
-  expect([conversation.access, conversation.version, node().opens.length]).toEqual([
-    "loading",
-    1,
-    2,
-  ]);
+  expect([conversation.access, conversation.version]).toEqual(["open", 1]);
+  expect(node().opens[1]).toMatchObject({ version: 1n, hash: Uint8Array.of(1) });
 });
 
 test("loads afresh after a change that it cannot apply", () => {
@@ -423,6 +650,8 @@ test("a leap brings missed text, saves what it holds and keeps the rest unsaved"
 
 test("a leap that does not fit is answered with a reload", async () => {
   await type("a");
+  node().close();
+  await reconnect();
   const value = { conversation: ID, after: 1n, version: 500n, content: contentWith(">XY") };
   node().tell({ case: "leap", value });
   expect([conversation.access, conversation.version]).toEqual(["loading", 1]);

@@ -5,7 +5,11 @@ import type { Refusal, Submission } from "../../client";
 const SCHEMA_VERSION = 1;
 const PREFIX = "lattice/";
 
-export type KeptRefusal = Refusal & { readonly timeMs: number };
+export type KeptRefusal = Omit<Refusal, "undone"> & {
+  readonly timeMs: number;
+  /** For people to read. Refusals that earlier releases kept have none. */
+  readonly undone?: readonly string[];
+};
 
 interface Schema extends DBSchema {
   unsaved: {

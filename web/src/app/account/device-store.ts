@@ -13,6 +13,7 @@ import {
   tabsWithDeltas,
 } from "./device-database";
 import { Tabs } from "./tabs";
+import { listUndone } from "./undone";
 
 /** Firefox asks the user about persistence, so that waits until there is something to lose. */
 const UNSAVED_FOR_LONG_MS = 3000;
@@ -131,10 +132,29 @@ export class DeviceStore implements SubmissionStore {
 
   refused(refusal: Refusal): void {
     this.drop(refusal.writer, Infinity);
-    if (!refusal.text) return;
-    const kept = { ...refusal, timeMs: Date.now() };
+    const kept = { ...refusal, undone: listUndone(refusal), timeMs: Date.now() };
+    if (!kept.text && kept.undone.length === 0) return;
     this.unwritten.set(kept, performance.now());
     this.refusals.value = [...this.refusalsBut(kept.writer), kept];
+  }
+
+  /** Leaves these deltas on the disk for another tab to adopt. If that fails, they stay this one's. */
+  async handOver(submissions: readonly Submission[], to: string): Promise<void> {
+    const parcel = this.tabs.newName();
+    for (const { writer, number } of submissions) {
+      const stored = this.deltas.get(writer)?.get(number);
+      if (stored) this.unwritten.delete(stored);
+    }
+    for (const { writer } of submissions) this.deltas.delete(writer);
+    try {
+      const tx = this.db.transaction("unsaved", "readwrite", { durability: "strict" });
+      const puts = submissions.map((it) => tx.store.put({ ...it, tab: parcel }));
+      await Promise.all([tx.done, ...puts]);
+      this.tabs.offer(parcel, to);
+    } catch {
+      for (const submission of submissions) this.add(submission);
+      this.send?.([...submissions]);
+    }
   }
 
   async discardRefusal(writer: number): Promise<void> {

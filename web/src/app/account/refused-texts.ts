@@ -2,11 +2,14 @@ import { computed, signal } from "@preact/signals";
 import type { HttpApi, RefusedText } from "../../client";
 import type { DeviceStore } from "./device-store";
 
+/** With what else the refusal undid, if this device saw it. */
+export type Refused = RefusedText & { readonly undone?: readonly string[] };
+
 /** Text that a host refused: what this device kept, and what the server kept while it was away. */
 export class RefusedTexts {
   /** Under the ids that the server gives them: `host:name:writer`. */
   readonly onDevice = computed(() =>
-    this.store.refusals.value.map((kept): RefusedText => ({
+    this.store.refusals.value.map((kept): Refused => ({
       ...kept,
       id: `${kept.conversation.replace("/", ":")}:${kept.writer}`,
     })),
@@ -14,10 +17,10 @@ export class RefusedTexts {
 
   /** Newest first. Where both have kept a writer's text, the device has seen more of it. */
   readonly all = computed(() => {
-    const copies = [...this.onServer.value, ...this.onDevice.value];
+    const copies: Refused[] = [...this.onServer.value, ...this.onDevice.value];
     return [...new Map(copies.map((kept) => [kept.id, kept])).values()]
       .map((kept) => ({ ...kept, text: kept.text.trim() }))
-      .filter(({ text }) => text !== "")
+      .filter(({ text, undone = [] }) => text !== "" || undone.length > 0)
       .sort((a, b) => b.timeMs - a.timeMs);
   });
 

@@ -17,6 +17,7 @@ import { answers, knownNodes, rememberNodes } from "./nodes";
 import { RefusedTexts } from "./refused-texts";
 import { endSignIn } from "./sign-outs";
 import { TypingStatus } from "./typing-status";
+import { listUndone } from "./undone";
 
 /** Everything that belongs to the account that this tab uses. */
 export class Session {
@@ -57,14 +58,19 @@ export class Session {
     this.client.stateChanges.subscribe(() => this.connectionChanged());
     this.client.inboxChanges.subscribe(() => this.inbox.refresh());
     this.client.refusals.subscribe((refusal) => {
+      this.client.dismissRefusal(refusal.conversation);
+      // A departure takes its conversation off the list before it has an answer.
+      this.inbox.refresh();
       if (refusal.text) void this.refused.loadFromServer();
-      else toast(`Your change was not saved. ${explainRefusal(refusal.reason)}`);
+      else if (listUndone(refusal).length === 0)
+        toast(`Your change was not saved. ${explainRefusal(refusal.reason)}`);
     });
     const { signal } = this.closing;
-    const unsubscribe = store.tabs.refusalChanges.subscribe(
-      () => void this.refused.loadFromServer(),
-    );
-    signal.addEventListener("abort", unsubscribe);
+    for (const unsubscribe of [
+      store.tabs.refusalChanges.subscribe(() => void this.refused.loadFromServer()),
+      store.tabs.wants.subscribe(({ conversation, tab }) => this.handOver(conversation, tab)),
+    ])
+      signal.addEventListener("abort", unsubscribe);
     const hidden = () => {
       this.client.completeWriters();
       store.writeNow();
@@ -100,8 +106,8 @@ export class Session {
 
   open(id: string): Conversation {
     const conversation = this.client.open(id);
-    this.draining.get(conversation)?.();
-    this.draining.delete(conversation);
+    this.stopDraining(conversation);
+    this.store.tabs.show(id);
     return conversation;
   }
 
@@ -109,13 +115,14 @@ export class Session {
   leave(conversation: Conversation): void {
     const releaseIfSaved = () => {
       if (conversation.saveState !== "saved") return;
-      this.draining.get(conversation)?.();
-      this.draining.delete(conversation);
+      this.stopDraining(conversation);
       this.client.release(conversation);
     };
     conversation.moveCursor(undefined);
     this.draining.set(conversation, conversation.changes.subscribe(releaseIfSaved));
     releaseIfSaved();
+    this.store.tabs.hide(conversation.id);
+    if (this.draining.has(conversation)) this.store.tabs.greet();
   }
 
   /** This browser stops using the sign-in at once. The server ends it as soon as it can be told. */
@@ -130,6 +137,22 @@ export class Session {
     this.client.close();
     this.typing.close();
     this.store.release();
+  }
+
+  private stopDraining(conversation: Conversation): void {
+    this.draining.get(conversation)?.();
+    this.draining.delete(conversation);
+  }
+
+  /** Only the tab that has a writer's deltas can show them in place, and type after them. */
+  private handOver(id: string, tab: string): void {
+    const left = [...this.draining.keys()].find((conversation) => conversation.id === id);
+    if (left) {
+      this.stopDraining(left);
+      this.client.release(left);
+    }
+    const submissions = this.client.withdraw(id);
+    if (submissions.length > 0) void this.store.handOver(submissions, tab);
   }
 
   private connectionChanged(): void {

@@ -4,7 +4,9 @@ import { SAVED, type TypingState } from "./typing-state";
 
 type Post =
   | { readonly kind: "hello" | "refusals" | "adopted"; readonly tab: string }
-  | { readonly kind: "state"; readonly tab: string; readonly state: TypingState };
+  | { readonly kind: "state"; readonly tab: string; readonly state: TypingState }
+  | { readonly kind: "showing"; readonly tab: string; readonly conversation: string }
+  | { readonly kind: "offer"; readonly tab: string; readonly to: string };
 
 /** A tab that has gone may be reloading, and should get its own typing back, to show it in place. */
 const RELOAD_MS = 2000;
@@ -15,7 +17,7 @@ type Adopt = (tab: string) => Promise<boolean>;
 /**
  * The tabs that one account has open in this browser. Each holds a Web Lock for as long as it
  * lives. The others wait on that lock, so exactly one of them takes over from a tab that was closed,
- * reloaded or crashed.
+ * reloaded or crashed. A tab that has typing for a conversation which only another shows, hands it over.
  */
 export class Tabs {
   readonly own: string;
@@ -23,6 +25,9 @@ export class Tabs {
   readonly states = signal<ReadonlyMap<string, TypingState>>(new Map());
   /** Fires when another tab has kept or discarded refused text. */
   readonly refusalChanges = new Listeners();
+  /** Fires when another tab shows a conversation, and so wants the typing that waits for it. */
+  readonly wants = new Listeners<{ readonly tab: string; readonly conversation: string }>();
+  private readonly shown = new Set<string>();
   private readonly channel: BroadcastChannel;
   private readonly watched = new Set<string>();
   private readonly closing = new AbortController();
@@ -32,7 +37,7 @@ export class Tabs {
     private readonly group: string,
     private readonly adopt: Adopt,
   ) {
-    this.own = `${group}/${crypto.randomUUID()}`;
+    this.own = this.newName();
     this.channel = new BroadcastChannel(`${group}/tabs`);
   }
 
@@ -50,7 +55,7 @@ export class Tabs {
       });
     });
     this.channel.onmessage = ({ data }) => this.hear(data as Post);
-    this.post({ kind: "hello", tab: this.own });
+    this.greet();
     for (const tab of await Tabs.living(this.group)) this.watch(tab);
     for (const tab of earlier) this.watch(tab, 0);
   }
@@ -58,6 +63,31 @@ export class Tabs {
   report(state: TypingState): void {
     this.state = state;
     this.post({ kind: "state", tab: this.own, state });
+  }
+
+  /** One that no tab has, so what is stored under it can be adopted at once. */
+  newName(): string {
+    return `${this.group}/${crypto.randomUUID()}`;
+  }
+
+  show(conversation: string): void {
+    this.shown.add(conversation);
+    this.post({ kind: "showing", tab: this.own, conversation });
+  }
+
+  hide(conversation: string): void {
+    this.shown.delete(conversation);
+  }
+
+  /** Asks the others what they show. */
+  greet(): void {
+    this.post({ kind: "hello", tab: this.own });
+  }
+
+  /** Lets one tab adopt what is stored under a name. If it does not, any may. */
+  offer(name: string, to: string): void {
+    this.post({ kind: "offer", tab: name, to });
+    this.watch(name);
   }
 
   reportRefusals(): void {
@@ -74,8 +104,11 @@ export class Tabs {
   }
 
   private hear(post: Post): void {
-    this.watch(post.tab);
+    this.watch(post.tab, post.kind === "offer" && post.to === this.own ? 0 : RELOAD_MS);
     if (post.kind === "hello") this.report(this.state);
+    if (post.kind === "hello" || post.kind === "adopted")
+      for (const id of this.shown) this.show(id);
+    if (post.kind === "showing") this.wants.notify(post);
     if (post.kind === "state")
       this.states.value = new Map(this.states.value).set(post.tab, post.state);
     if (post.kind === "refusals") this.refusalChanges.notify();

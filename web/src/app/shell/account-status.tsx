@@ -10,11 +10,14 @@ type Shown = Omit<TypingState, "place"> & { readonly place: TypingPlace | "refus
 export function statusOf({ typing, refused }: Session, open?: string): Shown {
   const states = typing.all.value;
   const worst = worstOf([...states.filter(({ conversation }) => conversation === open), ...states]);
-  if (worst.place !== "saved") return worst;
+  // Only this asks for something to be done at once.
+  if (worst.place === "tab") return worst;
   const kept =
     refused.all.value.find(({ conversation }) => conversation === open) ??
     refused.onDevice.value[0];
-  return kept ? { ...worst, place: "refused", conversation: kept.conversation } : worst;
+  return kept
+    ? { ...worst, place: "refused", moving: false, conversation: kept.conversation }
+    : worst;
 }
 
 export function AccountStatus({ open }: { open?: string }) {

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import type { RefusedText } from "../../client";
+import type { Refused } from "../account/refused-texts";
 import { useSession } from "../account/session";
 import { onFirstClick } from "../ui/controls";
 import { Dialog } from "../ui/dialog";
@@ -7,19 +7,31 @@ import { explainRefusal } from "../ui/explanations";
 import { messageTime } from "../ui/times";
 import { copyText, toastError } from "../ui/toasts";
 
-export function RefusedItem({ kept }: { kept: RefusedText }) {
+export function RefusedItem({ kept }: { kept: Refused }) {
   const { refused } = useSession();
   // This may be the only copy, so one stray click must not lose it.
   const [sure, setSure] = useState(false);
   const discard = () => (sure ? void refused.discard(kept).catch(toastError) : setSure(true));
+  const { text, undone = [] } = kept;
   return (
     <section class="refused" aria-label={`Text refused at ${messageTime(kept.timeMs)}`}>
       <p>
-        <b>This text was not saved.</b> {explainRefusal(kept.reason)}
+        <b>{text ? "This text was not saved." : "These changes were not saved."}</b>{" "}
+        {explainRefusal(kept.reason)}
       </p>
-      <pre class="kept-text" tabIndex={0}>
-        {kept.text}
-      </pre>
+      {text && (
+        <pre class="kept-text" tabIndex={0}>
+          {text}
+        </pre>
+      )}
+      {text && undone.length > 0 && <p>Nor were these changes:</p>}
+      {undone.length > 0 && (
+        <ul>
+          {undone.map((change) => (
+            <li key={change}>{change}</li>
+          ))}
+        </ul>
+      )}
       <div class="buttons">
         <time class="note">{messageTime(kept.timeMs)}</time>
         <button
@@ -29,9 +41,11 @@ export function RefusedItem({ kept }: { kept: RefusedText }) {
         >
           {sure ? "Discard for good" : "Discard"}
         </button>
-        <button class="button primary" onClick={() => copyText(kept.text)}>
-          Copy text
-        </button>
+        {text && (
+          <button class="button primary" onClick={() => copyText(text)}>
+            Copy text
+          </button>
+        )}
       </div>
     </section>
   );

@@ -1,9 +1,12 @@
+import { isAddress } from "../names";
 import { type Attributes, NO_ATTRIBUTES, patcher, sameAttributes } from "./attributes";
 import { type Item, itemsOf } from "./item-list";
 import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limits";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
 import { randomId, type Role, type Span, type Step } from "./ops";
+
+const ROLES: readonly Role[] = ["reader", "editor", "owner"];
 
 /** What one call did to a message's items, so that it can be undone. */
 export type Effect =
@@ -25,11 +28,12 @@ export interface Stretch {
  * Changes a document and collects the ops that say so. Edits name items, not positions, so they are
  * right even when the screen that they came from is behind the document.
  *
- * A call that breaks a limit throws before it changes anything.
+ * A call that no delta could hold, or that breaks a limit, throws before it changes anything.
  */
 export class Edits {
   readonly ops: LocalOp[] = [];
   readonly effects: Effect[] = [];
+  private hasEnded = false;
 
   constructor(
     readonly document: LocalDocument,
@@ -39,12 +43,20 @@ export class Edits {
   /** Adds a message and its first text. */
   post(text: string, parent = 0): Message {
     const message = newMessage(this.author, parent);
+    checkText(text);
+    checkRoom(message, [...text].length);
     this.addMessage(message);
     this.insert(message, undefined, [{ text, attributes: NO_ATTRIBUTES }]);
     return message;
   }
 
   addMessage(message: Message): void {
+    this.checkInTime();
+    const { id, parent } = message;
+    if (![id, parent].every(Number.isSafeInteger) || id < 1 || parent < 0)
+      throw new RangeError("That is not a message's id.");
+    if (this.document.message(id) || message.items.size > 0)
+      throw new RangeError("Only a new message can be added.");
     this.document.addUnsaved(message);
     this.ops.push({ op: { kind: "addMessage", id: message.id, parent: message.parent } });
   }
@@ -57,10 +69,13 @@ export class Edits {
   }
 
   setParticipant(address: string, role: Role): void {
+    checkAddress(address);
+    if (!ROLES.includes(role)) throw new RangeError(`A role is one of ${ROLES.join(", ")}.`);
     this.set({ op: { kind: "setParticipant", address, role } });
   }
 
   removeParticipant(address: string): void {
+    checkAddress(address);
     this.set({ op: { kind: "removeParticipant", address } });
   }
 
@@ -72,9 +87,12 @@ export class Edits {
 
   /** Inserts directly after `left`, or at the start. Returns the new items. */
   insert(message: Message, left: Item | undefined, spans: readonly Span[]): Item[] {
+    this.checkOwn(message, left ? [left] : []);
     for (const span of spans) {
       checkText(span.text);
       checkAttributes(span.attributes);
+      if ([...span.attributes.values()].includes(""))
+        throw new RangeError("An inserted attribute must have a value.");
     }
     checkRoom(
       message,
@@ -104,7 +122,7 @@ export class Edits {
 
   delete(message: Message, targets: readonly Item[]): void {
     const wasGone = message.gone;
-    const items = targets.filter((item) => !item.deleted);
+    const items = this.liveOnes(message, targets);
     this.addRanges(message, items);
     for (const item of items) {
       message.items.delete(item);
@@ -117,7 +135,7 @@ export class Edits {
   format(message: Message, targets: readonly Item[], patch: Attributes): void {
     if (patch.size === 0) return;
     checkAttributes(patch);
-    const items = targets.filter((item) => !item.deleted);
+    const items = this.liveOnes(message, targets);
     this.addRanges(message, items, patch);
     this.effects.push({ kind: "format", items, before: items.map((it) => it.attributes), patch });
     const apply = patcher(patch);
@@ -129,7 +147,30 @@ export class Edits {
     this.document.edited(message, message.gone);
   }
 
+  /** The ops have been taken, so a later call would never be sent. */
+  end(): void {
+    this.hasEnded = true;
+  }
+
+  private checkInTime(): void {
+    if (this.hasEnded) throw new Error("Edits must be made before their `edit` call returns.");
+  }
+
+  private checkOwn(message: Message, items: readonly Item[]): void {
+    this.checkInTime();
+    if (this.document.message(message.id) !== message)
+      throw new RangeError("That message is not of this document, which may have been reloaded.");
+    if (!message.items.hasAll(items)) throw new RangeError("That item is not of this message.");
+  }
+
+  /** Each once, however often it is named. */
+  private liveOnes(message: Message, targets: readonly Item[]): Item[] {
+    this.checkOwn(message, targets);
+    return [...new Set(targets)].filter((item) => !item.deleted);
+  }
+
   private set(local: LocalOp): void {
+    this.checkInTime();
     this.document.setUnsaved(local.op);
     this.ops.push(local);
   }
@@ -152,6 +193,10 @@ export class Edits {
       this.ops.push({ op: { kind: "edit", message: message.id, steps }, marked });
     }
   }
+}
+
+function checkAddress(address: string): void {
+  if (!isAddress(address)) throw new RangeError("An address must be a lower-case name@domain.");
 }
 
 /** A message that is in no document until `Edits.addMessage` adds it. */

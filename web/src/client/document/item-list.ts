@@ -50,7 +50,10 @@ class Chunk {
   saved = 0;
   live = 0;
 
-  constructor(readonly items: Item[]) {
+  constructor(
+    readonly list: ItemList,
+    readonly items: Item[],
+  ) {
     for (const item of items) this.adopt(item);
   }
 
@@ -84,7 +87,7 @@ export class ItemList {
   length = 0;
   /** The number of items, deleted ones included. */
   size = 0;
-  private readonly chunks = [new Chunk([])];
+  private readonly chunks: Chunk[] = [new Chunk(this, [])];
   private readonly allAnchors: Item[] = [];
   private readonly allFirstMarkers: Item[] = [];
 
@@ -99,6 +102,11 @@ export class ItemList {
 
   get firstMarkers(): Item[] {
     return this.allFirstMarkers.filter((item) => !item.deleted && item.isFirstMarker);
+  }
+
+  /** Whether all these items are this list's. */
+  hasAll(items: readonly Item[]): boolean {
+    return items.every(({ chunk }) => chunk?.list === this);
   }
 
   /** Every item, deleted ones included. */
@@ -327,7 +335,7 @@ export class ItemList {
     const all = chunk.items.slice(0, index).concat(items, chunk.items.slice(index));
     const parts: Chunk[] = [];
     for (let from = 0; from < all.length; from += CHUNK_ITEMS) {
-      parts.push(new Chunk(all.slice(from, from + CHUNK_ITEMS)));
+      parts.push(new Chunk(this, all.slice(from, from + CHUNK_ITEMS)));
     }
     this.chunks.splice(this.chunks.indexOf(chunk), 1, ...parts);
   }

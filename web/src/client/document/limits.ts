@@ -5,10 +5,15 @@ import type { Message } from "./message";
 export const LIMITS = {
   /** Deleted items included. */
   messageItems: 4_000_000,
+  stepAttributes: 64,
   attributeValueBytes: 8 << 10,
   /** Half of the host's limit for a delta, which leaves room for the delta's other fields. */
   opBytes: 128 << 10,
+  /** Of one step: what the other half leaves. */
+  stepAttributeBytes: 126 << 10,
 } as const;
+
+const ATTRIBUTE_KEY = /^[\w.-]{1,64}$/;
 
 export class LimitError extends Error {}
 
@@ -25,12 +30,17 @@ export function checkRoom({ items }: Message, newItems: number): void {
 }
 
 export function checkAttributes(attributes: Attributes): void {
+  let totalBytes = 0;
   for (const [key, value] of attributes) {
+    if (!ATTRIBUTE_KEY.test(key))
+      throw new RangeError("An attribute's key must be 1 to 64 of A-Z a-z 0-9 . _ -");
     checkText(value);
-    if (utf8.encode(value).length > LIMITS.attributeValueBytes) {
-      throw new LimitError(`That ${key} is too long.`);
-    }
+    const bytes = utf8.encode(value).length;
+    if (bytes > LIMITS.attributeValueBytes) throw new LimitError(`That ${key} is too long.`);
+    totalBytes += key.length + bytes;
   }
+  if (attributes.size > LIMITS.stepAttributes || totalBytes > LIMITS.stepAttributeBytes)
+    throw new LimitError("Those are more attributes than one edit can set.");
 }
 
 /** At least the size of an encoded step with these attributes, leaving out its text. */

@@ -43,6 +43,7 @@ export class UnsavedDeltas {
         edits.addMessage(new Message({ id: op.id, parent: op.parent, author, timeMs: Date.now() }));
       } else if (op.kind === "deleteMessage") {
         this.document.markDeleted(this.message(op.id));
+        edits.ops.push({ op });
       } else {
         this.document.setUnsaved(op);
         edits.ops.push({ op });
@@ -56,6 +57,8 @@ export class UnsavedDeltas {
     let position = 0;
     for (const step of steps) {
       position += step.keep;
+      if (position + (step.kind === "insert" ? 0 : step.count) > seen.length)
+        throw new RangeError("An edit runs past its message's end.");
       if (step.kind === "insert") {
         const inserted = edits.insert(message, seen[position - 1], [step]);
         for (const item of inserted.concat(seen.splice(position))) seen.push(item);

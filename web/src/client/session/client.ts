@@ -2,8 +2,9 @@ import { Goodbye_Cause } from "../generated/lattice/client_pb";
 import { domainOf, isConversation } from "../names";
 import { Connection, type ConnectionState, type Endpoint, type Incoming } from "./connection";
 import { Conversation } from "./conversation";
-import { Listeners } from "./listeners";
+import { Announcer, Listeners } from "./listeners";
 import { Outbox, type Refusal, type SaveState, type SubmissionStore, type Wait } from "./outbox";
+import { type AboutConversation, Subscriptions } from "./subscriptions";
 import type { Submission } from "./writer";
 
 export interface ClientOptions extends Endpoint {
@@ -21,29 +22,34 @@ export class Client {
   readonly inboxChanges = new Listeners<string>();
   /** Fires when a delta is made, held, saved or refused, in any conversation. */
   readonly saveChanges = new Listeners();
+  /** Fires when deltas will never be saved, with all that they would have done. */
   readonly refusals = new Listeners<Refusal>();
   private readonly conversations = new Map<string, Conversation>();
   private readonly connection: Connection;
   private readonly outbox: Outbox;
+  private readonly announcer = new Announcer();
+  private readonly subscriptions = new Subscriptions((message) => this.connection.send(message));
+  /** The conversations with a refusal that no listener was there to hear. */
+  private readonly unheard = new Set<string>();
 
   constructor(private readonly options: ClientOptions) {
     this.outbox = new Outbox({
       send: (message) => this.connection.send(message),
       store: options.store,
-      changed: (id) => {
-        this.conversations.get(id)?.changes.notify();
-        this.saveChanges.notify();
-      },
+      changed: (id) => this.saveStateChanged(id),
+      typingFrom: ({ conversation, writer, number }) =>
+        this.conversations.get(conversation)?.typingOf(writer, number),
       refused: (refusal) => {
+        if (this.refusals.isEmpty) this.unheard.add(refusal.conversation);
         this.conversations.get(refusal.conversation)?.receiveRefusal(refusal.writer);
-        this.refusals.notify(refusal);
+        this.announcer.tell(this.refusals, refusal);
       },
     });
     this.connection = new Connection(options, {
-      opened: () => this.restore(),
-      received: (message) => this.receive(message),
-      stateChanged: () => this.stateChanges.notify(),
-      isLoading: () => [...this.conversations.values()].some(({ access }) => access === "loading"),
+      opened: () => this.announcer.during(() => this.restore()),
+      received: (message) => this.announcer.during(() => this.receive(message)),
+      stateChanged: () => this.announcer.tell(this.stateChanges),
+      isLoading: () => [...this.conversations.values()].some((it) => it.awaitsSnapshot),
     });
   }
 
@@ -56,9 +62,16 @@ export class Client {
     return this.connection.nodes;
   }
 
-  /** Over all conversations, open or not. */
+  /** Over all conversations, open or not. It leaves out refusals that `refusals` has delivered. */
   get saveState(): SaveState {
-    return this.outbox.state();
+    const state = this.outbox.state();
+    return state === "saved" && this.unheard.size > 0 ? "refused" : state;
+  }
+
+  /** The program has dealt with the conversation's refusal, so `saveState` can be "saved" again. */
+  dismissRefusal(id: string): void {
+    this.unheard.delete(id);
+    this.outbox.dismissRefusal(id);
   }
 
   /** One for each writer with unsaved deltas. */
@@ -80,17 +93,25 @@ export class Client {
     return conversation;
   }
 
-  /** Stops updates. The conversation's unsaved deltas are still sent. */
+  /** Stops updates and edits. The conversation's unsaved deltas are still sent. */
   release(conversation: Conversation): void {
-    if (!this.conversations.delete(conversation.id)) return;
-    conversation.completeWriter();
-    conversation.close();
+    if (this.conversations.get(conversation.id) !== conversation) return;
+    this.conversations.delete(conversation.id);
+    conversation.release();
   }
 
   /** Sends an earlier writer's stored deltas, unchanged. Give them in order. */
   resend(submissions: readonly Submission[]): void {
-    for (const submission of submissions) this.outbox.resume(submission);
-    for (const conversation of this.conversations.values()) conversation.takeOver();
+    this.announcer.during(() => {
+      for (const submission of submissions) this.outbox.resume(submission);
+      for (const id of new Set(submissions.map(({ conversation }) => conversation)))
+        this.conversations.get(id)?.receiveBacklog();
+    });
+  }
+
+  /** Stops sending the deltas of a conversation that is not open, for another client to `resend`. */
+  withdraw(id: string): Submission[] {
+    return this.conversations.has(id) ? [] : this.outbox.withdraw(id);
   }
 
   /** Call it when the program may be about to end. The next one can then type after unsaved text. */
@@ -114,6 +135,8 @@ export class Client {
       {
         address: this.options.address,
         outbox: this.outbox,
+        subscriptions: this.subscriptions,
+        announcer: this.announcer,
         send: (message) => this.connection.send(message),
       },
       create,
@@ -123,7 +146,14 @@ export class Client {
     return conversation;
   }
 
+  private saveStateChanged(id: string): void {
+    const conversation = this.conversations.get(id);
+    if (conversation) this.announcer.tell(conversation.changes);
+    this.announcer.tell(this.saveChanges);
+  }
+
   private restore(): void {
+    this.subscriptions.reset();
     if (this.options.watchInbox) this.connection.send({ case: "watchInbox", value: true });
     for (const conversation of this.conversations.values()) conversation.sendOpen();
     this.outbox.resendAll();
@@ -146,12 +176,13 @@ export class Client {
         this.outbox.deferred(message.value);
         break;
       case "goodbye":
-        if (message.value.cause === Goodbye_Cause.BAD_REQUEST) {
+        // Before the welcome, it is the Hello that is bad.
+        if (message.value.cause === Goodbye_Cause.BAD_REQUEST && this.state === "connected") {
           this.outbox.rejected(message.value.reason);
         }
         break;
       case "inboxChanged":
-        this.inboxChanges.notify(message.value);
+        this.announcer.tell(this.inboxChanges, message.value);
         break;
       case "welcome":
       case undefined:
@@ -161,15 +192,16 @@ export class Client {
     }
   }
 
-  private route(message: Extract<Incoming, { value: { conversation: string } }>): void {
+  private route(message: AboutConversation): void {
     const conversation = this.conversations.get(message.value.conversation);
-    if (!conversation) return;
+    if (!this.subscriptions.admit(message) || !conversation) return;
+    if (message.case === "resumed") conversation.receiveResumed();
     if (message.case === "snapshot") conversation.receiveSnapshot(message.value);
     if (message.case === "update") conversation.receiveUpdate(message.value);
     if (message.case === "leap") conversation.receiveLeap(message.value);
     if (message.case === "cursors") conversation.receiveCursors(message.value);
     if (message.case === "status") conversation.receiveStatus(message.value);
     if (message.case === "closed") conversation.receiveClosed(message.value);
-    conversation.changes.notify();
+    this.announcer.tell(conversation.changes);
   }
 }

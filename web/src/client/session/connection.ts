@@ -4,7 +4,14 @@ import { Watchdog } from "./watchdog";
 
 const PROTOCOL = 1;
 const WELCOME_TIMEOUT_MS = 4000;
-const MAX_PATIENCE = 64;
+const MAX_PATIENCE = 1 << 14;
+const MAX_DIAL_PATIENCE = 8;
+/** Patience lasts until no socket has been given up, and no large frame has come, for this long. */
+const CALM_MS = 20_000;
+/** On a slow link, a larger frame takes longer than a node's promises allow for. */
+const SMALL_FRAME_BYTES = 4 << 10;
+const SMALL_FRAME_MESSAGES = 32;
+const SLOWEST_BYTES_PER_MS = 1;
 const FIRST_RETRY_MS = 250;
 const MAX_RETRY_MS = 4000;
 const LONG_IDLE_MS = 50_000;
@@ -12,7 +19,7 @@ const SHORTEST_SPREAD_MS = 500;
 const LEAST_QUEUE_MS = 4000;
 const IDLE_PER_PATIENCE = 3;
 /** A frame is sent once its deltas reach this size. */
-const FRAME_BYTES = 256 << 10;
+const FRAME_BYTES = 64 << 10;
 /** What a node keeps while it checks the token, counting a little more for each message. */
 const EARLY_BYTES = 1 << 20;
 const EARLY_BYTES_PER_MESSAGE = 64;
@@ -75,6 +82,7 @@ export class Connection {
   private readonly watchdog = new Watchdog(
     () => this.doubt(),
     () => this.standby?.open === true,
+    () => this.patience,
   );
   /** When the user last typed, or was shown a change. */
   private activeAt = performance.now();
@@ -86,8 +94,16 @@ export class Connection {
   private failures = 0;
   private silenceMs = WELCOME_TIMEOUT_MS;
   private promisedMs = 0;
-  /** A browser cannot see a frame arriving, so a large one looks like silence. This allows for it. */
+  /**
+   * A browser cannot see a frame arriving, so a large one looks like silence, and starts again on
+   * the next socket. This doubles with each open socket that is given up, until the frame fits.
+   */
   private patience = 1;
+  private calmSince = 0;
+  /** How many sockets in a row did not open in time. */
+  private slowDials = 0;
+  /** Until then a slow link may still be carrying large frames, and an answer waits behind them. */
+  private uploadingUntil = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private queue: Outgoing[] = [];
   private queuedBytes = 0;
@@ -107,8 +123,13 @@ export class Connection {
   send(message: Outgoing): void {
     if (message.case === "submit" || message.case === "open") this.hurry();
     if (!this.open) return;
+    const bytes = message.case === "submit" ? (message.value.delta?.length ?? 0) : 0;
+    // The welcome has to come in time, so Hello does not wait for a large frame.
+    const isLarge =
+      this.queuedBytes + bytes > SMALL_FRAME_BYTES || this.queue.length >= SMALL_FRAME_MESSAGES;
+    if (isLarge && this.queue[0]?.case === "hello") this.flush();
     if (this.queue.push(message) === 1) queueMicrotask(() => this.flush());
-    if (message.case === "submit") this.queuedBytes += message.value.delta?.length ?? 0;
+    this.queuedBytes += bytes;
     if (this.queuedBytes >= FRAME_BYTES) this.flush();
   }
 
@@ -169,6 +190,7 @@ export class Connection {
     const socket = this.endpoint.openSocket(url);
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () => {
+      if (this.spare === socket && !this.moving) this.growPatience();
       if (this.spare === socket) this.fail();
       if (this.socket === socket) this.greet();
       if (this.standby?.socket !== socket) return;
@@ -194,6 +216,9 @@ export class Connection {
 
   private greet(): void {
     this.open = true;
+    this.slowDials = 0;
+    this.calmSince = performance.now();
+    if (this.patience > 1) this.awaitFrame();
     this.send({ case: "hello", value: { protocol: PROTOCOL, token: this.endpoint.token } });
     this.listener.opened();
   }
@@ -202,6 +227,9 @@ export class Connection {
     const { socket } = this;
     const { messages, nextMs, moveTo, standbyAt } = decode(data);
     if (!this.moving) this.takeSpare()?.close();
+    if (data.byteLength > SMALL_FRAME_BYTES || this.listener.isLoading())
+      this.calmSince = performance.now();
+    if (performance.now() - this.calmSince > CALM_MS) this.patience = 1;
     this.watchdog.heard(nextMs);
     this.promisedMs = nextMs;
     for (const { kind } of messages) {
@@ -213,7 +241,6 @@ export class Connection {
       if (kind.case === "goodbye") this.goodbye(kind.value);
       if (this.socket !== socket) return;
     }
-    if (!this.listener.isLoading()) this.patience = 1;
     this.awaitFrame();
     if (!this.standby && this.nodes.indexOf(standbyAt) > 0) {
       this.standby = { socket: this.dial(standbyAt), node: standbyAt, open: false };
@@ -243,10 +270,17 @@ export class Connection {
 
   /** A crowded or late node promises little, and is not given up for being a little later still. */
   private awaitFrame(): void {
-    this.after(Math.max(this.silenceMs, 2 * this.promisedMs) * this.patience, () => {
-      if (this.listener.isLoading()) this.patience = Math.min(MAX_PATIENCE, 2 * this.patience);
+    const rounds = Math.floor(this.slowDials / this.nodes.length);
+    const patience = this.open ? this.patience : Math.min(2 ** rounds, MAX_DIAL_PATIENCE);
+    this.after(Math.max(this.silenceMs, 2 * this.promisedMs) * patience, () => {
+      if (this.open) this.growPatience();
+      else this.slowDials++;
       this.fail();
     });
+  }
+
+  private growPatience(): void {
+    this.patience = Math.min(MAX_PATIENCE, 2 * this.patience);
   }
 
   private doubt(): void {
@@ -274,7 +308,10 @@ export class Connection {
     this.nodeNumber = node;
     this.watchdog.answerMs = answerMs;
     this.watchdog.gatherMs = 0;
-    this.nodes = [...new Set([...this.nodes, ...nodes])];
+    // The token must not leave TLS because a server names a plain address.
+    const isSecure = (url: string | undefined) => /^https:/i.test(url ?? "");
+    const learned = nodes.filter((url) => isSecure(url) || !isSecure(this.nodes[0]));
+    this.nodes = [...new Set([...this.nodes, ...learned])];
     this.silenceMs = silenceMs;
     this.failures = 0;
     this.state = "connected";
@@ -333,6 +370,7 @@ export class Connection {
     this.queue = [];
     this.queuedBytes = 0;
     this.earlyBytes = 0;
+    this.uploadingUntil = 0;
     this.heldBack = [];
     socket?.close();
     this.state = state;
@@ -343,8 +381,12 @@ export class Connection {
     if (this.queue.length === 0) return;
     // A promise as long as the silence means that no other node would answer sooner.
     const hasChoice = this.state === "connected" && this.promisedMs < this.silenceMs;
-    if (this.queuedBytes > 0 && hasChoice) this.watchdog.submitted();
     const bytes = encode(this.queue);
+    const now = performance.now();
+    if (bytes.length > SMALL_FRAME_BYTES)
+      this.uploadingUntil =
+        Math.max(now, this.uploadingUntil) + bytes.length / SLOWEST_BYTES_PER_MS;
+    if (this.queuedBytes > 0 && hasChoice && now >= this.uploadingUntil) this.watchdog.submitted();
     this.earlyBytes += bytes.length + EARLY_BYTES_PER_MESSAGE * this.queue.length;
     this.queue = [];
     this.queuedBytes = 0;

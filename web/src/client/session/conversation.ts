@@ -5,12 +5,14 @@ import { LocalDocument } from "../document/local-document";
 import type { Change } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
-import { Listeners } from "./listeners";
-import type { Outbox, SaveState } from "./outbox";
+import { EarlierWriters } from "./earlier-writers";
+import { type Announcer, Listeners } from "./listeners";
+import type { Backlog, Outbox, Refusal, SaveState } from "./outbox";
 import { type Place, Presence, samePlace } from "./presence";
+import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
-import { typedText } from "./typed-text";
-import { firstHead, type Head, Writer } from "./writer";
+import { typedText, type Typing, typingInDocument } from "./typed-text";
+import { firstHead, type Head, isCreation, Writer } from "./writer";
 
 const CURSOR_GAP_MS = 120;
 const CURSOR_REPEAT_MS = 5000;
@@ -19,8 +21,9 @@ const CURSOR_REPEAT_MS = 5000;
  * - loading: waiting for a snapshot, at first or after a refusal. Any document is out of date.
  * - open: takes edits, connected or not.
  * - notFound, removed, tooMany: the server sends no more, until `reopen`.
+ * - released: the program has given it up.
  */
-export type Access = "loading" | "open" | "notFound" | "removed" | "tooMany";
+export type Access = "loading" | "open" | "notFound" | "removed" | "tooMany" | "released";
 
 export type HostStatus =
   | { readonly state: "live" | "unreachable" }
@@ -30,6 +33,8 @@ export type HostStatus =
 export interface ConversationParts {
   readonly address: string;
   readonly outbox: Outbox;
+  readonly subscriptions: Subscriptions;
+  readonly announcer: Announcer;
   readonly send: (message: Outgoing) => void;
 }
 
@@ -44,15 +49,22 @@ export class Conversation {
   host: HostStatus = { state: "live" };
   /** The authors' domains whose roots the account's server has only the host's word for. */
   vouched: readonly string[] = [];
-  /** Each snapshot makes a new one. */
+  /** Each snapshot makes a new one, with new messages and items. The old ones take no edits. */
   document: LocalDocument | undefined;
   /** The last version of the host's that the document holds. */
   head: Head = { version: 0, hash: new Uint8Array() };
   private writer: Writer;
   /** Set while it waits for the changes that it needs. */
   private takeover: Takeover | undefined;
-  /** Earlier writers whose deltas did not fit this history. */
-  private readonly unfit = new Set<number>();
+  private readonly earlierWriters = new EarlierWriters();
+  /** Set while a snapshot is on its way: the writers that had unsaved deltas when it was asked for. */
+  private snapshotFor: readonly number[] | undefined;
+  /** The writer that the latest Open named, and so the only one that its leap fits. */
+  private leapFor: number | undefined;
+  /** Whether the latest Open has brought a status. If its answer comes first, the host is live. */
+  private hasStatus = false;
+  /** Set during `edit`. */
+  private edits: Edits | undefined;
   private place: Place | undefined;
   /** A page asks on every frame, and reading a long backlog takes many. */
   private earlier = { key: "", text: "" };
@@ -80,6 +92,11 @@ export class Conversation {
     return this.parts.outbox.state(this.id);
   }
 
+  /** The latest, until `Client.dismissRefusal`. Meanwhile `saveState` is never "saved". */
+  get refusal(): Refusal | undefined {
+    return this.parts.outbox.refusalIn(this.id);
+  }
+
   /** Why the server is not taking deltas just now, if it has said so. */
   get deferral(): string | undefined {
     return this.parts.outbox.of(this.id).find((backlog) => backlog.deferral)?.deferral?.reason;
@@ -92,7 +109,7 @@ export class Conversation {
 
   /** Unsaved typing of earlier writers that this one could not take over from. */
   earlierTyping(): string {
-    const earlier = this.parts.outbox.of(this.id).filter((it) => it.writer !== this.writer.id);
+    const earlier = this.earlierBacklogs();
     const key = earlier.map((it) => `${it.writer}:${it.submissions.length}`).join();
     if (key !== this.earlier.key) {
       const text = earlier.map((backlog) => typedText(backlog.submissions)).join("\n\n");
@@ -104,16 +121,24 @@ export class Conversation {
   /** Applies edits here and sends them. If `change` throws, what it did until then still counts. */
   edit<Result>(change: (edits: Edits) => Result): Result {
     if (!this.document || this.access !== "open") throw new Error("The conversation is not open.");
+    // An edit within an edit joins it, so that the ops stay in the order that they were made.
+    if (this.edits) return change(this.edits);
     const edits = new Edits(this.document, this.parts.address);
-    try {
-      return change(edits);
-    } finally {
-      const { writer, head, parts } = this;
-      const deltas = parts.outbox.isGathering(writer.id)
-        ? writer.extend(edits.ops, head, edits.document)
-        : writer.write(edits.ops, head);
-      for (const delta of deltas) parts.outbox.submit(delta);
-    }
+    const { writer, head } = this;
+    const { announcer, outbox } = this.parts;
+    return announcer.during(() => {
+      this.edits = edits;
+      try {
+        return change(edits);
+      } finally {
+        this.edits = undefined;
+        edits.end();
+        const deltas = outbox.isGathering(writer.id)
+          ? writer.extend(edits.ops, head, edits.document)
+          : writer.write(edits.ops, head);
+        for (const delta of deltas) outbox.submit(delta);
+      }
+    });
   }
 
   /** Shows others where this writer is. They infer moves that come with an edit. */
@@ -125,48 +150,36 @@ export class Conversation {
 
   /** Asks again for a conversation that the server closed. */
   reopen(): void {
-    if (this.access !== "open" && this.access !== "loading") this.reload();
+    if (["notFound", "removed", "tooMany"].includes(this.access)) this.reload();
   }
 
   // The rest is for Client.
 
+  get awaitsSnapshot(): boolean {
+    return this.access === "loading" || this.snapshotFor !== undefined;
+  }
+
   sendOpen(): void {
-    if (this.access !== "open" && this.access !== "loading") return;
-    const resume = this.access === "open";
-    this.host = { state: "live" };
-    this.vouched = [];
-    this.takeover = undefined;
-    this.parts.send({
-      case: "open",
-      value: {
-        conversation: this.id,
-        version: BigInt(this.version),
-        hash: resume ? this.head.hash : undefined,
-        create: resume && this.version === 0,
-        writer: resume ? BigInt(this.writer.id) : undefined,
-      },
-    });
+    if (this.access === "loading") this.askForSnapshot();
+    if (this.access !== "open") return;
+    const { version, hash } = this.head;
+    this.ask({ version: BigInt(version), hash, writer: BigInt(this.writer.id) });
     this.scheduleCursor(0);
     this.takeOver();
   }
 
-  /** Carries on as an earlier writer with unsaved deltas, unless this one has made any. */
-  takeOver(document = this.access === "open" ? this.document : undefined): boolean {
-    if (!document || this.takeover || this.writer.lastNumber > 0) return false;
-    const earlier = this.parts.outbox
-      .of(this.id)
-      .findLast((it) => it.isComplete && !this.unfit.has(it.writer));
-    const [first, ...rest] = earlier?.submissions ?? [];
-    if (!first) return false;
-    this.takeover = new Takeover([first, ...rest], document, this.version);
-    const { version, hash } = this.takeover.base;
-    if (this.takeover.isReady) this.completeTakeover(this.takeover);
-    else
-      this.parts.send({
-        case: "open",
-        value: { conversation: this.id, version: BigInt(version), hash },
-      });
-    return true;
+  /** The outbox has been given an earlier writer's deltas for this conversation. */
+  receiveBacklog(): void {
+    // They may be what creates it.
+    if (this.access === "notFound") this.reload();
+    else if (this.access === "loading") this.sendOpen();
+    else this.takeOver();
+  }
+
+  /** What a writer's deltas from a number on do, if the document shows them. */
+  typingOf(writer: number, number: number): Typing | undefined {
+    if (!this.document || writer !== this.writer.id) return undefined;
+    return typingInDocument(this.document, this.writer.opsFrom(number));
   }
 
   completeWriter(): void {
@@ -174,12 +187,30 @@ export class Conversation {
   }
 
   receiveSnapshot({ version, hash, content, authorships }: wire.Snapshot): void {
-    if (this.access !== "loading") return;
+    const { snapshotFor, earlierWriters } = this;
+    if (!snapshotFor) return;
+    this.snapshotFor = undefined;
+    this.receiveResumed();
+    if (this.access === "loading") earlierWriters.forgetSaved();
+    // A snapshot holds all that was saved before it was asked for, or answered ahead of it.
+    for (const { writer, submissions } of this.earlierBacklogs()) {
+      if (submissions[0] && snapshotFor.includes(writer))
+        earlierWriters.noteSaved(writer, submissions[0].number - 1, Number(version));
+    }
+    if (this.access === "open") {
+      this.sendOpen();
+      return;
+    }
     const document = LocalDocument.load(content);
     loadAuthorships(document, authorships);
     this.head = { version: Number(version), hash: hash.slice() };
-    this.takeover = undefined;
     if (!this.takeOver(document)) this.show(document);
+  }
+
+  receiveResumed(): void {
+    if (this.hasStatus) return;
+    this.host = { state: "live" };
+    this.vouched = [];
   }
 
   receiveUpdate(update: wire.Update): void {
@@ -190,37 +221,42 @@ export class Conversation {
     const { document } = this;
     if (!document || this.access !== "open" || this.takeover) return;
     if (Number(version) - changes.length !== this.version) {
-      this.reload();
+      this.sendOpen();
       return;
     }
     try {
       for (const change of changes.map(decodeChange)) {
-        this.apply(document, change);
+        this.apply(document, change, Number(version));
         noteAuthorship(document, change);
       }
-      this.head = { version: Number(version), hash: hash.slice() };
     } catch {
       // The document is now at no version, so nothing more may be based on it.
       this.reload();
+      return;
     }
+    this.head = { version: Number(version), hash: hash.slice() };
+    this.takeOver();
   }
 
   receiveLeap({ after, version, hash, content, number, unseen, authorships }: wire.Leap): void {
     const { document, writer } = this;
     if (!document || this.access !== "open" || this.takeover) return;
-    if (Number(after) !== this.version) {
-      this.reload();
+    if (Number(after) !== this.version || writer.id !== this.leapFor) {
+      this.sendOpen();
       return;
     }
     try {
       this.parts.outbox.saved(writer.id, Number(number));
       const edited = document.leap(content, unseen, writer.confirmUpTo(Number(number)));
       loadAuthorships(document, authorships);
-      this.head = { version: Number(version), hash: hash.slice() };
-      for (const id of edited) this.othersEdits.notify(id);
+      for (const id of edited) this.parts.announcer.tell(this.othersEdits, id);
     } catch {
       this.reload();
+      return;
     }
+    this.head = { version: Number(version), hash: hash.slice() };
+    this.earlierWriters.forgetSaved();
+    this.takeOver();
   }
 
   receiveCursors({ cursors }: wire.Cursors): void {
@@ -231,6 +267,7 @@ export class Conversation {
   }
 
   receiveStatus({ state, version, target, reason, vouched }: wire.Status): void {
+    this.hasStatus = true;
     this.vouched = vouched;
     if (state === wire.Status_State.CATCHING_UP) {
       this.host = { state: "catchingUp", version: Number(version), target: Number(target) };
@@ -242,6 +279,10 @@ export class Conversation {
   }
 
   receiveClosed({ cause }: wire.Closed): void {
+    if (cause === wire.Closed_Cause.DIVERGED && this.takeover) {
+      this.abandon(this.takeover);
+      return;
+    }
     if (cause === wire.Closed_Cause.DIVERGED) {
       this.head = { version: 0, hash: new Uint8Array() };
       this.reload();
@@ -255,51 +296,113 @@ export class Conversation {
 
   /** The document holds edits that will never be saved, so it starts again from a snapshot. */
   receiveRefusal(writer: number): void {
-    const isShown = writer === this.writer.id && this.access === "open";
-    if (isShown || writer === this.takeover?.writer) this.reload();
+    if (writer === this.takeover?.writer) this.abandon(this.takeover);
+    else if (writer === this.writer.id && this.access === "open") this.reload();
   }
 
-  close(): void {
+  release(): void {
+    this.completeWriter();
     this.stop();
-    this.parts.send({ case: "close", value: this.id });
+    this.parts.subscriptions.close(this.id);
+    this.access = "released";
   }
 
-  private apply(document: LocalDocument, change: Change): void {
+  private ask(request: Pick<OpenRequest, "version" | "hash" | "writer">): void {
+    const { id, parts } = this;
+    const create =
+      request.version === 0n &&
+      (request.hash !== undefined || parts.outbox.of(id).some((it) => isCreation(it.submissions)));
+    this.takeover = undefined;
+    this.snapshotFor = undefined;
+    this.leapFor = request.writer === undefined ? undefined : Number(request.writer);
+    this.hasStatus = false;
+    parts.subscriptions.open({ ...request, conversation: id, create });
+  }
+
+  private askForSnapshot(): void {
+    this.ask({ version: BigInt(this.version) });
+    this.snapshotFor = this.earlierBacklogs().map(({ writer }) => writer);
+  }
+
+  private earlierBacklogs(): Readonly<Backlog>[] {
+    return this.parts.outbox.of(this.id).filter(({ writer }) => writer !== this.writer.id);
+  }
+
+  private apply(document: LocalDocument, change: Change, byVersion: number): void {
     const mine = change.author === this.parts.address;
     if (mine) this.parts.outbox.saved(change.writer, change.number);
     if (mine && change.writer === this.writer.id) {
       document.confirm(this.writer.confirm(change.number), change.timeMs);
-    } else {
-      const end = document.applyRemote(change);
-      if (!end || mine) return;
-      this.presence.edited(change, end);
-      for (const op of change.ops) if (op.kind === "edit") this.othersEdits.notify(op.message);
+      return;
     }
+    const end = document.applyRemote(change);
+    if (mine) this.earlierWriters.noteSaved(change.writer, change.number, byVersion);
+    if (!end || mine) return;
+    this.presence.edited(change, end);
+    for (const op of change.ops)
+      if (op.kind === "edit") this.parts.announcer.tell(this.othersEdits, op.message);
+  }
+
+  /**
+   * Carries on as an earlier writer with unsaved deltas, unless this one has some too. If they
+   * count text that the document lacks, they wait, and each update tries again.
+   */
+  private takeOver(document = this.access === "open" ? this.document : undefined): boolean {
+    if (!document || this.takeover || this.snapshotFor || !this.isSettled) return false;
+    const submissions = this.earlierWriters.choose(this.earlierBacklogs());
+    const [first] = submissions;
+    if (!first) return false;
+    const isPreceded = this.earlierWriters.precede(first, this.version);
+    if (isPreceded === undefined && this.access === "open") this.askForSnapshot();
+    if (!isPreceded) return false;
+    const takeover = new Takeover([first, ...submissions.slice(1)], document, this.head);
+    if (takeover.isAhead) return false;
+    const { version, hash } = takeover.base;
+    if (!takeover.isReady) this.ask({ version: BigInt(version), hash });
+    this.takeover = takeover;
+    if (takeover.isReady) this.completeTakeover(takeover);
+    return true;
+  }
+
+  /** Whether the document holds nothing of this writer's that is unsaved. */
+  private get isSettled(): boolean {
+    return !this.edits && this.writer.isSettled;
   }
 
   private completeTakeover(takeover: Takeover): void {
     try {
-      if (this.writer.lastNumber === 0) {
+      if (!takeover.fits(this.parts.address)) {
+        this.earlierWriters.ruleOut(takeover.writer);
+      } else if (this.isSettled) {
         this.writer = takeover.complete(this.parts.address);
         this.parts.outbox.claim(this.writer.id);
       }
-      this.takeover = undefined;
-      this.show(takeover.document);
     } catch {
+      // Part of the deltas is in the document.
+      this.earlierWriters.ruleOut(takeover.writer);
       this.reload();
+      return;
     }
+    this.takeover = undefined;
+    this.show(takeover.document);
+  }
+
+  /** Ends a takeover that is still gathering, and has changed nothing. */
+  private abandon({ writer }: Takeover): void {
+    this.earlierWriters.ruleOut(writer);
+    this.sendOpen();
   }
 
   private show(document: LocalDocument): void {
     this.document = document;
     this.access = "open";
     this.scheduleCursor(0);
-    this.changes.notify();
+    this.parts.announcer.tell(this.changes);
   }
 
   private reload(): void {
-    if (this.takeover) this.unfit.add(this.takeover.writer);
-    this.close();
+    this.completeWriter();
+    this.stop();
     this.writer = new Writer(this.id, this.parts.address);
     this.access = "loading";
     this.sendOpen();
@@ -307,6 +410,7 @@ export class Conversation {
 
   private stop(): void {
     this.takeover = undefined;
+    this.snapshotFor = undefined;
     clearTimeout(this.cursorTimer);
     this.place = undefined;
     this.presence.clear();

@@ -1,14 +1,19 @@
+import type { Op } from "../document/ops";
 import type * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
+import { guarded } from "./listeners";
 import { Pacing } from "./pacing";
-import { isDeparture, typedText } from "./typed-text";
+import { isDeparture, type Typing, typingInDeltas } from "./typed-text";
 import type { Submission } from "./writer";
 
 /** A writer whose deltas have waited this long without typing is stored as complete. */
 const IDLE_MS = 1000;
 
-/** Where the least advanced edit is: on this device, held by the user's server, or saved. */
-export type SaveState = "device" | "held" | "saved";
+/**
+ * Where the least advanced edit is: on this device, held by the user's server, or saved. Once all
+ * have their answers, it is "refused" if any was.
+ */
+export type SaveState = "device" | "held" | "saved" | "refused";
 
 /** How long one writer's deltas have waited, by `performance.now()`. */
 export interface Wait {
@@ -25,6 +30,8 @@ export interface Refusal {
   readonly reason: string;
   /** What the refused deltas would have added. */
   readonly text: string;
+  /** What else they would have done, such as removing someone, or deleting a message or text. */
+  readonly undone: readonly Op[];
 }
 
 /** Keeps deltas beyond the life of a Client. Calls must take effect in order. */
@@ -45,6 +52,8 @@ export interface OutboxParts {
   readonly send: (message: Outgoing) => void;
   readonly store: SubmissionStore | undefined;
   readonly changed: (conversation: string) => void;
+  /** What a writer's deltas from this one on do, if an open document shows them. */
+  readonly typingFrom: (first: Submission) => Typing | undefined;
   readonly refused: (refusal: Refusal) => void;
 }
 
@@ -56,13 +65,18 @@ export interface Backlog {
   heldNumber: number;
   /** Whether the newest delta is stored as `last`. */
   isComplete: boolean;
-  /** Deltas from this number on are not sent yet: they are gathering, or must be stored first. */
-  awaited?: number;
+  /** Deltas from the first of these numbers on are not sent yet: they are gathering, or being stored. */
+  awaited: number[];
   /** Set while the newest delta is gathering. */
   gatherTimer?: ReturnType<typeof setTimeout>;
   idleTimer?: ReturnType<typeof setTimeout>;
   /** Set while the server has asked for a pause. */
-  deferral?: { readonly reason: string; readonly timer: ReturnType<typeof setTimeout> };
+  deferral?: {
+    readonly reason: string;
+    readonly timer: ReturnType<typeof setTimeout>;
+    /** The lowest that the server has dropped. */
+    number: number;
+  };
 }
 
 /** Sends each delta at once, unless the server asks for fewer, and again until it is saved or refused, whatever is open. */
@@ -70,6 +84,13 @@ export class Outbox {
   readonly pacing = new Pacing();
   private readonly backlogs = new Map<number, Backlog>();
   private readonly sinceMs = new WeakMap<Submission, number>();
+  /** By conversation: the latest that has not been dismissed. */
+  private readonly refusals = new Map<string, Refusal>();
+  /**
+   * Set once the server has called something malformed, without saying what. Deltas that it does
+   * not hold then go one at a time, so that it can only mean the one on trial.
+   */
+  private search: { trial?: Submission } | undefined;
 
   constructor(private readonly parts: OutboxParts) {}
 
@@ -79,18 +100,28 @@ export class Outbox {
 
   state(conversation?: string): SaveState {
     const backlogs = conversation ? this.of(conversation) : [...this.backlogs.values()];
-    if (backlogs.length === 0) return "saved";
+    if (backlogs.length === 0)
+      return conversation && this.refusals.has(conversation) ? "refused" : "saved";
     const held = backlogs.every((it) => it.submissions.at(-1)?.number === it.heldNumber);
     return held ? "held" : "device";
+  }
+
+  refusalIn(conversation: string): Refusal | undefined {
+    return this.refusals.get(conversation);
+  }
+
+  dismissRefusal(conversation: string): void {
+    if (this.refusals.delete(conversation)) this.parts.changed(conversation);
   }
 
   /** Leaves out a departure that the server holds: its writer has nothing to wait for. */
   waits(): Wait[] {
     const since = (submission?: Submission) =>
       (submission && this.sinceMs.get(submission)) ?? Infinity;
-    return [...this.backlogs.values()].flatMap(({ conversation, submissions, heldNumber }) => {
+    return [...this.backlogs.values()].flatMap((backlog) => {
+      const { conversation, submissions } = backlog;
       const [first] = submissions;
-      const unsent = submissions[Math.max(0, heldNumber + 1 - (first?.number ?? 0))];
+      const unsent = firstNotHeld(backlog);
       if (!first || (!unsent && submissions.length === 1 && isDeparture(first))) return [];
       return { conversation, unsavedSinceMs: since(first), unsentSinceMs: since(unsent) };
     });
@@ -107,12 +138,14 @@ export class Outbox {
     const backlog = this.backlogOf(submission);
     const canReplace = !store || store.written !== undefined;
     const waitMs = canReplace && !backlog.gatherTimer ? this.pacing.book(backlog.conversation) : 0;
-    if (waitMs > 0) backlog.gatherTimer = setTimeout(() => this.sendOnceStored(backlog), waitMs);
+    const { number } = submission;
     const followsLast = backlog.isComplete && store?.written !== undefined;
-    if (backlog.gatherTimer !== undefined || followsLast) backlog.awaited ??= submission.number;
+    const mustWait = !backlog.gatherTimer && (waitMs > 0 || followsLast);
+    if (mustWait) backlog.awaited.push(number);
+    if (waitMs > 0) backlog.gatherTimer = setTimeout(() => this.sendOnceStored(backlog), waitMs);
     this.resume(submission);
-    store?.add(submission);
-    if (followsLast && !backlog.gatherTimer) this.sendOnceStored(backlog);
+    this.keep(submission);
+    if (mustWait && !backlog.gatherTimer) this.sendOnceStored(backlog);
     if (!store?.written) return;
     clearTimeout(backlog.idleTimer);
     backlog.idleTimer = setTimeout(() => this.complete(backlog.writer), IDLE_MS);
@@ -124,37 +157,51 @@ export class Outbox {
     const newest = backlog?.submissions.at(-1);
     if (!backlog || !newest || backlog.isComplete) return;
     backlog.isComplete = true;
-    if (this.parts.store?.written) this.parts.store.add({ ...newest, last: true });
+    if (this.parts.store?.written) this.keep({ ...newest, last: true });
   }
 
   /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
   claim(writer: number): void {
     const { store } = this.parts;
     const submissions = store?.written ? (this.backlogs.get(writer)?.submissions ?? []) : [];
-    for (const it of submissions) store?.add({ ...it, last: it === submissions.at(-1) });
+    for (const it of submissions) this.keep({ ...it, last: it === submissions.at(-1) });
   }
 
   /** Takes over a delta that is already in the store. */
   resume(submission: Submission): void {
     const backlog = this.backlogOf(submission);
     const { submissions } = backlog;
+    if (submission.number < (submissions.at(-1)?.number ?? 0)) return;
     const replaced =
       submissions.at(-1)?.number === submission.number ? submissions.pop() : undefined;
     submissions.push(submission);
     this.sinceMs.set(submission, (replaced && this.sinceMs.get(replaced)) ?? performance.now());
     backlog.isComplete = submission.last === true;
-    if (!backlog.deferral && !backlog.awaited) this.send(submission);
+    if (this.search) this.tryNext();
+    else if (!backlog.deferral && backlog.awaited.length === 0) this.send(submission);
     this.parts.changed(backlog.conversation);
   }
 
+  /** Forgets a conversation's deltas, and returns them as they are stored. */
+  withdraw(conversation: string): Submission[] {
+    const backlogs = this.of(conversation);
+    for (const backlog of backlogs) this.forget(backlog);
+    this.tryNext();
+    return backlogs.flatMap(({ submissions, isComplete }) =>
+      submissions.map((it) => ({ ...it, last: isComplete && it === submissions.at(-1) })),
+    );
+  }
+
   resendAll(): void {
-    for (const backlog of this.backlogs.values()) this.resend(backlog, 0);
+    if (this.search) this.search = {};
+    for (const backlog of [...this.backlogs.values()]) this.resend(backlog, 0);
   }
 
   held({ writer, number }: wire.Held): void {
     const backlog = this.backlogs.get(Number(writer));
     if (!backlog) return;
     backlog.heldNumber = Math.max(backlog.heldNumber, Number(number));
+    this.tryNext();
     this.parts.changed(backlog.conversation);
   }
 
@@ -165,28 +212,38 @@ export class Outbox {
     if (!backlog || !first || number < first.number) return;
     backlog.submissions.splice(0, number - first.number + 1);
     if (backlog.submissions.length === 0) this.forget(backlog);
-    this.parts.store?.saved(writer, number);
+    guarded(() => this.parts.store?.saved(writer, number));
+    this.tryNext();
     this.parts.changed(backlog.conversation);
   }
 
   refused({ writer, number, reason }: wire.Refused): void {
     this.saved(Number(writer), Number(number) - 1);
     const backlog = this.backlogs.get(Number(writer));
-    if (backlog) this.giveUp(backlog, reason);
+    if (backlog) this.giveUp(backlog, backlog.submissions, reason);
+    this.tryNext();
   }
 
-  /** The server rejected a frame without saying which delta. Sending again would never end. */
+  /** The server has ended the socket over something malformed. Sending that again would never end. */
   rejected(reason: string): void {
-    for (const backlog of this.backlogs.values()) {
-      if (backlog.submissions.at(-1)?.number !== backlog.heldNumber) this.giveUp(backlog, reason);
-    }
+    const trial = this.search?.trial;
+    const backlog = trial && this.backlogs.get(trial.writer);
+    this.search = trial ? undefined : {};
+    if (!backlog) return;
+    const lost = backlog.submissions.filter(({ number }) => number >= trial.number);
+    this.giveUp(backlog, lost, reason);
   }
 
   deferred({ writer, number, reason, retryMs }: wire.Deferred): void {
     const backlog = this.backlogs.get(Number(writer));
-    if (!backlog || backlog.deferral) return;
-    const timer = setTimeout(() => this.resend(backlog, Number(number)), retryMs);
-    backlog.deferral = { reason, timer };
+    if (!backlog) return;
+    const deferral = (backlog.deferral ??= {
+      reason,
+      timer: setTimeout(() => this.resend(backlog, backlog.deferral?.number ?? 0), retryMs),
+      number: Infinity,
+    });
+    deferral.number = Math.min(deferral.number, Number(number));
+    this.tryNext();
     this.parts.changed(backlog.conversation);
   }
 
@@ -197,11 +254,13 @@ export class Outbox {
     }
   }
 
-  private giveUp(backlog: Backlog, reason: string): void {
+  private giveUp(backlog: Backlog, lost: readonly Submission[], reason: string): void {
     const { conversation, writer } = backlog;
-    const refusal = { conversation, writer, reason, text: typedText(backlog.submissions) };
+    const { text, others } = (lost[0] && this.parts.typingFrom(lost[0])) ?? typingInDeltas(lost);
+    const refusal = { conversation, writer, reason, text, undone: others };
     this.forget(backlog);
-    this.parts.store?.refused(refusal);
+    this.refusals.set(conversation, refusal);
+    guarded(() => this.parts.store?.refused(refusal));
     this.parts.refused(refusal);
     this.parts.changed(conversation);
   }
@@ -213,25 +272,31 @@ export class Outbox {
       submissions: [],
       heldNumber: 0,
       isComplete: false,
+      awaited: [],
     };
     this.backlogs.set(writer, backlog);
     return backlog;
+  }
+
+  private keep(submission: Submission): void {
+    guarded(() => this.parts.store?.add(submission));
   }
 
   /** Otherwise a crash could leave the store with a delta other than the one that was sent. */
   private sendOnceStored(backlog: Backlog): void {
     clearTimeout(backlog.gatherTimer);
     backlog.gatherTimer = undefined;
-    const written = this.parts.store?.written?.();
-    if (written) void written.then(() => this.stopWaiting(backlog));
-    else this.stopWaiting(backlog);
-  }
-
-  private stopWaiting(backlog: Backlog): void {
-    const { awaited, deferral, writer, gatherTimer, submissions } = backlog;
-    backlog.awaited = gatherTimer ? submissions.at(-1)?.number : undefined;
-    if (awaited && !deferral && this.backlogs.get(writer) === backlog)
-      this.resend(backlog, awaited);
+    const number = backlog.awaited.at(-1) ?? 0;
+    const stopWaiting = () => {
+      const wasFirst = backlog.awaited[0] === number;
+      backlog.awaited = backlog.awaited.filter((other) => other !== number);
+      if (wasFirst && !backlog.deferral && this.backlogs.get(backlog.writer) === backlog)
+        this.resend(backlog, number);
+    };
+    // A store that fails must not keep typing from the server.
+    const written = guarded(() => this.parts.store?.written?.());
+    if (written) written.then(stopWaiting, stopWaiting);
+    else stopWaiting();
   }
 
   private forget(backlog: Backlog): void {
@@ -243,14 +308,36 @@ export class Outbox {
     clearTimeout(backlog.deferral?.timer);
     backlog.deferral = undefined;
     for (const submission of backlog.submissions) {
-      if (submission.number === backlog.awaited) break;
+      if (submission.number >= (backlog.awaited[0] ?? Infinity)) break;
+      if (this.search && submission.number > backlog.heldNumber) break;
       if (submission.number >= fromNumber) this.send(submission);
     }
+    this.tryNext();
+  }
+
+  /** During a search, sends the next delta once the last has an answer. Writers take turns. */
+  private tryNext(): void {
+    if (!this.search) return;
+    const due = (backlog: Backlog | undefined) => {
+      const next = backlog && !backlog.deferral ? firstNotHeld(backlog) : undefined;
+      return next && next.number < (backlog?.awaited[0] ?? Infinity) ? next : undefined;
+    };
+    const { trial } = this.search;
+    if (trial && due(this.backlogs.get(trial.writer))?.number === trial.number) return;
+    const backlogs = [...this.backlogs.values()];
+    const after = backlogs.findIndex(({ writer }) => writer === trial?.writer) + 1;
+    const next = [...backlogs.slice(after), ...backlogs].map(due).find(Boolean);
+    this.search = backlogs.some(firstNotHeld) ? { trial: next } : undefined;
+    if (next) this.send(next);
   }
 
   private send({ conversation, bytes }: Submission): void {
     this.parts.send({ case: "submit", value: { conversation, delta: bytes } });
   }
+}
+
+function firstNotHeld({ submissions, heldNumber }: Backlog): Submission | undefined {
+  return submissions[Math.max(0, heldNumber + 1 - (submissions[0]?.number ?? 0))];
 }
 
 function stopTimers({ deferral, idleTimer, gatherTimer }: Backlog): void {

@@ -1,87 +1,154 @@
 import { fromBinary } from "@bufbuild/protobuf";
+import { NO_ATTRIBUTES, patched } from "../document/attributes";
 import { decodeOp } from "../document/codec";
-import { ANCHOR_MARKER } from "../document/item-list";
-import type { Step } from "../document/ops";
+import { stretchesOf } from "../document/edits";
+import { Item, itemsOf } from "../document/item-list";
+import type { LocalDocument, LocalOp } from "../document/local-document";
+import { markedText } from "../document/marked-text";
+import type { Op, Step } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./writer";
 
-/** Text that the writer inserted at consecutive positions. Deleted characters are empty. */
+/** What some deltas of one writer do, for people to read. */
+export interface Typing {
+  /** What they add. The title comes first, and a blank line parts messages. */
+  readonly text: string;
+  /** Their other ops: on people, attributes and whole messages, and on text that was there before. */
+  readonly others: readonly Op[];
+}
+
+/** Items that the writer inserted at consecutive positions. */
 interface Passage {
   position: number;
-  chars: string[];
+  readonly items: Item[];
+}
+
+export function typedText(submissions: readonly Submission[]): string {
+  return typingInDeltas(submissions).text;
+}
+
+/** From the unsaved ops of a document, whose items say exactly what became of each letter. */
+export function typingInDocument(document: LocalDocument, locals: readonly LocalOp[]): Typing {
+  const inserted = new Map<number, Item[]>();
+  const others: Op[] = [];
+  for (const { op, marked = [] } of locals) {
+    if (op.kind === "edit" && op.steps[0]?.kind === "insert") {
+      const items = inserted.get(op.message) ?? [];
+      inserted.set(op.message, items);
+      for (const item of marked) items.push(item);
+    } else if (op.kind !== "edit" || marked.some((item) => !item.unsaved)) {
+      others.push(op);
+    }
+  }
+  const messages = [...inserted].map(([id, items]) => {
+    const message = document.message(id);
+    return message ? joined(stretchesOf(message, items)) : [];
+  });
+  return typingOf(messages, others);
 }
 
 /**
- * What a writer typed in some deltas, for people to read when the document itself is not at hand.
- * The title comes first, and a blank line parts messages.
- *
- * Positions compare only between deltas with the same base version. So a backspace removes a letter
- * only within one base, and across bases text is kept in the order typed: nothing is ever dropped.
+ * For when the document is not at hand. Positions compare only between deltas with the same base
+ * version. So a backspace removes a letter only within one base, and across bases text is kept in
+ * the order typed: nothing is ever dropped.
  */
-export function typedText(submissions: readonly Submission[]): string {
-  const texts = new Map<number, string>();
+export function typingInDeltas(submissions: readonly Submission[]): Typing {
+  const settled = new Map<number, Item[]>();
+  const others: Op[] = [];
   let passages = new Map<number, Passage[]>();
   const settle = () => {
     for (const [message, list] of passages) {
-      const text = list.map(({ chars }) => chars.join("")).filter((part) => part !== "");
-      texts.set(message, (texts.get(message) ?? "") + text.join(" … "));
+      const items = settled.get(message) ?? [];
+      settled.set(message, items);
+      for (const item of joined(list)) items.push(item);
     }
     passages = new Map();
   };
-  let title = "";
   let baseVersion: bigint | undefined;
   for (const { bytes } of submissions) {
     const delta = fromBinary(DeltaSchema, bytes);
     if (delta.baseVersion !== baseVersion) settle();
     baseVersion = delta.baseVersion;
     for (const op of delta.ops.map(decodeOp)) {
-      if (op.kind === "setAttribute" && op.key === "title") title = op.value;
-      if (op.kind !== "edit") continue;
-      const list = passages.get(op.message) ?? [];
-      passages.set(op.message, list);
-      applySteps(list, op.steps);
+      if (op.kind === "edit") {
+        const list = passages.get(op.message) ?? [];
+        passages.set(op.message, list);
+        if (applySteps(list, op.steps)) continue;
+      }
+      others.push(op);
     }
   }
   settle();
-  return [title, ...texts.values()]
-    .map((text) => text.replaceAll(ANCHOR_MARKER, "").replace(/^\n+|(?<!\n)\n+$/g, ""))
-    .filter((text) => text !== "")
-    .join("\n\n")
-    .trim();
+  return typingOf([...settled.values()], others);
 }
 
-function applySteps(passages: Passage[], steps: readonly Step[]): void {
+function typingOf(messages: readonly Item[][], ops: readonly Op[]): Typing {
+  const isTitle = (op: Op) => op.kind === "setAttribute" && op.key === "title";
+  const title = ops.findLast(isTitle);
+  // Addresses were typed too, even those of links on text that is not here.
+  const links = ops
+    .flatMap((op) => (op.kind === "edit" ? op.steps : []))
+    .map((step) => (step.kind === "format" ? (step.attributes.get("link") ?? "") : ""));
+  const texts = [title?.kind === "setAttribute" ? title.value : "", ...messages.map(markedText)];
+  const text = [
+    ...texts,
+    ...new Set(links.filter((link) => !texts.some((it) => it.includes(link)))),
+  ]
+    .map((part) => part.replace(/^\n+|(?<!\n)\n+$/g, ""))
+    .filter((part) => part !== "")
+    .join("\n\n")
+    .trim();
+  return { text, others: ops.filter((op) => op.kind !== "addMessage" && !isTitle(op)) };
+}
+
+/** The live items, with a sign of each gap between them. */
+function joined(passages: readonly Passage[]): Item[] {
+  return passages
+    .map(({ items }) => items.filter((item) => !item.deleted))
+    .filter((items) => items.length > 0)
+    .flatMap((items, index) => (index > 0 ? [new Item(" … ", NO_ATTRIBUTES), ...items] : items));
+}
+
+/** Returns whether the steps touched only the passages. */
+function applySteps(passages: Passage[], steps: readonly Step[]): boolean {
   let position = 0;
+  let missed = 0;
   for (const step of steps) {
     position += step.keep;
     if (step.kind === "insert") {
-      const chars = [...step.text];
-      insert(passages, position, chars);
-      position += chars.length;
+      const items = itemsOf(step);
+      insert(passages, position, items);
+      position += items.length;
       continue;
     }
-    for (const passage of step.kind === "delete" ? passages : []) {
+    missed += step.count;
+    for (const passage of passages) {
       const from = position - passage.position;
-      passage.chars.fill("", Math.max(0, from), Math.max(0, from + step.count));
+      for (const item of passage.items.slice(Math.max(0, from), Math.max(0, from + step.count))) {
+        if (step.kind === "delete") item.deleted = true;
+        else item.attributes = patched(item.attributes, step.attributes);
+        missed--;
+      }
     }
     position += step.count;
   }
+  return missed === 0;
 }
 
-function insert(passages: Passage[], position: number, chars: string[]): void {
+function insert(passages: Passage[], position: number, items: Item[]): void {
   const around = passages.find(
     (passage) =>
-      passage.position <= position && position <= passage.position + passage.chars.length,
+      passage.position <= position && position <= passage.position + passage.items.length,
   );
   for (const passage of passages) {
-    if (passage !== around && passage.position >= position) passage.position += chars.length;
+    if (passage !== around && passage.position >= position) passage.position += items.length;
   }
   if (around) {
     const at = position - around.position;
     // In place, because typing goes on at the end of what may be a long paste.
-    for (const char of chars.concat(around.chars.splice(at))) around.chars.push(char);
+    for (const item of items.concat(around.items.splice(at))) around.items.push(item);
   } else {
-    passages.push({ position, chars });
+    passages.push({ position, items: [...items] });
     passages.sort((a, b) => a.position - b.position);
   }
 }

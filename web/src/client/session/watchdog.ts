@@ -11,6 +11,9 @@ const IDLE_PROMISE_MS = 3000;
 const MOST_CROWD_MS = 8000;
 /** By then a standby's node has called, if this one has failed and is not just slow. */
 const STANDBY_MS = 3000;
+/** One socket that is given up is a failed node. More are likelier to be a slow link. */
+const FAILOVER_PATIENCE = 2;
+const MS_PER_PATIENCE = 1000;
 
 /**
  * Holds a node to the promises in its frames. Each doubt lengthens the allowance for a while, so a
@@ -31,6 +34,7 @@ export class Watchdog {
   constructor(
     private readonly overdue: () => void,
     private readonly hasStandby: () => boolean,
+    private readonly patience: () => number,
   ) {}
 
   /** A frame arrived, and promised the next. */
@@ -55,6 +59,7 @@ export class Watchdog {
       promisedMs +
       this.doubts * DOUBT_MS +
       Math.min(this.gatherMs, LONGEST_GATHER_MS) +
+      (this.patience() > FAILOVER_PATIENCE ? this.patience() * MS_PER_PATIENCE : 0) +
       (this.hasStandby() ? STANDBY_MS : 0);
     if (promisedMs === 0 || performance.now() + allowedMs >= this.dueAt) return;
     clearTimeout(this.timer);

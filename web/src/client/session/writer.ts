@@ -1,4 +1,4 @@
-import { create, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { encodeOp } from "../document/codec";
 import { currentOps } from "../document/current-ops";
@@ -36,12 +36,17 @@ export function firstHead(conversation: string): Head {
   };
 }
 
+/** Whether a writer's unsaved deltas start with the one that creates their conversation. */
+export function isCreation([first]: readonly Submission[]): boolean {
+  return first?.number === 1 && fromBinary(DeltaSchema, first.bytes).baseVersion === 0n;
+}
+
 /** Numbers and chains one open editor's deltas, and remembers their ops until they come back. */
 export class Writer {
   lastNumber = 0;
   private previous = new Uint8Array();
-  /** What the newest delta links to. */
-  private beforeNewest = this.previous;
+  /** What the newest delta links to, if it was made here and so can be made again. */
+  private beforeNewest: typeof this.previous | undefined;
   private readonly unconfirmed = new Map<number, LocalOp[]>();
 
   constructor(
@@ -49,6 +54,11 @@ export class Writer {
     private readonly author: string,
     readonly id = randomId(),
   ) {}
+
+  /** Whether all its deltas have come back. */
+  get isSettled(): boolean {
+    return this.unconfirmed.size === 0;
+  }
 
   /** One delta, unless the ops are too large for one. */
   write(ops: readonly LocalOp[], base: Head): Submission[] {
@@ -75,7 +85,8 @@ export class Writer {
   extend(ops: readonly LocalOp[], base: Head, document: LocalDocument): Submission[] {
     const all = [...(this.unconfirmed.get(this.lastNumber) ?? []), ...ops];
     const items = all.reduce((sum, { marked }) => sum + (marked?.length ?? 1), 0);
-    if (ops.length === 0 || items > MOST_GATHERED_ITEMS) return this.write(ops, base);
+    if (ops.length === 0 || items > MOST_GATHERED_ITEMS || !this.beforeNewest)
+      return this.write(ops, base);
     this.lastNumber--;
     this.previous = this.beforeNewest;
     return this.write(currentOps(document, all), base);
@@ -94,6 +105,11 @@ export class Writer {
     if (!ops) throw new RangeError(`This writer is not waiting for delta ${number}.`);
     this.unconfirmed.delete(number);
     return ops;
+  }
+
+  /** The ops of the waiting deltas from a number on. */
+  opsFrom(number: number): LocalOp[] {
+    return [...this.unconfirmed].flatMap(([waiting, ops]) => (waiting >= number ? ops : []));
   }
 
   /** The ops of all the waiting deltas up to a number. */

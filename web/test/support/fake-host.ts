@@ -1,0 +1,165 @@
+import { fromBinary } from "@bufbuild/protobuf";
+import { type Change, Edits, isConversation, type Item, LocalDocument } from "../../src/client";
+import { decodeOp, encodeOp } from "../../src/client/document/codec";
+import { UnsavedDeltas } from "../../src/client/document/unsaved-deltas";
+import type * as wire from "../../src/client/generated/lattice/client_pb";
+import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
+import { FakeNode, type ServerKind } from "./fake-node";
+
+export const ID = "host.example/talk";
+
+const hashAt = (version: number) => Uint8Array.of(1, version >> 8, version & 255);
+
+/** One conversation of one message, and the sockets to it. Nothing moves until a test says so. */
+export class FakeHost {
+  readonly document = new LocalDocument();
+  /** Version 1 is the start, and these follow it. */
+  readonly changes: Change[] = [];
+  readonly links: Link[] = [];
+  gatherMs = 0;
+  private readonly origins = new Map<Item, { version: number; writer: number }>();
+
+  constructor(text: string, editors: readonly string[]) {
+    const edits = new Edits(this.document, "first@host.example");
+    for (const address of editors) edits.setParticipant(address, "editor");
+    edits.post(text);
+    this.document.confirm(edits.ops, 0);
+  }
+
+  get version(): number {
+    return 1 + this.changes.length;
+  }
+
+  get text(): string {
+    return this.document.messages.map(({ text }) => text).join("\n");
+  }
+
+  dial(url: string): Link {
+    const link = new Link(url, this);
+    this.links.push(link);
+    return link;
+  }
+
+  lastNumber(writer: number): number {
+    return this.changes.findLast((change) => change.writer === writer)?.number ?? 0;
+  }
+
+  /** Saves a delta, unless it has been saved. */
+  order(bytes: Uint8Array): { writer: bigint; number: bigint } {
+    const delta = fromBinary(DeltaSchema, bytes);
+    const by = { author: delta.author, writer: Number(delta.writer) };
+    const number = Number(delta.number);
+    if (number > this.lastNumber(by.writer) + 1) throw new Error("A delta came out of turn.");
+    if (number > 1 !== delta.previous.length > 0) throw new Error("A delta has a wrong link.");
+    if (number <= this.lastNumber(by.writer)) return delta;
+    const after = Number(delta.baseVersion);
+    const history = { after, changes: this.changes.slice(after - 1) };
+    const rebased = new UnsavedDeltas(this.document, history, by).apply({
+      baseVersion: after,
+      ops: delta.ops.map(decodeOp),
+    });
+    for (const item of rebased.flatMap(({ marked = [] }) => marked))
+      if (item.unsaved) this.origins.set(item, { version: this.version + 1, writer: by.writer });
+    this.document.confirm(rebased, 0);
+    this.changes.push({ ...by, number, timeMs: 0, ops: rebased.map(({ op }) => op) });
+    return delta;
+  }
+
+  /** What other writers have inserted since a version, as a leap gives it. */
+  unseen(writer: number, after: number): { message: bigint; counts: number[] }[] {
+    return this.document.messages.map(({ id, items }) => {
+      const counts = [0];
+      for (const item of items.all()) {
+        const origin = this.origins.get(item);
+        const isNew = origin !== undefined && origin.version > after && origin.writer !== writer;
+        if (isNew === (counts.length % 2 === 1)) counts.push(0);
+        counts.push((counts.pop() ?? 0) + 1);
+      }
+      return { message: BigInt(id), counts };
+    });
+  }
+}
+
+/** A socket, with what is on its way in each direction. As on a node, a replaced Open gets no answer. */
+export class Link extends FakeNode {
+  private isOpen = false;
+  private taken = 0;
+  private readonly down: ServerKind[] = [];
+  private waiting: wire.Open | undefined;
+  private shown: number | undefined;
+
+  constructor(
+    url: string,
+    private readonly host: FakeHost,
+  ) {
+    super(url);
+  }
+
+  /** The host reads one message. Returns whether there was any. */
+  upload(): boolean {
+    if (this.closed) return false;
+    if (!this.isOpen) {
+      this.isOpen = true;
+      this.open();
+      return true;
+    }
+    const kind = this.received[this.taken];
+    if (!kind) return false;
+    this.taken++;
+    if (kind.case === "hello") this.down.push({ case: "welcome", value: { silenceMs: 1e8 } });
+    if (kind.case === "open" && !isConversation(kind.value.conversation)) {
+      this.down.push({ case: "closed", value: { conversation: kind.value.conversation } });
+    } else if (kind.case === "open" || kind.case === "close") {
+      this.waiting = kind.case === "open" ? kind.value : undefined;
+      this.shown = undefined;
+    } else if (kind.case === "submit") {
+      const { writer, number } = this.host.order(kind.value.delta);
+      const { gatherMs } = this.host;
+      this.down.push({ case: "saved", value: { conversation: ID, writer, number, gatherMs } });
+    }
+    return true;
+  }
+
+  /** The host answers the Open, or else sends what is new. */
+  serve(): boolean {
+    const { host, waiting, shown } = this;
+    const head = { conversation: ID, version: BigInt(host.version), hash: hashAt(host.version) };
+    if (this.closed || (!waiting && (shown ?? host.version) === host.version)) return false;
+    this.waiting = undefined;
+    this.shown = host.version;
+    if (!waiting) {
+      const changes = host.changes.slice((shown ?? 0) - 1).map((change) => ({
+        author: change.author,
+        writer: BigInt(change.writer),
+        number: BigInt(change.number),
+        ops: change.ops.map(encodeOp),
+      }));
+      this.down.push({ case: "update", value: { ...head, changes } });
+      return true;
+    }
+    const content = host.document.content();
+    if (waiting.hash.length === 0) {
+      this.down.push({ case: "snapshot", value: { ...head, content } });
+      return true;
+    }
+    const [after, writer] = [Number(waiting.version), Number(waiting.writer)];
+    this.down.push({ case: "resumed", value: { conversation: ID, version: waiting.version } });
+    if (writer === 0 || host.version - after < 3) {
+      this.shown = after;
+      return true;
+    }
+    const [number, unseen] = [BigInt(host.lastNumber(writer)), host.unseen(writer, after)];
+    this.down.push({
+      case: "leap",
+      value: { ...head, after: waiting.version, content, number, unseen },
+    });
+    return true;
+  }
+
+  /** The client reads one message. */
+  download(): boolean {
+    const kind = this.closed ? undefined : this.down.shift();
+    if (kind) this.tell(kind);
+    return kind !== undefined;
+  }
+}
