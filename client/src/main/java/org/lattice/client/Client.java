@@ -43,6 +43,7 @@ public final class Client {
   /** The writers that have something unsaved, by id. */
   private final Map<Long, Writer> writers = new LinkedHashMap<>(2);
 
+  private final Subscriptions subscriptions = new Subscriptions(this);
   private final List<Writer> due = new ArrayList<>(0);
   private Credentials credentials;
   private boolean flushQueued;
@@ -135,6 +136,10 @@ public final class Client {
     Writer writer = new Writer(this, unsaved.conversation(), id, listener);
     unsaved.deltas().forEach(writer::add);
     wrote(writer);
+    OpenConversation open = conversations.get(unsaved.conversation());
+    if (open != null && !open.isEditable() && writer.creates()) {
+      open.subscribe();
+    }
   }
 
   private OpenConversation add(String id, ConversationListener listener) {
@@ -148,6 +153,16 @@ public final class Client {
 
   Loop loop() {
     return loop;
+  }
+
+  Subscriptions subscriptions() {
+    return subscriptions;
+  }
+
+  /** Whether the delta that creates the conversation is among the unsaved. */
+  boolean isCreating(String conversation) {
+    return writers.values().stream()
+        .anyMatch(writer -> writer.conversation().equals(conversation) && writer.creates());
   }
 
   void forget(OpenConversation conversation) {
@@ -220,14 +235,13 @@ public final class Client {
     Hello hello =
         Hello.newBuilder().setProtocol(Protocols.CLIENT).setToken(credentials.token()).build();
     send(ClientMessage.newBuilder().setHello(hello));
-    List<OpenConversation> open = List.copyOf(conversations.values());
-    open.forEach(OpenConversation::subscribe);
+    subscriptions.reset();
+    conversations.values().forEach(OpenConversation::subscribe);
     writers.values().forEach(Writer::rewind);
     sendAllDeltas();
     if (watchingInbox) {
       watchInbox();
     }
-    open.forEach(OpenConversation::resetStatus);
   }
 
   void receive(ServerMessage message) throws ProtocolViolation {
@@ -237,7 +251,11 @@ public final class Client {
       case RESUMED -> route(message.getResumed().getConversation(), message);
       case STATUS -> route(message.getStatus().getConversation(), message);
       case CURSORS -> route(message.getCursors().getConversation(), message);
-      case CLOSED -> route(message.getClosed().getConversation(), message);
+      case CLOSED -> {
+        if (subscriptions.closed(message.getClosed().getConversation())) {
+          route(message.getClosed().getConversation(), message);
+        }
+      }
       case HELD -> answer(message.getHeld().getWriter(), message);
       case SAVED -> answer(message.getSaved().getWriter(), message);
       case REFUSED -> answer(message.getRefused().getWriter(), message);
@@ -251,14 +269,14 @@ public final class Client {
 
   void receive(Update update) throws ProtocolViolation {
     OpenConversation conversation = conversations.get(update.conversation());
-    if (conversation != null) {
+    if (conversation != null && subscriptions.isCurrent(update.conversation())) {
       conversation.receive(update);
     }
   }
 
   private void route(String id, ServerMessage message) throws ProtocolViolation {
     OpenConversation conversation = conversations.get(id);
-    if (conversation != null) {
+    if (conversation != null && subscriptions.isCurrent(id)) {
       conversation.receive(message);
     }
   }

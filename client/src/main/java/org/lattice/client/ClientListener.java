@@ -28,10 +28,15 @@ public interface ClientListener {
   /** See {@link Client#watchInbox}. */
   default void inboxChanged(String conversation) {}
 
-  /** For recording: every message, as it is handed to the socket. Must not call the client. */
+  /**
+   * For recording: each message as it is handed to the socket, but for fences. Must not call the
+   * client.
+   */
   default void sent(ClientMessage message) {}
 
-  /** For recording: every message, just after the client has applied or rejected it. */
+  /**
+   * For recording: each message just after the client has applied or rejected it, but for fences.
+   */
   default void received(ServerMessage message) {}
 
   /**

@@ -1,6 +1,7 @@
 package org.lattice.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Utf8;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class Editor {
 
   private final LocalConversation document;
   final List<Op> ops = new ArrayList<>(2);
+  private boolean ended;
 
   Editor(LocalConversation document) {
     this.document = document;
@@ -44,7 +46,7 @@ public final class Editor {
       if (Character.isHighSurrogate(text.charAt(end - 1))) {
         end++;
       }
-      ops.add(document.insert(message, next, text.substring(start, end), attributes));
+      ops.add(document().insert(message, next, text.substring(start, end), attributes));
       next += text.codePointCount(start, end);
       start = end;
     }
@@ -53,7 +55,7 @@ public final class Editor {
 
   public Editor delete(long message, int position, int count) {
     if (count != 0) {
-      ops.add(document.delete(message, position, count));
+      ops.add(document().delete(message, position, count));
     }
     return this;
   }
@@ -62,36 +64,46 @@ public final class Editor {
   public Editor format(long message, int position, int count, Attributes attributes) {
     checkSize(attributes);
     if (count != 0 && !attributes.isEmpty()) {
-      ops.add(document.format(message, position, count, attributes));
+      ops.add(document().format(message, position, count, attributes));
     }
     return this;
   }
 
   /** Takes an id from {@link Client#newId}. The parent is 0 at the top level. */
   public Editor addMessage(long id, long parent) {
-    ops.add(document.addMessage(id, parent));
+    ops.add(document().addMessage(id, parent));
     return this;
   }
 
   public Editor deleteMessage(long id) {
-    ops.addAll(document.deleteMessage(id));
+    ops.addAll(document().deleteMessage(id));
     return this;
   }
 
   public Editor setParticipant(String address, Role role) {
-    ops.add(document.setParticipant(address, role));
+    ops.add(document().setParticipant(address, role));
     return this;
   }
 
   public Editor removeParticipant(String address) {
-    ops.add(document.removeParticipant(address));
+    ops.add(document().removeParticipant(address));
     return this;
   }
 
   /** Sets an attribute of the conversation, such as "title". An empty value removes it. */
   public Editor setAttribute(String key, String value) {
-    ops.add(document.setAttribute(key, value));
+    ops.add(document().setAttribute(key, value));
     return this;
+  }
+
+  /** The operations have been taken, so a later call would never be sent. */
+  void end() {
+    ended = true;
+  }
+
+  private LocalConversation document() {
+    checkState(!ended, "an Editor is valid only until its edit returns");
+    return document;
   }
 
   private static void checkSize(Attributes attributes) {

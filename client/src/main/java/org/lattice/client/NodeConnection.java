@@ -37,6 +37,12 @@ final class NodeConnection {
   /** A frame closes once it passes this, so it holds at most this and one more delta. */
   private static final int FRAME_BYTES = 128 << 10;
 
+  /** On a slow link, more than this takes longer than a node's promises allow for. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  private static final long SLOWEST_NANOS_PER_BYTE = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_WELCOME_DOUBLINGS = 14;
+
   /** A node keeps 1 MiB while it checks the token, and then gives up on the client. */
   private static final int EARLY_BYTES = 256 << 10;
 
@@ -70,6 +76,9 @@ final class NodeConnection {
 
   /** Waiting only to let busier clients reconnect first. */
   private boolean givingWay;
+
+  /** How many open sockets were given up while bytes came. A large frame may hold the welcome. */
+  private int slowWelcomes;
 
   NodeConnection(Client client, ClientTransport transport, Redial redial, ClientListener listener) {
     this.client = client;
@@ -133,16 +142,17 @@ final class NodeConnection {
     if (current == null || !current.open) {
       return;
     }
+    boolean holdsHello = current.sentBytes == current.frameBytes;
+    if (holdsHello && current.frameBytes + message.getSerializedSize() > SMALL_BYTES) {
+      flush(); // The welcome has to come in time, so Hello does not wait for a large frame.
+    }
     if (current.frame == null) {
       current.frame = ClientFrame.newBuilder();
     }
     current.frame.addMessages(message);
     current.frameBytes += message.getSerializedSize();
     current.sentBytes += message.getSerializedSize();
-    if (message.hasSubmit() && current.welcomed) {
-      watchdog.submitted(loop.nanos());
-      armWatchdog();
-    }
+    current.submits |= message.hasSubmit();
     if (current.frameBytes >= FRAME_BYTES) {
       flush();
     }
@@ -152,10 +162,28 @@ final class NodeConnection {
     Attempt current = attempt;
     if (current != null && current.frame != null) {
       ClientFrame frame = current.frame.build();
+      expectAnswer(current);
       current.frame = null;
       current.frameBytes = 0;
-      frame.getMessagesList().forEach(listener::sent);
+      current.submits = false;
+      for (ClientMessage message : frame.getMessagesList()) {
+        if (!Subscriptions.isFence(message.getOpen().getConversation())) {
+          listener.sent(message);
+        }
+      }
       current.socket.send(frame.toByteString());
+    }
+  }
+
+  /** While a slow link may still be carrying large frames, only heartbeats can be overdue. */
+  private void expectAnswer(Attempt current) {
+    long now = loop.nanos();
+    long uploadNanos = Math.max(0, current.uploadingUntil - now);
+    if (current.frameBytes > SMALL_BYTES) {
+      current.uploadingUntil = now + uploadNanos + current.frameBytes * SLOWEST_NANOS_PER_BYTE;
+    } else if (uploadNanos == 0 && current.submits && current.welcomed) {
+      watchdog.submitted(now);
+      armWatchdog();
     }
   }
 
@@ -210,9 +238,13 @@ final class NodeConnection {
   private void checkAttempt(Attempt current, long lateSince) {
     long now = loop.nanos();
     long left = current.answeredAt + ANSWERING_NANOS - now;
-    if (current.answered && left > 0 && now - lateSince < Redial.LEAST_QUEUE_NANOS) {
+    boolean answering = current.answered && left > 0;
+    if (answering && now - lateSince < Redial.LEAST_QUEUE_NANOS << slowWelcomes) {
       setTimer(left, () -> checkAttempt(current, lateSince));
     } else {
+      if (answering && current.open) {
+        slowWelcomes = Math.min(slowWelcomes + 1, MAX_WELCOME_DOUBLINGS);
+      }
       redial.timedOut();
       fail("the node did not answer");
     }
@@ -327,7 +359,9 @@ final class NodeConnection {
     long welcomedAt;
     ClientFrame.@Nullable Builder frame;
     int frameBytes;
+    boolean submits;
     long sentBytes;
+    long uploadingUntil = loop.nanos();
 
     Attempt(URI node) {
       this.node = node;
@@ -425,7 +459,9 @@ final class NodeConnection {
       } catch (ProtocolViolation e) {
         violation = e.getMessage();
       }
-      listener.received(message);
+      if (!Subscriptions.isFence(message.getClosed().getConversation())) {
+        listener.received(message);
+      }
       if (!goesOn(violation)) {
         return;
       }
@@ -442,6 +478,7 @@ final class NodeConnection {
 
     private void welcome(Welcome welcome) {
       welcomed = true;
+      slowWelcomes = 0;
       welcomedAt = loop.nanos();
       nodeNumber = welcome.getNode();
       watchdog.welcomed(welcome);

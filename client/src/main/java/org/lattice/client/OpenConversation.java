@@ -12,7 +12,6 @@ import org.lattice.document.LocalConversation;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
-import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Leap;
 import org.lattice.protocol.proto.ClientProto.Open;
@@ -37,8 +36,14 @@ public final class OpenConversation {
   private final ConversationListener listener;
   private State state = State.LOADING;
 
-  /** Whether the last Open was answered. Until then, messages belong to an earlier one. */
-  private boolean subscribed;
+  /** Whether the latest Open has brought a status. If its answer comes first, the host is live. */
+  private boolean hasStatus;
+
+  /** Set during {@link #edit}. */
+  private @Nullable Editor editing;
+
+  /** Whether the last edit was refused, which a new writer does not know. */
+  private boolean refused;
 
   private @Nullable LocalConversation document;
   private long version;
@@ -94,7 +99,7 @@ public final class OpenConversation {
   }
 
   public SaveState saveState() {
-    return writer.state();
+    return refused ? SaveState.REFUSED : writer.state();
   }
 
   /**
@@ -115,15 +120,31 @@ public final class OpenConversation {
    */
   public long edit(Consumer<Editor> changes) {
     checkEditable();
+    if (editing != null) {
+      // An edit within an edit joins it, so that the operations stay in the order they were made.
+      Editor outer = editing;
+      changes.accept(outer);
+      return send(outer);
+    }
     Editor editor = new Editor(document());
+    editing = editor;
     try {
       changes.accept(editor);
     } finally {
+      editing = null;
+      editor.end();
       // Whatever changed the document before a failure must still reach the host.
-      if (!editor.ops.isEmpty()) {
-        writer.draft().add(editor.ops, version, hash);
-        client.wrote(writer);
-      }
+      send(editor);
+    }
+    return writer.draft().number();
+  }
+
+  private long send(Editor editor) {
+    if (!editor.ops.isEmpty()) {
+      refused = false;
+      writer.draft().add(editor.ops, version, hash);
+      editor.ops.clear();
+      client.wrote(writer);
     }
     return writer.draft().number();
   }
@@ -174,26 +195,27 @@ public final class OpenConversation {
   }
 
   void subscribe() {
-    subscribed = false;
+    hasStatus = false;
     Open.Builder open = Open.newBuilder().setConversation(id);
     if (isEditable()) {
       open.setVersion(version).setHash(hash).setCreate(version == 0);
       open.setWriter(listener.takesLeaps() ? writer.id().id() : 0);
     } else {
-      open.setVersion(leastVersion);
+      open.setVersion(leastVersion).setCreate(leastVersion == 0 && client.isCreating(id));
     }
-    client.send(ClientMessage.newBuilder().setOpen(open));
+    client.subscriptions().open(open);
   }
 
   private void unsubscribe() {
-    client.send(ClientMessage.newBuilder().setClose(id));
+    client.subscriptions().close(id);
   }
 
   /** Refused edits cannot be taken out of a document, so a new one is loaded for a new writer. */
-  void writerRefused(Writer refused) {
-    if (refused == writer) {
+  void writerRefused(Writer which) {
+    if (which == writer) {
+      refused = true;
       dropPresence();
-      startLoading(Math.max(version, refused.savedVersion()));
+      startLoading(Math.max(version, writer.savedVersion()));
     }
   }
 
@@ -203,23 +225,20 @@ public final class OpenConversation {
     } else if (message.hasSnapshot()) {
       load(message.getSnapshot());
     } else if (message.hasStatus()) {
+      hasStatus = true;
       setStatus(message.getStatus());
     } else if (message.hasResumed()) {
-      subscribed = isEditable() && message.getResumed().getVersion() == version;
-    } else if (subscribed && message.hasLeap()) {
+      answered();
+    } else if (isEditable() && message.hasLeap()) {
       leap(message.getLeap());
-    } else if (subscribed && message.hasCursors()) {
+    } else if (isEditable() && message.hasCursors()) {
       presence().receive(message.getCursors());
     }
   }
 
   private void load(Snapshot snapshot) throws ProtocolViolation {
     if (isEditable()) {
-      // Closing and reopening at once can bring an answer to each Open. Carry on from the first.
-      if (snapshot.getVersion() != version) {
-        subscribe();
-      }
-      return;
+      throw new ProtocolViolation(id + " was sent a snapshot that it did not ask for");
     }
     if (snapshot.getVersion() < leastVersion) {
       throw new ProtocolViolation(
@@ -236,12 +255,14 @@ public final class OpenConversation {
     version = snapshot.getVersion();
     hash = snapshot.getHash();
     state = State.EDITABLE;
-    subscribed = true;
-    listener.loaded(this);
+    answered();
+    if (isEditable()) {
+      listener.loaded(this);
+    }
   }
 
   void receive(Update update) throws ProtocolViolation {
-    if (!subscribed) {
+    if (!isEditable()) {
       return;
     }
     List<Change> changes = update.changes();
@@ -321,8 +342,10 @@ public final class OpenConversation {
   }
 
   /** Every subscription starts live, and the server speaks only when that changes. */
-  void resetStatus() {
-    setStatus(Status.getDefaultInstance());
+  private void answered() {
+    if (!hasStatus) {
+      setStatus(Status.getDefaultInstance());
+    }
   }
 
   private void setStatus(Status next) {

@@ -7,5 +7,7 @@ public enum SaveState {
   /** In the replicated outbox of the writer's own server, waiting for the host. */
   HELD,
   /** In the host's history. */
-  SAVED
+  SAVED,
+  /** Never to be saved. It lasts until the next edit; {@link WriterListener#refused} has them. */
+  REFUSED
 }

@@ -89,9 +89,15 @@ final class Writer {
     return refused;
   }
 
+  /** Whether its oldest unsaved delta is the one that creates the conversation. */
+  boolean creates() {
+    Pending first = pending.get(1L);
+    return first != null && first.delta.baseVersion() == 0;
+  }
+
   SaveState state() {
     if (refused) {
-      return SaveState.ON_DEVICE;
+      return SaveState.REFUSED;
     }
     if (isDone()) {
       return SaveState.SAVED;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.client.World.MESSAGE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.World.User;
 import org.lattice.document.Attributes;
 import org.lattice.document.Limits;
+import org.lattice.document.Role;
 
 class EditingTest {
   private final World world = new World(1);
@@ -117,7 +119,7 @@ class EditingTest {
   }
 
   @Test
-  void reopeningAtOnceCarriesOnFromTheFirstSnapshot() {
+  void reopeningAtOnceMissesNothing() {
     bob.conversation.close();
     bob.client.open(FakeServer.ID, bob).close();
     world.pass(1);
@@ -126,6 +128,52 @@ class EditingTest {
     bob.open();
     ann.append("b");
     world.assertEveryoneSees("ab");
+  }
+
+  @Test
+  void quickReopeningsAmidTypingLoadOnlyTheLastAndStayLive() {
+    for (int i = 0; i < 60; i++) {
+      if (i == 10 || i == 13 || i == 16) {
+        bob.conversation.close();
+        bob.conversation = bob.client.open(FakeServer.ID, bob);
+      }
+      ann.append("a");
+      world.pass(2);
+    }
+    world.assertEveryoneSees("a".repeat(60));
+  }
+
+  @Test
+  void aClosedThatWasMeantForAnEarlierOpenEndsNothing() {
+    ann.conversation.edit(editor -> editor.removeParticipant("bob@a.test"));
+    world.pass(2);
+    ann.conversation.edit(editor -> editor.setParticipant("bob@a.test", Role.EDITOR));
+    world.pass(2);
+    bob.conversation.close();
+    bob.open();
+    ann.append("a");
+    world.assertEveryoneSees("a");
+  }
+
+  @Test
+  void anEditWithinAnEditKeepsItsPlace() {
+    ann.append("..");
+    ann.conversation.edit(
+        editor -> {
+          editor.insert(MESSAGE, 0, "a");
+          ann.insert(2, "b");
+          editor.insert(MESSAGE, 4, "c");
+        });
+    world.assertEveryoneSees("a.b.c");
+  }
+
+  @Test
+  void anEditorThatIsKeptChangesNothing() {
+    List<Editor> kept = new ArrayList<>();
+    ann.conversation.edit(kept::add);
+    assertThatThrownBy(() -> kept.getFirst().insert(MESSAGE, 0, "late"))
+        .isInstanceOf(IllegalStateException.class);
+    world.assertEveryoneSees("");
   }
 
   @ParameterizedTest

@@ -168,7 +168,9 @@ public final class FakeServer {
     }
 
     private void open(Open open) {
-      if (document.role(address) == null && !(open.getCreate() && history.isEmpty())) {
+      if (!open.getConversation().equals(ID)) {
+        send(message().setClosed(Closed.newBuilder().setConversation(open.getConversation())));
+      } else if (document.role(address) == null && !(open.getCreate() && history.isEmpty())) {
         close(Closed.Cause.NOT_FOUND);
       } else if (open.getHash().isEmpty()) {
         shown = history.size();

@@ -37,6 +37,30 @@ class NodeConnectionTest {
   }
 
   @Test
+  void aPasteGetsThroughAnUplinkThatIsTooSlowForAnyDeadline() {
+    world.uplinkNanosPerByte = 500_000;
+    String paste = "x".repeat(200_000);
+    bob.append(paste);
+    bob.wire.cut();
+    world.pass(105_000);
+    assertThat(bob.dialled).containsExactly("n0", "n1");
+    world.assertEveryoneSees(paste);
+  }
+
+  @Test
+  void staysWithANodeWhoseAnswerWaitsBehindAPaste() {
+    bob.wire.session.send(message().setWelcome(Welcome.newBuilder().setAnswerMs(600)));
+    world.settle();
+    world.uplinkNanosPerByte = 500_000;
+    bob.append("x".repeat(20_000));
+    world.pass(1000);
+    bob.append("y");
+    world.pass(10_000);
+    assertThat(bob.dialled).containsExactly("n0");
+    world.assertEveryoneSees("x".repeat(20_000) + "y");
+  }
+
+  @Test
   void passesOverAPausedNode() {
     world.paused.add(NODES.get(1));
     bob.wire.cut();

@@ -90,6 +90,7 @@ class SavingTest {
     assertThat(bob.events).containsExactly("saved 1 at 2", "refused forbidden", "loaded 2");
     assertThat(bob.refused.getFirst().text()).isEqualTo("lost too");
     assertThat(bob.conversation.writer()).isNotEqualTo(first);
+    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.REFUSED);
 
     bob.append("again");
     world.assertEveryoneSees("saved again");
@@ -155,6 +156,20 @@ class SavingTest {
     assertThat(ann.text()).isEqualTo("applied unsent!");
     assertThat(reloaded.text()).isEqualTo("applied unsent!");
     assertThat(reloaded.client.unsaved()).isEmpty();
+  }
+
+  @Test
+  void aConversationThatWasCreatedOfflineIsFoundAfterARestart() {
+    world.server = new FakeServer();
+    ann.client.disconnect();
+    ann.conversation.close();
+    ann.client.create(FakeServer.ID, ann, e -> e.addMessage(MESSAGE, 0).insert(MESSAGE, 0, "new"));
+
+    User restarted = world.new User("ann");
+    restarted.client.resend(ann.client.unsaved().getFirst(), restarted);
+    restarted.open();
+    assertThat(restarted.conversation.isEditable()).isTrue();
+    assertThat(restarted.text()).isEqualTo("new");
   }
 
   @Test

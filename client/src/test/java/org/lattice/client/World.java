@@ -31,13 +31,15 @@ final class World {
 
   private final Scheduler scheduler;
   final Loop loop;
-  final FakeServer server = new FakeServer();
+  FakeServer server = new FakeServer();
 
   /** These refuse connections. */
   final Set<URI> dead = new HashSet<>();
 
   /** These accept connections and never answer. */
   final Set<URI> paused = new HashSet<>();
+
+  long uplinkNanosPerByte;
 
   final User ann;
   final User bob;
@@ -177,6 +179,7 @@ final class World {
     final ClientTransport.Receiver receiver;
     private final URI node;
     private boolean broken;
+    private long uploadingUntil = loop.nanos();
 
     /** Loses what the server sends. */
     boolean deaf;
@@ -197,7 +200,9 @@ final class World {
     @Override
     public void send(ByteString frame) {
       if (!paused.contains(node)) {
-        later(() -> session.receive(frame));
+        long now = loop.nanos();
+        uploadingUntil = Math.max(now, uploadingUntil) + frame.size() * uplinkNanosPerByte;
+        later(uploadingUntil - now, () -> session.receive(frame));
       }
     }
 
@@ -213,8 +218,12 @@ final class World {
     }
 
     private void later(Runnable delivery) {
+      later(0, delivery);
+    }
+
+    private void later(long waitNanos, Runnable delivery) {
       loop.schedule(
-          DELAY_NANOS,
+          waitNanos + DELAY_NANOS,
           () -> {
             if (!broken) {
               delivery.run();
