@@ -5,18 +5,23 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type Conversation, HttpApi } from "lattice-client";
 import WebSocket from "ws";
 
+/** A snapshot of the largest conversation is over the default. */
+const LARGEST = { maxPayload: 256 << 20 };
+
 const [url, name, answer] = process.argv.slice(2);
 const nodes = [url];
 const credentials = await new HttpApi(() => nodes).signIn(name, process.env.LATTICE_PASSWORD ?? "");
 const api = new HttpApi(() => nodes, credentials.token);
-const client = new Client({ ...credentials, nodes, openSocket: (to) => new WebSocket(to) });
+const openSocket = (to: string) => new WebSocket(to, LARGEST);
+const client = new Client({ ...credentials, nodes, openSocket });
 
 const conversation = client.open(await invitation());
 await until(conversation, () => conversation.canEdit);
 console.log(conversation.document?.messages[0].text);
 conversation.edit((edits) => edits.post(answer));
-await until(conversation, () => conversation.saveState === "saved");
+await until(conversation, () => ["saved", "refused"].includes(conversation.saveState));
 client.close();
+if (conversation.refusal) throw new Error(`The answer was refused: ${conversation.refusal.reason}`);
 
 async function invitation(): Promise<string> {
   for (;;) {

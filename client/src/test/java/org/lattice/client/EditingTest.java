@@ -133,8 +133,9 @@ class EditingTest {
   @Test
   void quickReopeningsAmidTypingLoadOnlyTheLastAndStayLive() {
     for (int i = 0; i < 60; i++) {
-      if (i == 10 || i == 13 || i == 16) {
+      if (i == 10 || i == 14 || i == 18) {
         bob.conversation.close();
+      } else if (i == 12 || i == 16 || i == 20) {
         bob.conversation = bob.client.open(FakeServer.ID, bob);
       }
       ann.append("a");
