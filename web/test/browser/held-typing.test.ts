@@ -75,6 +75,33 @@ test("the reloaded tab gets its own typing back, although another tab is open", 
   await expect.poll(() => markup(conversation)).toBe("Start. first second");
 });
 
+test("a tab that opens a conversation gets its held typing from the tab that adopted it", async () => {
+  const conversation = await start();
+  const bob = await Person.arrive(BOB, conversation.id);
+  const inbox = await bob.newTab();
+  await inbox.getByText("Work it out together").waitFor();
+  await bob.page.bringToFront();
+  const wake = freeze(homeOf(ALICE).pids);
+  await append(bob, " first");
+  const adoption = await inbox.evaluateHandle((name) => {
+    const channel = new BroadcastChannel(name);
+    const done = new Promise<void>((resolve) => {
+      channel.onmessage = ({ data }: MessageEvent<{ kind: string }>) => {
+        if (data.kind === "adopted") resolve();
+      };
+    });
+    return { channel, done };
+  }, `lattice/${BOB}/tabs`);
+  await bob.page.close();
+  await adoption.evaluate(({ done }) => done);
+  bob.page = await bob.newTab(conversation.id);
+  await bob.sees("Start. first");
+  await append(bob, " second");
+
+  wake();
+  await expect.poll(() => markup(conversation)).toBe("Start. first second");
+});
+
 test("held typing stands in its place after the browser has crashed", async () => {
   const conversation = await start();
   const profile = newProfile();

@@ -16,6 +16,8 @@ export class FakeHost {
   /** Version 1 is the start, and these follow it. */
   readonly changes: Change[] = [];
   readonly links: Link[] = [];
+  /** The content at each version. */
+  readonly contents = new Map<number, Uint8Array>();
   gatherMs = 0;
   private readonly origins = new Map<Item, { version: number; writer: number }>();
 
@@ -24,6 +26,7 @@ export class FakeHost {
     for (const address of editors) edits.setParticipant(address, "editor");
     edits.post(text);
     this.document.confirm(edits.ops, 0);
+    this.contents.set(1, this.document.content());
   }
 
   get version(): number {
@@ -62,6 +65,7 @@ export class FakeHost {
       if (item.unsaved) this.origins.set(item, { version: this.version + 1, writer: by.writer });
     this.document.confirm(rebased, 0);
     this.changes.push({ ...by, number, timeMs: 0, ops: rebased.map(({ op }) => op) });
+    this.contents.set(this.version, this.document.content());
     return delta;
   }
 

@@ -457,9 +457,24 @@ test("refused text lacks a letter that was deleted after someone else's change",
   expect(refusals).toMatchObject([{ text: "words", undone: [] }]);
 });
 
-test.fails("takes keys while it loads again after a refusal", async () => {
+test("takes keys at once after a refusal, without all that was refused", async () => {
   await type("a");
+  conversation.edit((edits) => {
+    edits.format(message(), message().items.slice(), attributesOf({ bold: "1" }));
+    edits.deleteMessage(message());
+    edits.post("More");
+    edits.removeParticipant(ME);
+  });
+  await tick();
   node().tell({ case: "refused", value: answer(1) });
+  expect(conversation.document?.content()).toEqual(content);
+  await type("b");
+  expect([message().text, node().deltas.at(-1)?.number]).toEqual([">b", 1n]);
+});
+
+test.fails("takes keys after a refusal that overtakes the writer's saved edits", async () => {
+  await type("ab");
+  node().tell({ case: "refused", value: answer(2) });
   expect(conversation.canEdit).toBe(true);
 });
 
@@ -534,7 +549,7 @@ test("does not call an unreachable host live just because it has asked again", a
   expect(conversation.host.state).toBe("live");
 });
 
-test("opens a conversation that its stored deltas have yet to create", async () => {
+test("opens a conversation only once its stored deltas have created it", async () => {
   const { id } = client.create();
   await tick();
   const [bytes = expect.unreachable()] = node().submissions;
@@ -543,7 +558,10 @@ test("opens a conversation that its stored deltas have yet to create", async () 
   client.resend([{ ...STORED, conversation: id, bytes }]);
   client.open(id);
   await reconnect();
-  expect(node().opens).toMatchObject([{ conversation: id, create: true }]);
+  expect(node().opens).toEqual([]);
+  node().tell({ case: "saved", value: { conversation: id, writer: 1n, number: 1n } });
+  await tick();
+  expect(node().opens).toMatchObject([{ conversation: id }]);
 });
 
 test("in the end, allows a large frame as long as it takes", async () => {

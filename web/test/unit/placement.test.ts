@@ -1,5 +1,6 @@
 // Clients against a host that orders their deltas: each letter must be saved where it was typed.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { attributesOf } from "../../src/client";
 import { randomFrom, typeAt } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
@@ -166,6 +167,11 @@ test("every letter lands where it was typed, through slow links, reopenings, clo
       if (!message || !conversation.canEdit) return;
       const at = 1 + random(message.items.length - 1);
       const [left, right] = [message.text.charAt(at - 1), message.text.charAt(at)];
+      if (random(5) === 0) {
+        const patch = attributesOf({ [`k${random(2)}`]: "12".slice(random(3)) });
+        conversation.edit((edits) => edits.format(message, message.items.slice(at, at + 3), patch));
+        return;
+      }
       if (right !== ">" && random(6) === 0) {
         deleted.add(right);
         conversation.edit((edits) => edits.delete(message, message.items.slice(at, at + 1)));
@@ -202,6 +208,9 @@ test("every letter lands where it was typed, through slow links, reopenings, clo
         tabs[1 + random(2)]?.adopt(tab.close());
       }
       await tick();
+      const { access, document, version } = tab.conversation;
+      if (access === "open" && step % 5 === 0)
+        expect(document?.withoutUnsaved().content()).toEqual(host.contents.get(version));
     }
     eager = false;
     for (let round = 0; round < 3; round++) {

@@ -1,6 +1,6 @@
 import { isAddress } from "../names";
 import { type Attributes, NO_ATTRIBUTES, patcher, sameAttributes } from "./attributes";
-import { type Item, itemsOf } from "./item-list";
+import { type Item, itemsOf, Masks } from "./item-list";
 import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limits";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
@@ -64,7 +64,7 @@ export class Edits {
   /** Deletes what this writer sees of the message. Concurrent typing and replies stay. */
   deleteMessage(message: Message): void {
     this.delete(message, message.items.slice());
-    this.document.markDeleted(message);
+    this.document.deleteUnsaved(message);
     this.ops.push({ op: { kind: "deleteMessage", id: message.id } });
   }
 
@@ -140,8 +140,8 @@ export class Edits {
     this.effects.push({ kind: "format", items, before: items.map((it) => it.attributes), patch });
     const apply = patcher(patch);
     for (const item of items) {
+      item.masks ??= new Masks(item.attributes);
       item.attributes = apply(item.attributes);
-      item.masks ??= new Map();
       for (const key of patch.keys()) item.masks.set(key, (item.masks.get(key) ?? 0) + 1);
     }
     this.document.edited(message, message.gone);

@@ -15,6 +15,14 @@ export const ANCHOR_MARKER = "\ufffc";
 
 const CHUNK_ITEMS = 256;
 
+/** For each key, the number of unsaved formats that hide incoming ones. */
+export class Masks extends Map<string, number> {
+  /** `saved` is what the item has without those formats. */
+  constructor(public saved: Attributes) {
+    super();
+  }
+}
+
 /**
  * One code point. Items never move or vanish, so a reference to one is a position that follows
  * every edit. Carets, remote cursors and undo are all built on that.
@@ -28,8 +36,8 @@ export class Item {
    * ordered someone else's delete of the item first.
    */
   deletion: "unsaved" | "repeated" | undefined;
-  /** For each key, the number of unsaved formats that hide incoming ones. */
-  masks: Map<string, number> | undefined;
+  /** Set while it has unsaved formats. */
+  masks: Masks | undefined;
   /** Who inserted it. Snapshots do not say. */
   author: string | undefined;
   /** Where it stands; undefined for an item of no list. */
@@ -238,10 +246,11 @@ export class ItemList {
     let changed = counts.length > 0;
     for (const [index, { deleted, attributes }] of theirs.entries()) {
       const item = saved[index];
-      if (!item || (item.deleted && !(deleted && item.deletion === "unsaved"))) continue;
+      if (!item || (item.deleted && item.deletion !== "unsaved")) continue;
+      const { masks } = item;
       if (deleted) this.deleteRemotely(item);
-      else if (sameAttributes(item.attributes, attributes)) continue;
-      else if (item.masks) formatUnmasked([item], difference(item.attributes, attributes));
+      else if (sameAttributes(masks?.saved ?? item.attributes, attributes)) continue;
+      else if (masks) formatUnmasked([item], difference(masks.saved, attributes));
       else item.attributes = attributes;
       changed = true;
     }
@@ -250,24 +259,19 @@ export class ItemList {
 
   /** The canonical form: as few runs as possible. */
   runs(): Run[] {
-    const runs: { deleted: number; text: string; attributes: Attributes }[] = [];
-    for (const item of this.all()) {
-      let run = runs.at(-1);
-      if (
-        !run ||
-        (run.text && (item.deleted || !sameAttributes(run.attributes, item.attributes)))
-      ) {
-        run = { deleted: 0, text: "", attributes: NO_ATTRIBUTES };
-        runs.push(run);
-      }
-      if (item.deleted) {
-        run.deleted++;
-      } else {
-        run.text += item.char;
-        run.attributes = item.attributes;
-      }
-    }
-    return runs;
+    return runsOf(this.all());
+  }
+
+  /** The same without anything that is unsaved. */
+  savedRuns(): Run[] {
+    const saved = this.all().filter((item) => !item.unsaved);
+    return runsOf(
+      saved.map(({ char, attributes, masks, deleted, deletion }) => ({
+        char,
+        attributes: masks?.saved ?? attributes,
+        deleted: deleted && deletion !== "unsaved",
+      })),
+    );
   }
 
   private deleteRemotely(item: Item): void {
@@ -341,10 +345,29 @@ export class ItemList {
   }
 }
 
+function runsOf(items: readonly Pick<Item, "char" | "attributes" | "deleted">[]): Run[] {
+  const runs: { deleted: number; text: string; attributes: Attributes }[] = [];
+  for (const item of items) {
+    let run = runs.at(-1);
+    if (!run || (run.text && (item.deleted || !sameAttributes(run.attributes, item.attributes)))) {
+      run = { deleted: 0, text: "", attributes: NO_ATTRIBUTES };
+      runs.push(run);
+    }
+    if (item.deleted) {
+      run.deleted++;
+    } else {
+      run.text += item.char;
+      run.attributes = item.attributes;
+    }
+  }
+  return runs;
+}
+
 function formatUnmasked(items: readonly Item[], patch: Attributes): void {
   const apply = patcher(patch);
   for (const item of items) {
     const { masks, attributes } = item;
+    if (masks) masks.saved = apply(masks.saved);
     item.attributes = masks
       ? patched(attributes, new Map([...patch].filter(([key]) => !masks.has(key))))
       : apply(attributes);

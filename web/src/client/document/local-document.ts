@@ -1,5 +1,6 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { ContentSchema, type Unseen } from "../generated/lattice/document_pb";
+import { type Attributes, patched } from "./attributes";
 import { decodeAttributes, decodeRole, encodeAttributes, encodeRole } from "./codec";
 import type { Item } from "./item-list";
 import { Message } from "./message";
@@ -29,7 +30,9 @@ export class LocalDocument {
   private readonly byId = new Map<number, Message>();
   private readonly savedMessages: Message[] = [];
   private readonly unsavedMessages = new Set<Message>();
-  private readonly savedSettings = new Settings();
+  /** The messages that are deleted only here. */
+  private readonly unsavedDeletions = new Set<Message>();
+  private savedSettings = new Settings();
   private readonly unsavedSettings: Op[] = [];
   /** The two together. Made when it is next read, since one delta may change thousands. */
   private merged: Settings | undefined;
@@ -88,14 +91,15 @@ export class LocalDocument {
         if (step?.kind === "insert") for (const item of marked) items.markSaved(item);
         if (step?.kind === "delete")
           for (const item of marked) if (item.deletion === "unsaved") item.deletion = undefined;
-        if (step?.kind === "format")
-          for (const item of marked) unmask(item, step.attributes.keys());
+        if (step?.kind === "format") for (const item of marked) unmask(item, step.attributes);
       } else if (op.kind === "addMessage") {
         const message = this.require(op.id);
         message.timeMs = timeMs;
         this.unsavedMessages.delete(message);
         this.addSaved(message);
-      } else if (op.kind !== "deleteMessage") {
+      } else if (op.kind === "deleteMessage") {
+        this.unsavedDeletions.delete(this.require(op.id));
+      } else {
         this.unsavedSettings.shift();
         this.savedSettings.apply(op);
       }
@@ -130,7 +134,8 @@ export class LocalDocument {
         this.byId.get(id) ?? new Message({ id, parent: Number(parent), author, timeMs: 0 });
       message.timeMs = Number(timeMs);
       if (index >= known) this.addSaved(message);
-      if (target.deleted && !message.deleted) this.markDeleted(message);
+      if (target.deleted && (!message.deleted || this.unsavedDeletions.has(message)))
+        this.markDeleted(message);
       const runs = target.runs.map(({ deleted, text, attributes }) => ({
         deleted,
         text,
@@ -142,6 +147,20 @@ export class LocalDocument {
       }
     }
     return edited;
+  }
+
+  /** A new document: the host's version that this one holds beneath the writer's ops. */
+  withoutUnsaved(): LocalDocument {
+    const document = new LocalDocument();
+    document.savedSettings = new Settings(this.savedSettings);
+    for (const message of this.savedMessages) {
+      const copy = new Message(message, message.savedRuns);
+      copy.deleted = message.deleted && !this.unsavedDeletions.has(message);
+      copy.editors = message.editors;
+      copy.changedMs = message.changedMs;
+      document.addSaved(copy);
+    }
+    return document;
   }
 
   /** The lattice.document.Content. With nothing unsaved, it equals the servers' byte for byte. */
@@ -174,15 +193,22 @@ export class LocalDocument {
     this.settingsChanged();
   }
 
-  markDeleted(message: Message): void {
-    message.deleted = true;
-    message.revision++;
-    this.outlineRevision++;
+  deleteUnsaved(message: Message): void {
+    const isUnsaved = !message.deleted || this.unsavedDeletions.has(message);
+    this.markDeleted(message);
+    if (isUnsaved) this.unsavedDeletions.add(message);
   }
 
   edited(message: Message, wasGone: boolean): void {
     message.revision++;
     if (message.gone !== wasGone) this.outlineRevision++;
+  }
+
+  private markDeleted(message: Message): void {
+    this.unsavedDeletions.delete(message);
+    message.deleted = true;
+    message.revision++;
+    this.outlineRevision++;
   }
 
   private addSaved(message: Message): void {
@@ -229,10 +255,11 @@ class Settings {
   }
 }
 
-function unmask(item: Item, keys: Iterable<string>): void {
+function unmask(item: Item, patch: Attributes): void {
   const { masks } = item;
   if (!masks) return;
-  for (const key of keys) {
+  masks.saved = patched(masks.saved, patch);
+  for (const key of patch.keys()) {
     const count = masks.get(key) ?? 0;
     if (count > 1) masks.set(key, count - 1);
     else masks.delete(key);

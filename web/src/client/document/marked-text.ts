@@ -10,10 +10,13 @@ export function markedText(items: readonly Item[]): string {
   let isStruck = false;
   let link = { address: "", label: "" };
   let number = 0;
+  // Each once: an address on every line of a paste would be far larger than the paste.
+  const given = new Set([""]);
   const moveTo = (struck: boolean, address: string) => {
     if (isStruck && !struck) text += STRIKE;
     if (address !== link.address) {
-      if (link.address && link.address !== link.label) text += ` (${link.address})`;
+      if (!given.has(link.address) && link.address !== link.label) text += ` (${link.address})`;
+      given.add(link.address);
       link = { address, label: "" };
     }
     if (struck && !isStruck) text += STRIKE;

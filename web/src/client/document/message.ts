@@ -43,6 +43,10 @@ export class Message implements MessageHeader {
     return this.body instanceof ItemList ? this.body.runs() : this.body;
   }
 
+  get savedRuns(): readonly Run[] {
+    return this.body instanceof ItemList ? this.body.savedRuns() : this.body;
+  }
+
   get text(): string {
     return this.body instanceof ItemList
       ? this.body.slice().reduce((text, item) => text + item.char, "")

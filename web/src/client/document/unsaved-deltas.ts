@@ -42,7 +42,7 @@ export class UnsavedDeltas {
       } else if (op.kind === "addMessage") {
         edits.addMessage(new Message({ id: op.id, parent: op.parent, author, timeMs: Date.now() }));
       } else if (op.kind === "deleteMessage") {
-        this.document.markDeleted(this.message(op.id));
+        this.document.deleteUnsaved(this.message(op.id));
         edits.ops.push({ op });
       } else {
         this.document.setUnsaved(op);

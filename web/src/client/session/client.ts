@@ -39,9 +39,9 @@ export class Client {
       changed: (id) => this.saveStateChanged(id),
       typingFrom: ({ conversation, writer, number }) =>
         this.conversations.get(conversation)?.typingOf(writer, number),
-      refused: (refusal) => {
+      refused: (refusal, number) => {
         if (this.refusals.isEmpty) this.unheard.add(refusal.conversation);
-        this.conversations.get(refusal.conversation)?.receiveRefusal(refusal.writer);
+        this.conversations.get(refusal.conversation)?.receiveRefusal(refusal.writer, number);
         this.announcer.tell(this.refusals, refusal);
       },
     });
@@ -148,6 +148,7 @@ export class Client {
 
   private saveStateChanged(id: string): void {
     const conversation = this.conversations.get(id);
+    conversation?.backlogChanged();
     if (conversation) this.announcer.tell(conversation.changes);
     this.announcer.tell(this.saveChanges);
   }

@@ -49,7 +49,7 @@ export class Conversation {
   host: HostStatus = { state: "live" };
   /** The authors' domains whose roots the account's server has only the host's word for. */
   vouched: readonly string[] = [];
-  /** Each snapshot makes a new one, with new messages and items. The old ones take no edits. */
+  /** Each snapshot or refusal makes a new one, with new messages and items. The old ones take no edits. */
   document: LocalDocument | undefined;
   /** The last version of the host's that the document holds. */
   head: Head = { version: 0, hash: new Uint8Array() };
@@ -63,6 +63,8 @@ export class Conversation {
   private leapFor: number | undefined;
   /** Whether the latest Open has brought a status. If its answer comes first, the host is live. */
   private hasStatus = false;
+  /** Set while an earlier writer's delta has yet to create it, so that it would not be found. */
+  private awaitsCreation = false;
   /** Set during `edit`. */
   private edits: Edits | undefined;
   private place: Place | undefined;
@@ -160,12 +162,19 @@ export class Conversation {
   }
 
   sendOpen(): void {
-    if (this.access === "loading") this.askForSnapshot();
+    this.awaitsCreation =
+      this.access === "loading" && this.earlierBacklogs().some((it) => isCreation(it.submissions));
+    if (this.awaitsCreation) this.parts.subscriptions.close(this.id);
+    else if (this.access === "loading") this.askForSnapshot();
     if (this.access !== "open") return;
     const { version, hash } = this.head;
     this.ask({ version: BigInt(version), hash, writer: BigInt(this.writer.id) });
     this.scheduleCursor(0);
     this.takeOver();
+  }
+
+  backlogChanged(): void {
+    if (this.awaitsCreation) this.sendOpen();
   }
 
   /** The outbox has been given an earlier writer's deltas for this conversation. */
@@ -294,10 +303,20 @@ export class Conversation {
       this.access = cause === wire.Closed_Cause.REMOVED || this.document ? "removed" : "notFound";
   }
 
-  /** The document holds edits that will never be saved, so it starts again from a snapshot. */
-  receiveRefusal(writer: number): void {
+  /** The document holds edits that will never be saved, so it starts again without them. */
+  receiveRefusal(writer: number, number: number): void {
+    const { document } = this;
     if (writer === this.takeover?.writer) this.abandon(this.takeover);
-    else if (writer === this.writer.id && this.access === "open") this.reload();
+    if (writer !== this.writer.id || !document || this.access !== "open") return;
+    // Edits that are saved, and have not come back yet, would be missing from what is left.
+    if (this.version === 0 || this.writer.awaitsBefore(number)) {
+      this.reload();
+      return;
+    }
+    this.stop();
+    this.writer = new Writer(this.id, this.parts.address);
+    this.show(document.withoutUnsaved());
+    this.sendOpen();
   }
 
   release(): void {
@@ -308,15 +327,12 @@ export class Conversation {
   }
 
   private ask(request: Pick<OpenRequest, "version" | "hash" | "writer">): void {
-    const { id, parts } = this;
-    const create =
-      request.version === 0n &&
-      (request.hash !== undefined || parts.outbox.of(id).some((it) => isCreation(it.submissions)));
+    const create = request.version === 0n && request.hash !== undefined;
     this.takeover = undefined;
     this.snapshotFor = undefined;
     this.leapFor = request.writer === undefined ? undefined : Number(request.writer);
     this.hasStatus = false;
-    parts.subscriptions.open({ ...request, conversation: id, create });
+    this.parts.subscriptions.open({ ...request, conversation: this.id, create });
   }
 
   private askForSnapshot(): void {

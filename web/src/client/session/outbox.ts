@@ -54,7 +54,8 @@ export interface OutboxParts {
   readonly changed: (conversation: string) => void;
   /** What a writer's deltas from this one on do, if an open document shows them. */
   readonly typingFrom: (first: Submission) => Typing | undefined;
-  readonly refused: (refusal: Refusal) => void;
+  /** With the number of the first delta that it covers. */
+  readonly refused: (refusal: Refusal, number: number) => void;
 }
 
 /** One writer's deltas that the host has not answered, in order. */
@@ -261,7 +262,7 @@ export class Outbox {
     this.forget(backlog);
     this.refusals.set(conversation, refusal);
     guarded(() => this.parts.store?.refused(refusal));
-    this.parts.refused(refusal);
+    this.parts.refused(refusal, lost[0]?.number ?? Infinity);
     this.parts.changed(conversation);
   }
 

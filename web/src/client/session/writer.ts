@@ -107,6 +107,11 @@ export class Writer {
     return ops;
   }
 
+  /** Whether a delta before this number has yet to come back. */
+  awaitsBefore(number: number): boolean {
+    return [...this.unconfirmed.keys()].some((waiting) => waiting < number);
+  }
+
   /** The ops of the waiting deltas from a number on. */
   opsFrom(number: number): LocalOp[] {
     return [...this.unconfirmed].flatMap(([waiting, ops]) => (waiting >= number ? ops : []));

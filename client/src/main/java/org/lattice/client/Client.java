@@ -136,9 +136,8 @@ public final class Client {
     Writer writer = new Writer(this, unsaved.conversation(), id, listener);
     unsaved.deltas().forEach(writer::add);
     wrote(writer);
-    OpenConversation open = conversations.get(unsaved.conversation());
-    if (open != null && !open.isEditable() && writer.creates()) {
-      open.subscribe();
+    if (writer.creates()) {
+      askAgainIfLoading(writer.conversation());
     }
   }
 
@@ -284,7 +283,18 @@ public final class Client {
   private void answer(long writerId, ServerMessage message) {
     Writer writer = writers.get(writerId);
     if (writer != null) {
+      boolean wasCreating = writer.creates();
       writer.receive(message);
+      if (wasCreating && !writer.creates()) {
+        askAgainIfLoading(writer.conversation());
+      }
+    }
+  }
+
+  private void askAgainIfLoading(String id) {
+    OpenConversation conversation = conversations.get(id);
+    if (conversation != null && !conversation.isEditable()) {
+      conversation.subscribe();
     }
   }
 }

@@ -195,13 +195,17 @@ public final class OpenConversation {
   }
 
   void subscribe() {
+    if (!isEditable() && client.isCreating(id)) {
+      unsubscribe(); // It would not be found yet. The client asks once that delta has its answer.
+      return;
+    }
     hasStatus = false;
     Open.Builder open = Open.newBuilder().setConversation(id);
     if (isEditable()) {
       open.setVersion(version).setHash(hash).setCreate(version == 0);
       open.setWriter(listener.takesLeaps() ? writer.id().id() : 0);
     } else {
-      open.setVersion(leastVersion).setCreate(leastVersion == 0 && client.isCreating(id));
+      open.setVersion(leastVersion);
     }
     client.subscriptions().open(open);
   }
