@@ -222,6 +222,11 @@ public final class Conversation extends Document {
     return writers.get(writer).version;
   }
 
+  /** As {@link #lastVersion}, of the author's newest writer. */
+  public long lastVersionOf(String author) {
+    return writers.lastVersionOf(author);
+  }
+
   @Override
   public @Nullable Role role(String address) {
     return participants.role(address);

@@ -153,6 +153,17 @@ final class Writers {
     return authors.size();
   }
 
+  /** The version of the last delta of the author's newest writer, or 0. */
+  int lastVersionOf(String author) {
+    int index = byAddress.containsKey(author) ? authors.lastIndexOf(author) : -1;
+    for (Writer writer : recent.values()) {
+      if (writer.index == index) {
+        return writer.version;
+      }
+    }
+    return index < 0 || packed == null ? 0 : packed.get(index).version;
+  }
+
   int countOf(String author) {
     Author known = byAddress.get(author);
     return known == null ? 0 : known.writers;

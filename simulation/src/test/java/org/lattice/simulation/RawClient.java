@@ -24,6 +24,7 @@ final class RawClient implements ClientLink {
   private final ClientListener watch;
   private final ClientInput connection;
   private boolean closed;
+  private long unreadBytes;
 
   /** Welcomed by its domain's leader. */
   RawClient(Federation federation, String address) {
@@ -63,6 +64,11 @@ final class RawClient implements ClientLink {
     return promises;
   }
 
+  /** Makes the server believe that so much waits in the socket. */
+  void leaveUnread(long bytes) {
+    unreadBytes = bytes;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -81,6 +87,6 @@ final class RawClient implements ClientLink {
 
   @Override
   public long queuedBytes() {
-    return 0;
+    return unreadBytes;
   }
 }

@@ -3,6 +3,7 @@ package org.lattice.domain.follow;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,10 +14,13 @@ import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Interest;
 import org.lattice.domain.link.Link;
+import org.lattice.domain.proto.LedgerProto.Inquiry;
+import org.lattice.platform.LruMap;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.proto.FederationProto.Answer;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
+import org.lattice.protocol.proto.FederationProto.Membership;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
 /**
@@ -35,32 +39,41 @@ public final class HostSubscription {
 
   private final LeaderTerm term;
   private final Link link;
-  private final Consumer<Head> reached;
   private final Fetcher fetcher;
+  private final Inquiries inquiries;
   private final Survey survey;
   private final HostPosition position;
   private final Interest interest;
   private final Set<String> stopped = new HashSet<>();
 
+  /** The conversations that the host has answered about on this connection, while it lists. */
+  private final Set<String> compared =
+      Collections.newSetFromMap(new LruMap<>(Fetcher.MOST_FETCHES));
+
   private boolean listing;
+  private boolean hostHasListed;
   private long listed;
   private long listLimit;
 
   /** Something that the host named was not remembered, so it must be listed again. */
   private boolean missed;
 
-  /** {@code reached} hears the host's head for each conversation that was inquired about. */
-  public HostSubscription(LeaderTerm term, FetchParts fetching, Link link, Consumer<Head> reached) {
+  /** The answer that is being handled is from a host that may yet get more history back. */
+  private boolean hostRecovering;
+
+  public HostSubscription(LeaderTerm term, FetchParts fetching, Link link) {
     this.term = term;
     this.link = link;
-    this.reached = reached;
+
     this.interest = Interest.atFollower(term.loop());
     this.fetcher = new Fetcher(term, fetching, link, link.peer(), new Fetching());
+    this.inquiries = new Inquiries(term, fetcher);
     this.survey = new Survey(term.loop(), term.ledger(), link, fetcher);
     this.position = new HostPosition(term, link, this::storableIndex, stopped::size);
   }
 
   public void connected() {
+    hostHasListed = false;
     listing = false;
     listed = 0;
     listLimit = 0;
@@ -72,6 +85,7 @@ public final class HostSubscription {
   }
 
   public void disconnected() {
+    compared.clear();
     fetcher.disconnected();
   }
 
@@ -101,6 +115,7 @@ public final class HostSubscription {
         fetcher.named(head, true);
       }
     }
+    packet.getMembershipsList().forEach(inquiries::takesPart);
     if (packet.hasListing()) {
       Listing page = packet.getListing();
       page.getHeadsList().forEach(head -> fetcher.named(head, false));
@@ -113,10 +128,14 @@ public final class HostSubscription {
       long through = packet.getThrough();
       link.afterEarlierPackets(
           () -> {
-            answers.forEach(fetcher::answered);
+            answers.forEach(this::answered);
             listing = page ? more : listing;
+            hostHasListed |= page || through > 0;
             if (through > 0 && !missed) {
               position.heard(through);
+            }
+            if (isAllListed()) {
+              compared.clear();
             }
             allowListing();
           });
@@ -134,10 +153,24 @@ public final class HostSubscription {
     }
   }
 
-  /** As {@link #watch}, and has the nodes told how far the host has it. */
-  public void inquire(ConversationCopy copy) {
+  /** As {@link #watch}, and has it fetched before others. */
+  public void want(ConversationCopy copy) {
     watch(copy);
-    fetcher.inquire(copy);
+    var _ = fetcher.check(copy, true);
+  }
+
+  /** As {@link #want}, and says how far the host has it. Repeat it with its ticket until then. */
+  public void inquire(ConversationCopy copy, Inquiry inquiry, Consumer<Inquiry> answer) {
+    watch(copy);
+    inquiries.add(copy, inquiry, answer);
+    if (target(copy.id()) > 0 && !copy.locals().contains(inquiry.getAddress())) {
+      link.out()
+          .addMembershipQuestions(
+              Membership.newBuilder()
+                  .setId(inquiry.getTicket())
+                  .setConversation(copy.id())
+                  .setAddress(inquiry.getAddress()));
+    }
   }
 
   /** One node repeats what it has open. */
@@ -200,6 +233,16 @@ public final class HostSubscription {
     return listing;
   }
 
+  /** Whether the host has answered on this connection, so that it hears this domain. */
+  public boolean isConfirmed() {
+    return link.isConnected() && hostHasListed;
+  }
+
+  /** Whether the host would have named the conversation by now, if it had more of it. */
+  public boolean isConfirmed(String conversation) {
+    return isAllListed() || compared.contains(conversation);
+  }
+
   /** Whether nothing is known or suspected to be missing. */
   public boolean isCaughtUp() {
     return position.hasHeard()
@@ -217,6 +260,7 @@ public final class HostSubscription {
   /** Whether {@link #target} may name a version for some conversation. */
   public boolean isLacking() {
     return listing
+        || missed
         || fetcher.fetches().size() - stopped.size() > MOST_FETCHES_LOOKED_AT
         || fetcher.fetches().stream().anyMatch(this::isBehind);
   }
@@ -234,6 +278,19 @@ public final class HostSubscription {
         && !stopped.contains(fetch.conversation)
         && fetch.target - term.ledger().conversation(fetch.conversation).version()
             >= (overdue ? 1 : FAR_BEHIND_VERSIONS);
+  }
+
+  private boolean isAllListed() {
+    return isConfirmed() && !listing && !missed;
+  }
+
+  private void answered(Answer answer) {
+    hostRecovering = answer.getRecovering();
+    String conversation = answer.getHead().getConversation();
+    if (!isAllListed() && fetcher.isFetching(conversation)) {
+      compared.add(conversation);
+    }
+    fetcher.answered(answer);
   }
 
   private void missed() {
@@ -291,7 +348,9 @@ public final class HostSubscription {
 
     @Override
     public void reached(Head head) {
-      reached.accept(head);
+      if (!hostRecovering) {
+        inquiries.answered(head);
+      }
     }
 
     @Override

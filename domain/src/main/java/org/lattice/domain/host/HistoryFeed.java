@@ -402,7 +402,7 @@ final class HistoryFeed {
     if (readable > 0 && want.getWantsHash()) {
       head.setHash(ledger.histories().hashAt(copy, readable));
     }
-    boolean recovering = readable < want.getAfter() && ledger.isRecovering();
+    boolean recovering = ledger.isRecovering();
     if (readable == 0 && !recovering) {
       link.blame("asked for history that it may not read");
     }

@@ -114,7 +114,9 @@ public final class Inboxes implements Ledger.Listener {
   /** and the host's refusal brings it back. */
   @Override
   public void refused(ConversationCopy copy, Refusal refusal) {
-    if (!copy.hosted() && mark(refusal.getAuthor(), copy.id())) {
+    if (watchers.containsKey(refusal.getAuthor())
+        && access.lists(copy, refusal.getAuthor())
+        && mark(refusal.getAuthor(), copy.id())) {
       batcher.request();
     }
   }

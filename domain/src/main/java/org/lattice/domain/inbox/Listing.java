@@ -3,12 +3,14 @@ package org.lattice.domain.inbox;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -18,6 +20,7 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Version;
 
 /** The making of one page of an inbox, in steps. */
 final class Listing {
@@ -29,9 +32,6 @@ final class Listing {
 
   private static final long LOAD_PAUSE_NANOS = 50 * MILLI;
 
-  /** A conversation that is further behind is shown as far as checked, and holds up no page. */
-  static final int MOST_UNCHECKED = 8192;
-
   private final Parts parts;
   private final Inboxes inboxes;
   private final Ledger ledger;
@@ -41,7 +41,8 @@ final class Listing {
   private final boolean onlyUnread;
   private final @Nullable String parent;
   private final long startNanos;
-  private final List<Summary> found = new ArrayList<>();
+  private final Walk walk;
+  private final SortedMap<Place, Summary> found = new TreeMap<>();
 
   private @Nullable Order order;
   private boolean ordered;
@@ -49,9 +50,11 @@ final class Listing {
   /** The last step needed a large document, and the account must wait for its turn. */
   private boolean paused;
 
+  /** The last step left history unchecked. The next page goes on from there. */
+  private boolean checking;
+
   private boolean mayScan;
 
-  private Place done;
   private @Nullable Place current;
   private @Nullable Search search;
   private @Nullable String repliesTo;
@@ -72,7 +75,7 @@ final class Listing {
     this.onlyUnread = query.unread();
     this.limit = query.limit();
     this.parent = query.parent();
-    this.done = Place.parse(query.after());
+    this.walk = new Walk(query.after());
     this.startNanos = parts.loop().nanos();
   }
 
@@ -83,6 +86,7 @@ final class Listing {
         .thenCompose(
             _ -> {
               CompletableFuture<InboxPage> result = parts.calls().start();
+              walk.begin(ledger.appliedIndex());
               work(result);
               return result;
             });
@@ -94,9 +98,10 @@ final class Listing {
         .add(
             () -> {
               paused = false;
+              checking = false;
               step(result);
-              if (paused && parts.loop().nanos() - startNanos > DEADLINE_NANOS) {
-                result.complete(new InboxPage(found, done.cursor()));
+              if ((paused || checking) && parts.loop().nanos() - startNanos > DEADLINE_NANOS) {
+                result.complete(page(walk.cursor()));
               } else if (paused) {
                 parts.loop().schedule(LOAD_PAUSE_NANOS, () -> work(result));
               }
@@ -119,13 +124,16 @@ final class Listing {
       return;
     }
     if (current == null) {
-      current = order.after(done);
-      if (current == null || isFull()) {
-        result.complete(new InboxPage(found, current == null ? null : done.cursor()));
+      current = walk.peek(order);
+      if (walk.isOver() || (current != null && isFull())) {
+        result.complete(page(walk.isOver() ? null : walk.cursor()));
+        return;
+      }
+      if (current == null) {
         return;
       }
       if (Trigrams.exclude(ledger.store(), current, words) || (onlyUnread && isRead(current))) {
-        done = current;
+        walk.pass();
         current = null;
         return;
       }
@@ -135,12 +143,16 @@ final class Listing {
       mayScan = inboxes.scans().take(address, copy.documentWeight()) || isRead(current);
       paused = !mayScan;
     }
-    if (mayScan && !visit(copy)) {
+    if (mayScan && !visit(copy, current)) {
       mayScan = false;
-      done = current;
+      walk.pass();
       current = null;
       search = null;
     }
+  }
+
+  private InboxPage page(@Nullable String next) {
+    return new InboxPage(List.copyOf(found.values()), next);
   }
 
   private boolean isFull() {
@@ -150,7 +162,7 @@ final class Listing {
   }
 
   /** Returns whether the conversation needs another step. */
-  private boolean visit(ConversationCopy copy) {
+  private boolean visit(ConversationCopy copy, Place place) {
     if (search == null && check(copy)) {
       return true;
     }
@@ -178,9 +190,16 @@ final class Listing {
     if (search.matches()) {
       long read = ReadMarks.version(ledger.store(), address, copy.id());
       Summary summary =
-          Summary.of(document, copy.timeMillis(), address, read, search.match(), repliesTo);
+          Summary.of(
+              document,
+              copy.timeMillis(),
+              address,
+              read,
+              read == 0 && !hasWritten(copy, document),
+              search.match(),
+              repliesTo);
       if (!onlyUnread || summary.isUnread()) {
-        found.add(summary);
+        found.put(place, summary);
       }
     } else {
       search.leaveFilter(ledger.store(), document);
@@ -195,14 +214,27 @@ final class Listing {
     if (paused) {
       return true;
     }
-    Documents documents = ledger.documents();
     try {
-      return documents.advance(copy)
-          && (copy.unchecked() <= MOST_UNCHECKED || documents.of(copy).role(address) == null);
+      checking = ledger.documents().advance(copy);
+      return checking;
     } catch (Documents.FailedCheck failure) {
       parts.leader().accept(failure.remedy());
-      return false;
+      // What is good is shown once the copy says that it is stopped.
+      paused = copy.stop() == null;
+      return paused;
     }
+  }
+
+  /**
+   * Whether the account has written in it. Leaving, as in dismissing an invitation, starts afresh.
+   */
+  private boolean hasWritten(ConversationCopy copy, Conversation document) {
+    long last = document.lastVersionOf(address);
+    if (last == 0 || last == document.version()) {
+      return document.authors().contains(address);
+    }
+    Version version = ledger.histories().after(copy, last - 1).versionsAfter(last - 1).getFirst();
+    return !version.entry().ops().contains(new Op.RemoveParticipant(address));
   }
 
   private boolean isRead(Place place) {

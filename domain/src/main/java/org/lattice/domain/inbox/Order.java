@@ -1,9 +1,10 @@
 package org.lattice.domain.inbox;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
@@ -18,7 +19,7 @@ final class Order {
 
   private final String address;
   private final byte[] prefix;
-  private final Map<String, Place> places = new HashMap<>();
+  private final TreeMap<String, Place> places = new TreeMap<>();
   private final TreeSet<Place> sorted = new TreeSet<>();
   private byte @Nullable [] nextKey;
 
@@ -62,6 +63,17 @@ final class Order {
 
   @Nullable Place after(Place place) {
     return sorted.higher(place);
+  }
+
+  /** The next places, the most recent first. */
+  List<Place> after(Place place, int most) {
+    return ImmutableList.copyOf(Iterables.limit(sorted.tailSet(place, false), most));
+  }
+
+  /** The next places in the order of their conversations' ids, which no change disturbs. */
+  List<Place> afterId(String conversation, int most) {
+    return ImmutableList.copyOf(
+        Iterables.limit(places.tailMap(conversation, false).values(), most));
   }
 
   int size() {

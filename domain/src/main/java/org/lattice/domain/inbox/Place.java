@@ -1,8 +1,5 @@
 package org.lattice.domain.inbox;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Limits;
@@ -17,16 +14,21 @@ import org.lattice.domain.proto.LedgerProto.ConversationRow;
  *
  * @param rank its recency, which no wrong clock spoils
  * @param stamp the start of its history hash
+ * @param changedIndex the log index of its last change
  */
-record Place(long rank, String conversation, long stamp, long version)
+record Place(long rank, String conversation, long stamp, long version, long changedIndex)
     implements Comparable<Place> {
-  static final Place TOP = new Place(Long.MAX_VALUE, "", 0, 0);
+  static final Place TOP = new Place(Long.MAX_VALUE, "", 0, 0, 0);
 
   /** Null if the account seems not to take part. Only the checked document can say that it does. */
   static @Nullable Place of(ConversationCopy copy, String address) {
     return copy.locals().contains(address)
         ? new Place(
-            rank(copy.recency(), copy.timeMillis()), copy.id(), stamp(copy.hash()), copy.version())
+            rank(copy.recency(), copy.timeMillis()),
+            copy.id(),
+            stamp(copy.hash()),
+            copy.version(),
+            copy.changedIndex())
         : null;
   }
 
@@ -44,7 +46,8 @@ record Place(long rank, String conversation, long stamp, long version)
             rank(row.getRecency(), row.getTimeMs()),
             conversation,
             stamp(row.getHash()),
-            row.getVersion())
+            row.getVersion(),
+            row.getChangedIndex())
         : null;
   }
 
@@ -55,20 +58,6 @@ record Place(long rank, String conversation, long stamp, long version)
 
   static long stamp(ByteString hash) {
     return hash.asReadOnlyByteBuffer().getLong();
-  }
-
-  static Place parse(String cursor) {
-    if (cursor.isEmpty()) {
-      return TOP;
-    }
-    int colon = cursor.indexOf(':');
-    Long rank = colon < 0 ? null : Longs.tryParse(cursor.substring(0, colon));
-    checkArgument(rank != null, "after must be the next of an earlier page");
-    return new Place(rank, cursor.substring(colon + 1), 0, 0);
-  }
-
-  String cursor() {
-    return rank + ":" + conversation;
   }
 
   @Override

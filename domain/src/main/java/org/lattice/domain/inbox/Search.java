@@ -8,7 +8,10 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.domain.text.Folding;
@@ -37,14 +40,17 @@ final class Search {
 
   private int position;
 
+  /** The words in the pieces so far of the message that is being read. */
+  private final Set<String> inMessage = new HashSet<>();
+
   private @Nullable Match match;
   private int snippetWords;
 
   record Match(long message, String snippet) {}
 
   Search(List<String> words, Conversation document) {
-    this.words = words;
-    this.missing = new ArrayList<>(words);
+    this.words = List.copyOf(new LinkedHashSet<>(words));
+    this.missing = new ArrayList<>(this.words);
     this.startHash = document.hash();
     this.unsearched = document.messageCount();
     if (!words.isEmpty()) {
@@ -73,12 +79,13 @@ final class Search {
     unsearched = Math.min(unsearched, document.messageCount());
     for (int read = 0; read < CHARACTERS_PER_STEP && !isOver(); ) {
       long message = document.messageId(unsearched - 1);
-      String text = document.text(message, position, CHARACTERS_PER_STEP + OVERLAP);
+      String text = Snippets.text(document, message, position, CHARACTERS_PER_STEP + OVERLAP);
       look(message, text);
       position += CHARACTERS_PER_STEP;
       if (position + OVERLAP >= document.length(message)) {
         position = 0;
         unsearched--;
+        inMessage.clear();
       }
       read += CHARACTERS_PER_MESSAGE + text.length();
     }
@@ -114,16 +121,18 @@ final class Search {
   }
 
   private boolean isOver() {
-    return unsearched == 0 || missing.isEmpty();
+    return unsearched == 0 || snippetWords == words.size();
   }
 
   private void look(long message, String text) {
     String folded = fold(text);
     List<String> found = find(folded);
-    if (found.size() > snippetWords) {
-      snippetWords = found.size();
-      int index = Folding.originalIndex(text, folded.indexOf(found.getFirst()));
-      match = new Match(message, Snippets.at(text, index));
+    if (inMessage.addAll(found) && inMessage.size() > snippetWords) {
+      snippetWords = inMessage.size();
+      if (match == null || match.message() != message) {
+        int index = Folding.originalIndex(text, folded.indexOf(found.getFirst()));
+        match = new Match(message, Snippets.at(text, index));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package org.lattice.domain.inbox;
 
 import com.google.common.base.CharMatcher;
+import org.lattice.document.Document;
 
 /** One line of a message, for a list. */
 final class Snippets {
@@ -9,6 +10,24 @@ final class Snippets {
   private static final CharMatcher BLANK = CharMatcher.whitespace();
 
   private Snippets() {}
+
+  /** Part of a message as it reads: a marker that describes the first line breaks no line. */
+  static String text(Document document, long message, int from, int most) {
+    String text = document.text(message, from, most);
+    if (text.indexOf('\n') < 0) {
+      return text;
+    }
+    StringBuilder read = new StringBuilder(text.length());
+    int position = from;
+    for (int i = 0; i < text.length(); position++) {
+      int item = text.codePointAt(i);
+      i += Character.charCount(item);
+      if (item != '\n' || !"1".equals(document.attributesAt(message, position).get("first"))) {
+        read.appendCodePoint(item);
+      }
+    }
+    return read.toString();
+  }
 
   /** The text from just before an index. */
   static String at(String text, int index) {

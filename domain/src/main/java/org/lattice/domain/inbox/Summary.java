@@ -12,7 +12,7 @@ import org.lattice.document.Role;
  * A conversation as one account's inbox shows it.
  *
  * @param unread the messages with text that others typed after {@code readVersion}
- * @param invited whether the account has neither read it nor written in it
+ * @param invited whether the account has neither read it nor written in it since it last left
  * @param match the message that a search found
  * @param participants the first few, by address
  * @param parent what a private reply answers
@@ -38,13 +38,17 @@ public record Summary(
       long updatedMillis,
       String address,
       long readVersion,
+      boolean invited,
       Search.@Nullable Match match,
       @Nullable String parent) {
     Activity activity = Activity.of(document, address, readVersion);
     String snippet = match == null ? null : match.snippet();
     if (snippet == null) {
       long latest = activity.latest();
-      snippet = latest == 0 ? "" : Snippets.at(document.text(latest, 0, 2 * Snippets.LENGTH), 0);
+      snippet =
+          latest == 0
+              ? ""
+              : Snippets.at(Snippets.text(document, latest, 0, 2 * Snippets.LENGTH), 0);
     }
     return new Summary(
         document.id(),
@@ -53,7 +57,7 @@ public record Summary(
         document.version(),
         readVersion,
         activity.unread(),
-        readVersion == 0 && !document.authors().contains(address),
+        invited,
         match == null ? null : match.message(),
         updatedMillis,
         ImmutableMap.copyOf(Iterables.limit(document.participants().entrySet(), MOST_PARTICIPANTS)),

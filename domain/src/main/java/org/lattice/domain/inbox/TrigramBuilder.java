@@ -20,6 +20,7 @@ final class TrigramBuilder {
   /** Fewer than this are searched quickly enough without. */
   static final int LEAST_CONVERSATIONS = 500;
 
+  private static final int MOST_UNCHECKED = 8192;
   private static final double SHARE = 0.2;
 
   private final Ledger ledger;
@@ -67,7 +68,7 @@ final class TrigramBuilder {
   private boolean visit(ConversationCopy copy) {
     try {
       // Loading a large one holds the loop, so it is left for a search that needs it.
-      if (copy.unchecked() > Listing.MOST_UNCHECKED || copy.unloadedWeight() >= Loads.LARGE_BYTES) {
+      if (copy.unchecked() > MOST_UNCHECKED || copy.unloadedWeight() >= Loads.LARGE_BYTES) {
         return false;
       }
       if (ledger.documents().advance(copy)) {

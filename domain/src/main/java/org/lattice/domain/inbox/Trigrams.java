@@ -14,7 +14,7 @@ import org.lattice.platform.Store;
  * history hash. So typing pays nothing for search, and a filter that is out of date is ignored.
  */
 final class Trigrams {
-  private static final byte FORMAT = 2;
+  private static final byte FORMAT = 3;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final int MOST_BITS = 1 << 18;
   private static final int LEAST_BITS = 1 << 8;

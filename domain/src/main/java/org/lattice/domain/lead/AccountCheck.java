@@ -1,10 +1,13 @@
 package org.lattice.domain.lead;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Stored;
@@ -46,7 +49,11 @@ final class AccountCheck {
               .build());
       return;
     }
-    List<Row> rows = command.getRows().getRowsList().stream().filter(Tokens::dependOn).toList();
+    Set<ByteString> guarded = command.getExpectedList().stream().map(Row::getKey).collect(toSet());
+    List<Row> rows =
+        command.getRows().getRowsList().stream()
+            .filter(row -> Tokens.dependOn(row) || guarded.contains(row.getKey()))
+            .toList();
     for (Row row : rows) {
       unapplied.put(row.getKey(), row);
       if (Tokens.threatenedBy(row) != null) {

@@ -21,6 +21,7 @@ import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.presence.Exchange;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.domain.proto.LedgerProto.Inquiry;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Watched;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -29,7 +30,6 @@ import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.RelayPort;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Position;
 
 /**
@@ -46,7 +46,7 @@ public final class Leader implements Ledger.Listener {
   private final ScopedLoop scope;
   private final RelayPort relay;
   private final Ledger ledger;
-  private final Consumer<Note.Builder> nodes;
+
   private final LeaderTerm term;
   private final RootConflicts rootConflicts;
   private final Peers peers;
@@ -66,8 +66,12 @@ public final class Leader implements Ledger.Listener {
     this.scope = new ScopedLoop(environment.loop());
     this.relay = environment.relay();
     this.ledger = ledger;
-    this.nodes = nodes;
+
     Rounds rounds = new Rounds(scope, environment.log(), settings.roundNanos());
+    ledger
+        .cache()
+        .restores()
+        .noteOverride(environment.log().status().era(), ledger.appliedIndex(), rounds);
     SignerGate signerGate = new SignerGate(scope, ledger, environment.keyring(), rounds);
     Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
     Timekeeper time = new Timekeeper(scope, ledger, rounds);
@@ -156,7 +160,7 @@ public final class Leader implements Ledger.Listener {
   }
 
   private void hold(Command command) {
-    if (!lease.holds()) {
+    if (!lease.holds() || command.getHold().getCommitFirst()) {
       // A later leader may have ended the token, so the delta leaves only once it is committed.
       term.rounds().add(command);
       return;
@@ -169,13 +173,19 @@ public final class Leader implements Ledger.Listener {
     }
   }
 
-  /** Someone on one of this domain's nodes waits to hear how far a conversation's host has it. */
+  /** Someone on one of this domain's nodes waits for a followed conversation. */
   void wanted(String conversation) {
     ConversationCopy copy = ledger.conversation(conversation);
     if (mayCall(copy.host())) {
-      subscription(copy).inquire(copy);
-    } else {
-      nodes.accept(Note.newBuilder().addReached(Head.newBuilder().setConversation(conversation)));
+      subscription(copy).want(copy);
+    }
+  }
+
+  /** Someone on one of this domain's nodes waits to hear how far a conversation's host has it. */
+  void inquire(Inquiry inquiry, Consumer<Inquiry> answer) {
+    ConversationCopy copy = ledger.conversation(inquiry.getConversation());
+    if (mayCall(copy.host())) {
+      subscription(copy).inquire(copy, inquiry, answer);
     }
   }
 
@@ -232,6 +242,11 @@ public final class Leader implements Ledger.Listener {
   /** The version that the host is known to have, if the copy counts as behind, and otherwise 0. */
   long target(String conversation) {
     return peers.target(conversation);
+  }
+
+  /** Whether {@link #target} rests on something that the host has said. */
+  boolean isConfirmed(String conversation) {
+    return peers.isConfirmed(conversation);
   }
 
   /** What operators should be told. */

@@ -3,8 +3,6 @@ package org.lattice.domain.lead;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Multimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +22,6 @@ import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Cursors;
-import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.replication.ReplicatedLog;
 
 /**
@@ -47,7 +44,7 @@ public final class Leadership implements Ledger.Listener {
   private final Watches watches;
   private final DomainPressure pressure;
   private final Map<Long, CompletableFuture<Boolean>> requests = new HashMap<>();
-  private final Multimap<String, CompletableFuture<Long>> awaitedHeads = ArrayListMultimap.create();
+
   private final List<Command> awaitingLeader = new ArrayList<>();
 
   /** Notes that came after this node won, but before it had caught up with earlier terms. */
@@ -62,13 +59,12 @@ public final class Leadership implements Ledger.Listener {
   private int nextBytes;
   private Health health = Health.getDefaultInstance();
   private long healthSentNanos;
+  private long healthHeardNanos;
 
   /** What a node hears from the leader. */
   public interface Listener {
     /** Commands sent before may have been lost. */
     void newLeader();
-
-    void reached(Head head);
 
     void health(Health before, Health now);
 
@@ -103,6 +99,11 @@ public final class Leadership implements Ledger.Listener {
 
   public Health health() {
     return health;
+  }
+
+  /** Whether no leader has repeated {@link #health} for too long to go by it. */
+  boolean isHealthStale() {
+    return loop.nanos() - healthHeardNanos > 3 * HEALTH_REPEAT_NANOS;
   }
 
   public Watches watches() {
@@ -156,7 +157,7 @@ public final class Leadership implements Ledger.Listener {
     return Math.max(0, movedNanos + Lease.NANOS - loop.nanos());
   }
 
-  /** Has the leader fetch a followed conversation first, and say how far the host has it. */
+  /** Has the leader fetch a followed conversation first. */
   public void want(String conversation) {
     if (leader != null) {
       leader.wanted(conversation);
@@ -164,15 +165,6 @@ public final class Leadership implements Ledger.Listener {
       next.addWanted(conversation);
       added(conversation.length());
     }
-  }
-
-  /** As {@link #want}. It stays incomplete if the host does not answer in time. */
-  public CompletableFuture<Long> hostHead(String conversation, long patienceNanos) {
-    CompletableFuture<Long> head = new CompletableFuture<>();
-    awaitedHeads.put(conversation, head);
-    loop.schedule(patienceNanos, () -> awaitedHeads.remove(conversation, head));
-    want(conversation);
-    return head;
   }
 
   /** Has the leader pass on the cursors of this node's clients. */
@@ -256,11 +248,8 @@ public final class Leadership implements Ledger.Listener {
         && early.size() < MOST_EARLY_NOTES) {
       early.add(note);
     }
-    for (Head head : note.getReachedList()) {
-      awaitedHeads
-          .removeAll(head.getConversation())
-          .forEach(awaited -> awaited.complete(head.getVersion()));
-      listeners.forEach(listener -> listener.reached(head));
+    if (note.hasHealth()) {
+      healthHeardNanos = loop.nanos();
     }
     note.getShownList().forEach(shown -> listeners.forEach(listener -> listener.cursors(shown)));
     if (note.hasHealth() && !note.getHealth().equals(health)) {

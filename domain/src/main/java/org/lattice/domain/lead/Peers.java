@@ -19,6 +19,7 @@ import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Recovery;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.follow.WaitingHistory;
+import org.lattice.domain.host.Memberships;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.host.Reception;
@@ -38,7 +39,6 @@ import org.lattice.platform.RelayPort;
 import org.lattice.platform.Worker;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Signatures;
-import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.Keyring;
@@ -62,7 +62,7 @@ final class Peers implements Links.Handler {
   private final Exchange exchange;
   private final Signatures signaturesForAnyThread;
   private final IntSupplier gatherMillis;
-  private final Consumer<Head> reached;
+
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
   /** Our side of the conversations that one peer hosts. */
@@ -89,7 +89,7 @@ final class Peers implements Links.Handler {
     this.fetching =
         new FetchParts(new WaitingHistory(term.loop().meters()), signerGate, time, background);
     this.gatherMillis = publishing.gatherMillis();
-    this.reached = head -> nodes.accept(Note.newBuilder().addReached(head));
+
     this.links = new Links(term.loop(), relay, keyring, background, spareCores, this);
     this.recovery = new Recovery(term, fetching, links);
     this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
@@ -133,7 +133,7 @@ final class Peers implements Links.Handler {
           new Host(
               link,
               new Submitter(term, signerGate, signing, link),
-              new HostSubscription(term, fetching, link, reached));
+              new HostSubscription(term, fetching, link));
       hosts.put(peer, host);
     }
     return host;
@@ -203,6 +203,9 @@ final class Peers implements Links.Handler {
     exchangeSigners(host, packet);
     // As host.
     publisher.receive(link, packet);
+    packet
+        .getMembershipQuestionsList()
+        .forEach(question -> Memberships.answer(ledger, link, question));
     if (submission != null) {
       reception.submit(link, submission);
     }
@@ -259,6 +262,9 @@ final class Peers implements Links.Handler {
       } else if (host.subscription().isListing()) {
         health.addBehind(link.peer());
       }
+      if (host.subscription().isConfirmed()) {
+        health.addConfirmed(link.peer());
+      }
       if (link.gatherMillis() > 0) {
         health.putGatherMs(link.peer(), link.gatherMillis());
       }
@@ -268,6 +274,11 @@ final class Peers implements Links.Handler {
     }
     health.setPace(Long.highestOneBit((long) links.paced().bytesPerSecond()));
     return health.build();
+  }
+
+  boolean isConfirmed(String conversation) {
+    Host host = hosts.get(Names.hostOf(conversation));
+    return host != null && host.subscription().isConfirmed(conversation);
   }
 
   long target(String conversation) {

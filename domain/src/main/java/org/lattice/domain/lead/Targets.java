@@ -5,11 +5,11 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.lattice.document.Names;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.TargetAnswer;
+import org.lattice.domain.proto.LedgerProto.TargetAnswerOrBuilder;
 import org.lattice.domain.proto.LedgerProto.TargetQuestion;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
@@ -22,37 +22,42 @@ import org.lattice.protocol.proto.FederationProto.Head;
 public final class Targets {
   private static final long ASK_AGAIN_NANOS = 500 * MILLI;
   private static final int MOST_KNOWN = 131_072;
+  private static final long UNCONFIRMED = -1;
 
   private final Loop loop;
   private final Leadership leadership;
   private final Map<String, Long> known = new LruMap<>(MOST_KNOWN);
   private final Map<Long, Asked> unanswered = new HashMap<>();
-  private Set<String> lacking = Set.of();
+  private final HostStates hosts;
 
   private record Asked(List<String> conversations, long term, Runnable done) {}
 
-  public Targets(Loop loop, Leadership leadership) {
+  public Targets(Loop loop, Leadership leadership, HostStates hosts) {
     this.loop = loop;
     this.leadership = leadership;
+    this.hosts = hosts;
   }
 
-  /** Takes the hosts that the leader names. Returns whether they are others than before. */
-  public boolean setLacking(List<String> hosts) {
-    Set<String> before = lacking;
-    lacking = Set.copyOf(hosts);
-    if (!lacking.containsAll(before)) {
-      known.keySet().removeIf(conversation -> !mayBeBehind(conversation));
-    }
-    return !lacking.equals(before);
+  /** Drops what was learnt about hosts that are no longer in doubt. */
+  public void forgetSettled() {
+    known.keySet().removeIf(conversation -> !mayBeBehind(conversation));
   }
 
   public boolean mayBeBehind(String conversation) {
-    return !lacking.isEmpty() && lacking.contains(Names.hostOf(conversation));
+    return hosts.isInDoubt(Names.hostOf(conversation));
   }
 
   /** The version that the leader last named for it, or 0. */
   public long of(String conversation) {
-    return known.getOrDefault(conversation, 0L);
+    return Math.max(0, known.getOrDefault(conversation, 0L));
+  }
+
+  /** Whether the host may have more of it, for all that is known. */
+  public boolean isUnconfirmed(String conversation) {
+    Long target = known.get(conversation);
+    return target == null
+        ? hosts.isUnknown(Names.hostOf(conversation))
+        : target == UNCONFIRMED && mayBeBehind(conversation);
   }
 
   /**
@@ -76,15 +81,13 @@ public final class Targets {
       Asked asked = unanswered.get(answer.getTicket());
       if (asked != null && note.getTerm() >= asked.term()) {
         unanswered.remove(answer.getTicket());
-        note(asked.conversations(), answer.getTargetsList());
+        note(asked.conversations(), answer);
         asked.done().run();
       }
     } else if (leader != null) {
       TargetQuestion question = note.getTargetQuestion();
       TargetAnswer.Builder answer =
-          TargetAnswer.newBuilder()
-              .setTicket(question.getTicket())
-              .addAllTargets(behind(leader, question.getConversationsList()));
+          answer(leader, question.getConversationsList()).setTicket(question.getTicket());
       leadership.tellSiblings(Note.newBuilder().setTargetAnswer(answer));
     }
   }
@@ -93,7 +96,7 @@ public final class Targets {
   private void ask(long ticket, List<String> conversations, BooleanSupplier wanted, Runnable done) {
     Leader leader = leadership.leader();
     if (leader != null) {
-      note(conversations, behind(leader, conversations));
+      note(conversations, answer(leader, conversations));
       done.run();
       return;
     }
@@ -109,19 +112,23 @@ public final class Targets {
         });
   }
 
-  private void note(List<String> asked, List<Head> behind) {
-    asked.forEach(known::remove);
-    for (Head head : behind) {
-      if (mayBeBehind(head.getConversation())) {
-        known.put(head.getConversation(), head.getVersion());
-      }
-    }
+  private void note(List<String> asked, TargetAnswerOrBuilder answer) {
+    asked.forEach(conversation -> known.put(conversation, 0L));
+    answer.getUnconfirmedList().forEach(conversation -> known.put(conversation, UNCONFIRMED));
+    answer.getTargetsList().forEach(head -> known.put(head.getConversation(), head.getVersion()));
+    asked.stream().filter(conversation -> !mayBeBehind(conversation)).forEach(known::remove);
   }
 
-  private static List<Head> behind(Leader leader, List<String> conversations) {
-    return conversations.stream()
-        .map(id -> Head.newBuilder().setConversation(id).setVersion(leader.target(id)).build())
-        .filter(head -> head.getVersion() > 0)
-        .toList();
+  private static TargetAnswer.Builder answer(Leader leader, List<String> conversations) {
+    TargetAnswer.Builder answer = TargetAnswer.newBuilder();
+    for (String conversation : conversations) {
+      long target = leader.target(conversation);
+      if (target > 0) {
+        answer.addTargets(Head.newBuilder().setConversation(conversation).setVersion(target));
+      } else if (!leader.isConfirmed(conversation)) {
+        answer.addUnconfirmed(conversation);
+      }
+    }
+    return answer;
   }
 }

@@ -18,6 +18,17 @@ public final class Access {
     return document.role(address) != null && !isLeaving(copy, address) && !isBarred(copy, address);
   }
 
+  /** Whether the account seems to be admitted. Only the checked document can say that it is. */
+  public boolean lists(ConversationCopy copy, String address) {
+    return copy.locals.contains(address) && !isLeaving(copy, address) && !isBarred(copy, address);
+  }
+
+  /** Whether the account ever took part. Nothing that another is told may depend on the copy. */
+  public boolean wasInvited(ConversationCopy copy, String address) {
+    return (copy.locals.contains(address) || invitations.wasInvited(address, copy.id()))
+        && !isBarred(copy, address);
+  }
+
   /** Whether the invitation was meant for someone else: it is older than the account. */
   public boolean isBarred(ConversationCopy copy, String address) {
     if (copy.unbarred.contains(address)) {

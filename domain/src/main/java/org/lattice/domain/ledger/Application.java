@@ -24,6 +24,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Append;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
+import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Order;
@@ -78,6 +79,7 @@ final class Application {
       case HOLD -> hold(command.getHold());
       case APPEND -> append(command.getAppend());
       case REFUSAL -> refusedByHost(command.getRefusal());
+      case DENIAL -> deny(command.getDenial());
       case STOP -> stop(command.getStop());
       case RESUME -> resume(command.getResume());
       case ROOTS_AGREE -> rootsAgree();
@@ -218,7 +220,7 @@ final class Application {
       return false;
     }
     if (isLocal(refusal.getAuthor())) {
-      ledger.refusals().keepText(copy, delta, refusal.getReason(), timeMillis);
+      keep(delta, refusal, timeMillis);
     }
     announce(listener -> listener.refused(copy, refusal));
     return true;
@@ -346,9 +348,7 @@ final class Application {
   private void extend(Segment segment) {
     touch();
     ledger.cache().append(copy, segment);
-    if (copy.hosted()) {
-      copy.changedIndex = index;
-    }
+    copy.changedIndex = index;
     if (!segment.outline().messagesOnly()) {
       updateLocals(segment);
     }
@@ -413,9 +413,28 @@ final class Application {
     List<Delta> refused = copy.outbox.refused(writer, refusal.getNumber());
     touch();
     ledger.refusals().record(copy, refusal);
-    refused.forEach(
-        delta -> ledger.refusals().keepText(copy, delta, refusal.getReason(), copy.timeMillis));
+    refused.forEach(delta -> keep(delta, refusal, copy.timeMillis));
     announce(listener -> listener.refused(copy, refusal));
+  }
+
+  private void deny(Denial denial) {
+    closeSegment();
+    FederationProto.Refusal refusal = denial.getRefusal();
+    WriterId writer = Refusals.writer(refusal);
+    if (ledger.refusals().of(copy, writer) == null
+        && !OwnDeltas.mayHaveWritten(ledger, copy, denial.getSeenVersion(), writer)) {
+      touch();
+      ledger.refusals().deny(copy, denial);
+      announce(listener -> listener.refused(copy, refusal));
+    }
+  }
+
+  private void keep(Delta delta, FederationProto.Refusal refusal, long timeMillis) {
+    if (format < 3) {
+      ledger.refusals().keepText(copy, delta, refusal.getReason(), timeMillis);
+    } else {
+      ledger.refusals().keepFirst(copy, delta, refusal.getReason(), timeMillis);
+    }
   }
 
   private void stop(Stop stop) {

@@ -285,6 +285,7 @@ public final class ConversationCache {
     Store.Batch batch = new Store.Batch();
     dirtyBytes -= copy.tailBytes;
     histories.cut(copy, version, batch);
+    restores.cut(copy);
     copy.verifiedAfter = version;
     if (copy.document != null && copy.document.version() > version) {
       copy.document = null;
@@ -337,7 +338,7 @@ public final class ConversationCache {
     dirtyBytes -= copy.tailBytes;
     histories.flush(copy, batch);
     copy.outbox.flush(batch);
-    if (copy.changedIndex != copy.storedChangedIndex) {
+    if (copy.hosted() && copy.changedIndex != copy.storedChangedIndex) {
       if (copy.storedChangedIndex != 0) {
         batch.delete(Keys.CHANGE.of(copy.storedChangedIndex, copy.id()));
       }

@@ -44,7 +44,7 @@ public final class ConversationCopy {
   @Nullable Stop stop;
   final Outbox outbox;
 
-  /** The first version that this domain ordered after a restore, or 0. See {@link Restores}. */
+  /** The first version whose number may have been another entry's, or 0. See {@link Restores}. */
   long reorderedFrom;
 
   /** Followed entries from this time on must be rebased exactly. 0 while none has to be. */
@@ -155,7 +155,7 @@ public final class ConversationCopy {
     return recency;
   }
 
-  /** The log index of a hosted conversation's last entry. */
+  /** The log index of its last entry. 0 for a followed one that no format 3 has extended. */
   public long changedIndex() {
     return changedIndex;
   }

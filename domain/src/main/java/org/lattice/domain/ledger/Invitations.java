@@ -58,6 +58,10 @@ public final class Invitations {
     return invited != null && index(invited) <= created;
   }
 
+  boolean wasInvited(String address, String conversation) {
+    return store.get(Keys.INBOX.of(address, conversation)) != null;
+  }
+
   boolean existedBefore(String address, long index) {
     return store.get(Keys.ACCOUNT.of(name(address))) != null && createdIndex(address) < index;
   }

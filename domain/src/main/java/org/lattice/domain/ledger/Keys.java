@@ -61,6 +61,10 @@ public enum Keys {
   REPLY('q'),
   /** Conversation, author, writer: Refusal. */
   REFUSAL('r'),
+  /** Conversation, author, writer, number: the link of the first such delta to be refused. */
+  REFUSED_LINK('F'),
+  /** Conversation, author, writer: the Denial of an HTTP write. */
+  DENIAL('N'),
   /** Signer id: signer info. */
   SIGNER('s'),
   /** Name, SHA-256 of the token: TokenRow. */
@@ -75,7 +79,7 @@ public enum Keys {
   KEY_CLOCK('z'),
   /** No parts: RecencyRow. */
   RECENCY('Z'),
-  /** No parts, if the domain has ever been restored from a backup: nothing. */
+  /** No parts, if the domain was ever restored: nothing. If only overridden: the log index then. */
   RESTORED('R'),
   /** Conversation that was stopped, and may lack history behind its host's cursor: nothing. */
   LACKING('L'),

@@ -323,6 +323,7 @@ public final class Ledger {
       } else {
         batch.delete(row.getKey().toByteArray());
       }
+      cache.restores().written(row);
     }
     store.write(batch);
   }

@@ -33,6 +33,13 @@ final class OwnDeltas {
     return last == null ? delta.number() == number + 1 : follows(delta, last);
   }
 
+  /** Whether the writer has a delta in the outbox, or in the history after a version. */
+  static boolean mayHaveWritten(Ledger ledger, ConversationCopy copy, long seen, WriterId writer) {
+    return seen > copy.version
+        || copy.outbox.lastNumber(writer) > 0
+        || !enteredAfter(ledger, copy, seen, writer).isEmpty();
+  }
+
   private static List<Delta> enteredAfter(
       Ledger ledger, ConversationCopy copy, long seen, WriterId writer) {
     boolean remembered = !copy.hosted() && copy.isLocal(writer.author());

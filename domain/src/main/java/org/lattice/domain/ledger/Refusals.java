@@ -1,9 +1,11 @@
 package org.lattice.domain.ledger;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.TypedText;
 import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.proto.LedgerProto.KeptRow;
 import org.lattice.platform.Store;
 import org.lattice.protocol.proto.FederationProto.Refusal;
@@ -34,11 +36,17 @@ public final class Refusals {
 
   /** Unsigned. */
   public static Refusal refusal(ConversationCopy copy, Delta delta, String code, String reason) {
+    return refusal(copy, delta.writer(), delta.number(), code, reason);
+  }
+
+  /** Unsigned. */
+  public static Refusal refusal(
+      ConversationCopy copy, WriterId writer, long number, String code, String reason) {
     return Refusal.newBuilder()
         .setConversation(copy.id())
-        .setAuthor(delta.writer().author())
-        .setWriter(delta.writer().id())
-        .setNumber(delta.number())
+        .setAuthor(writer.author())
+        .setWriter(writer.id())
+        .setNumber(number)
         .setCode(code)
         .setReason(reason)
         .build();
@@ -54,6 +62,43 @@ public final class Refusals {
         new Store.Batch().put(Keys.REFUSAL.of(copy.id(), writer(refusal)), refusal.toByteArray()));
   }
 
+  /** What this domain itself answered to the HTTP write that the writer stands for, if anything. */
+  public @Nullable Denial denial(ConversationCopy copy, WriterId writer) {
+    byte[] row = copy.hasRefusals ? store.get(Keys.DENIAL.of(copy.id(), writer)) : null;
+    return row == null ? null : Stored.parse(Denial.parser(), row);
+  }
+
+  /** The link of the delta that was refused under this writer and number, if that is known. */
+  public @Nullable ByteString refusedLink(ConversationCopy copy, Delta delta) {
+    byte[] link = store.get(linkKey(copy, delta));
+    if (link != null) {
+      return Stored.wrap(link);
+    }
+    // Earlier releases left only the kept text.
+    byte[] row = store.get(keptKey(copy, delta));
+    ByteString kept =
+        row == null ? ByteString.EMPTY : Stored.parse(KeptRow.parser(), row).getDelta();
+    return kept.isEmpty() ? null : Stored.delta(kept).link();
+  }
+
+  void deny(ConversationCopy copy, Denial denial) {
+    if (!denial.getRequest().isEmpty()) {
+      byte[] key = Keys.DENIAL.of(copy.id(), writer(denial.getRefusal()));
+      store.write(new Store.Batch().put(key, denial.toByteArray()));
+    }
+    record(copy, denial.getRefusal());
+  }
+
+  /** Another delta of that number replaces nothing, and a repeat revives nothing discarded. */
+  void keepFirst(ConversationCopy copy, Delta delta, String reason, long timeMillis) {
+    ByteString first = refusedLink(copy, delta);
+    if (first == null) {
+      keepText(copy, delta, reason, timeMillis);
+      first = delta.link();
+    }
+    store.write(new Store.Batch().put(linkKey(copy, delta), first.toByteArray()));
+  }
+
   void keepText(ConversationCopy copy, Delta delta, String reason, long timeMillis) {
     if (!TypedText.isChangedBy(delta)) {
       return;
@@ -66,8 +111,14 @@ public final class Refusals {
             .setDelta(delta.bytes())
             .setTimeMs(timeMillis)
             .build();
-    byte[] key =
-        Keys.KEPT.of(delta.writer().author(), copy.id(), delta.writer().id(), delta.number());
-    store.write(new Store.Batch().put(key, row.toByteArray()));
+    store.write(new Store.Batch().put(keptKey(copy, delta), row.toByteArray()));
+  }
+
+  private static byte[] keptKey(ConversationCopy copy, Delta delta) {
+    return Keys.KEPT.of(delta.writer().author(), copy.id(), delta.writer().id(), delta.number());
+  }
+
+  private static byte[] linkKey(ConversationCopy copy, Delta delta) {
+    return Keys.REFUSED_LINK.of(copy.id(), delta.writer(), delta.number());
   }
 }

@@ -1,40 +1,74 @@
 package org.lattice.domain.ledger;
 
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
 
 /**
- * Which versions a restore from backup may have given a second meaning. A restored host gets back
- * what other domains hold, and then numbers new entries as it once numbered those that it lost.
+ * Which versions may have had a second meaning. A restore, an override or a cut can lose entries
+ * that were shown, and later entries then get their numbers. What comes back from another domain is
+ * no surer, since that domain may have been restored too, or hold what an earlier restore began.
  */
 public final class Restores {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final ByteString KEY = Stored.wrap(Keys.RESTORED.of());
+
   private final Store store;
-  private boolean any;
+
+  /** Log entries after this index may renumber versions. */
+  private long sinceIndex = NEVER;
 
   Restores(Store store) {
     this.store = store;
   }
 
   void open() {
-    any = store.get(Keys.RESTORED.of()) != null;
+    byte[] row = store.get(Keys.RESTORED.of());
+    sinceIndex = row == null ? NEVER : index(row);
   }
 
-  /** Whether the domain has ever been restored. */
+  /** Whether the domain has ever been restored or overridden. */
   public boolean any() {
-    return any;
+    return sinceIndex != NEVER;
   }
 
   /** The first version whose number may have been another entry's. It may be yet to come. */
   public long firstAmbiguous(ConversationCopy copy) {
-    if (!any || !copy.hosted()) {
-      return Long.MAX_VALUE;
+    if (copy.reorderedFrom != 0) {
+      return copy.reorderedFrom;
     }
-    return copy.reorderedFrom != 0 ? copy.reorderedFrom : copy.version + 1;
+    return any() ? copy.version + 1 : Long.MAX_VALUE;
   }
 
-  /** The copy is about to grow. */
+  /** For a leader, before it logs anything else. An override leaves no other trace in the store. */
+  public void noteOverride(int era, long appliedIndex, Rounds rounds) {
+    if (era > 0 && !any()) {
+      rounds.add(
+          Stored.write(
+              Stored.put(Keys.RESTORED.of(), Stored.wrap(Longs.toByteArray(appliedIndex)))));
+    }
+  }
+
+  void written(Row row) {
+    if (row.getKey().equals(KEY)) {
+      sinceIndex = index(row.getValue().toByteArray());
+    }
+  }
+
+  /** The copy is about to grow, by the log entry that last touched it. */
   void extending(ConversationCopy copy) {
-    if (any && copy.hosted() && copy.reorderedFrom == 0 && store.get(Keys.RECOVERY.of()) == null) {
+    if (copy.reorderedFrom == 0 && copy.lastDirtyIndex > sinceIndex) {
       copy.reorderedFrom = copy.version + 1;
     }
+  }
+
+  /** The copy has just been cut. */
+  void cut(ConversationCopy copy) {
+    copy.reorderedFrom = Math.min(firstAmbiguous(copy), copy.version + 1);
+  }
+
+  private static long index(byte[] row) {
+    return row.length == 0 ? 0 : Longs.fromByteArray(row);
   }
 }

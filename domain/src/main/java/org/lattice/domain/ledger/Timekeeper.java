@@ -2,6 +2,8 @@ package org.lattice.domain.ledger;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lattice.document.Limits;
@@ -21,11 +23,17 @@ public final class Timekeeper {
   /** A packet that seems this much slower than the quickest shows that the clock was changed. */
   private static final long JITTER_MILLIS = 1000;
 
+  private static final int MOST_STARTS = 1024;
+
   private final Loop loop;
   private final KeyClock keyClock;
   private final Rounds rounds;
   private final long startNanos;
   private final long startRecency;
+
+  /** Where leaders began. Just below each, the scale skips what the leader before had reserved. */
+  private final List<Long> starts;
+
   private long reservedRecency;
 
   /** What to add to each peer's clock to get recency. Only trusted domains are heard. */
@@ -39,6 +47,9 @@ public final class Timekeeper {
     RecencyRow row = Stored.parse(RecencyRow.parser(), stored == null ? Keys.NOTHING : stored);
     this.startNanos = loop.nanos();
     this.startRecency = 1 + row.getReserved() + Math.max(0, loop.wallMillis() - row.getWallMs());
+    List<Long> all = new ArrayList<>(row.getStartsList());
+    all.add(startRecency);
+    this.starts = List.copyOf(all.subList(Math.max(0, all.size() - MOST_STARTS), all.size()));
   }
 
   /** Takes the clock of a peer's packet, before its segments. */
@@ -63,7 +74,14 @@ public final class Timekeeper {
   public long recency(String host, long timeMillis) {
     long now = now();
     Long offset = offsets.get(host);
-    return offset == null ? now : Math.clamp(timeMillis + offset, 1, now);
+    if (offset == null) {
+      return now;
+    }
+    long recency = timeMillis + offset;
+    for (int i = starts.size() - 1; i >= 0 && recency < starts.get(i); i--) {
+      recency -= 1 + RESERVED_MILLIS;
+    }
+    return Math.clamp(recency, 1, now);
   }
 
   /** Lets every recency up to the present one be logged, and returns that. */
@@ -72,7 +90,11 @@ public final class Timekeeper {
     if (now > reservedRecency) {
       reservedRecency = now + RESERVED_MILLIS;
       RecencyRow row =
-          RecencyRow.newBuilder().setReserved(reservedRecency).setWallMs(loop.wallMillis()).build();
+          RecencyRow.newBuilder()
+              .setReserved(reservedRecency)
+              .setWallMs(loop.wallMillis())
+              .addAllStarts(starts)
+              .build();
       rounds.addUnhurried(Stored.write(Stored.put(Keys.RECENCY.of(), row.toByteString())), null);
     }
     return now;

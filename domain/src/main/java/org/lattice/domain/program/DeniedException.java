@@ -21,6 +21,10 @@ public final class DeniedException extends RuntimeException {
         "This server knows of no conversation " + conversation + " that you take part in.");
   }
 
+  static boolean hasCode(Throwable failure, String code) {
+    return failure instanceof DeniedException denied && denied.code.equals(code);
+  }
+
   @Override
   public String getMessage() {
     return String.valueOf(super.getMessage());

@@ -42,7 +42,6 @@ public final class EventSubscription {
     return open(
         domain,
         follower,
-        after.orElse(0),
         (services, document) -> at(services, document, after.orElse(document.version())));
   }
 
@@ -50,13 +49,20 @@ public final class EventSubscription {
   public static CompletableFuture<EventSubscription> resume(
       DomainAccess domain, Follower follower, EventId last) {
     return open(
-        domain,
-        follower,
-        last.witness(),
-        (services, document) ->
-            isLost(services.ledger(), document, last)
-                ? Open.newBuilder().setHash(NO_HISTORYS_HASH)
-                : at(services, document, last.version()));
+            domain,
+            follower,
+            (services, document) -> {
+              Reads.checkVersion(last.witness(), document);
+              return isLost(services.ledger(), document, last)
+                  ? diverged()
+                  : at(services, document, last.version());
+            })
+        .exceptionallyCompose(
+            failure ->
+                Absence.cause(failure) instanceof NoSuchVersionException
+                        && (!last.hash().isEmpty() || domain.logStatus().era() > 0)
+                    ? open(domain, follower, (_, _) -> diverged())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   public static EventSubscription toInbox(DomainAccess domain, String token) {
@@ -86,33 +92,28 @@ public final class EventSubscription {
   private static CompletableFuture<EventSubscription> open(
       DomainAccess domain,
       Follower follower,
-      long version,
       BiFunction<Services, Conversation, Open.Builder> place) {
     String conversation = follower.conversation();
-    return AwaitedVersion.of(domain, follower.address(), conversation, version)
-        .thenCompose(
-            _ ->
-                domain.call(
-                    services -> { // Before the document is loaded, so that a refusal costs nothing.
-                      String refusal = services.views().refusal(follower.address(), conversation);
-                      if (refusal != null) {
-                        throw new UnavailableException(refusal);
-                      }
-                      return new Reads(domain, follower.address())
-                          .document(
-                              conversation,
-                              document -> {
-                                Open.Builder open =
-                                    place.apply(services, document).setConversation(conversation);
-                                ConversationCopy copy =
-                                    services.ledger().conversation(conversation);
-                                return new EventSubscription(
-                                    domain,
-                                    follower.token(),
-                                    ClientMessage.newBuilder().setOpen(open).build(),
-                                    services.ledger().cache().restores().firstAmbiguous(copy));
-                              });
-                    }));
+    return domain.call(
+        services -> { // Before the document is loaded, so that a refusal costs nothing.
+          String refusal = services.views().refusal(follower.address(), conversation);
+          if (refusal != null) {
+            throw new UnavailableException(refusal);
+          }
+          return new Reads(domain, follower.address())
+              .document(
+                  conversation,
+                  document -> {
+                    Open.Builder open =
+                        place.apply(services, document).setConversation(conversation);
+                    ConversationCopy copy = services.ledger().conversation(conversation);
+                    return new EventSubscription(
+                        domain,
+                        follower.token(),
+                        ClientMessage.newBuilder().setOpen(open).build(),
+                        services.ledger().cache().restores().firstAmbiguous(copy));
+                  });
+        });
   }
 
   private static Open.Builder at(Services services, Conversation document, long version) {
@@ -122,20 +123,17 @@ public final class EventSubscription {
         .setHash(HeldVersions.hashAt(services.ledger(), document.id(), version));
   }
 
+  private static Open.Builder diverged() {
+    return Open.newBuilder().setHash(NO_HISTORYS_HASH);
+  }
+
   private static boolean isLost(Ledger ledger, Conversation document, EventId last) {
     ConversationCopy copy = ledger.conversation(document.id());
-    if (last.witness() > document.version() && ledger.cache().restores().any()) {
-      if (!copy.hosted() || ledger.isRecovering()) {
-        throw new UnavailableException("the server is catching up after a restore");
-      }
-      return true;
-    }
     if (last.hash().isEmpty()) {
       return last.version() >= ledger.cache().restores().firstAmbiguous(copy);
     }
-    return last.witness() > document.version()
-        || !last.equals(
-            EventId.of(
-                last.version(), last.witness(), ledger.histories().hashAt(copy, last.witness())));
+    return !last.equals(
+        EventId.of(
+            last.version(), last.witness(), ledger.histories().hashAt(copy, last.witness())));
   }
 }

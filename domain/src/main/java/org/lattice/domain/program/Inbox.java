@@ -1,10 +1,8 @@
 package org.lattice.domain.program;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
-import org.lattice.document.Conversation;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.ReadMarks;
@@ -45,18 +43,21 @@ public final class Inbox {
   /** Marking an earlier version than before changes nothing. */
   public CompletableFuture<Void> markRead(String conversation, long version) {
     return new Reads(domain, address)
-        .document(conversation, Conversation::version)
-        .thenCompose(
-            head -> {
-              checkArgument(version >= 0 && version <= head, "version must be 0 to %s", head);
-              return domain.call(services -> raiseMark(services, conversation, version));
-            });
+        .document(conversation, document -> Reads.checkVersion(version, document))
+        .thenCompose(_ -> domain.call(services -> raiseMark(services, conversation, version)));
   }
 
   private CompletableFuture<Void> raiseMark(Services services, String conversation, long version) {
-    if (version <= ReadMarks.version(services.ledger().store(), address, conversation)) {
+    long mark = ReadMarks.version(services.ledger().store(), address, conversation);
+    if (version <= mark) {
       return completedFuture(null);
     }
-    return services.leadership().request(ReadMarks.write(address, conversation, version));
+    // If another mark got in first, this node has applied it by the time that it hears so.
+    return services
+        .leadership()
+        .attempt(ReadMarks.raise(address, conversation, mark, version))
+        .thenCompose(
+            written ->
+                written ? completedFuture(null) : raiseMark(services, conversation, version));
   }
 }

@@ -86,6 +86,11 @@ public final class LocalConnection implements ClientLink {
     return frameBytes + listener.unreadBytes();
   }
 
+  @Override
+  public boolean isProgram() {
+    return true;
+  }
+
   private void deliver() {
     ByteString frame = frames.remove();
     frameBytes -= frame.size();

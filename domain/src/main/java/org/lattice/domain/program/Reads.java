@@ -1,16 +1,17 @@
 package org.lattice.domain.program;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
+import org.lattice.document.Refusal;
 import org.lattice.domain.admin.Inspector;
-import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -32,6 +33,16 @@ public final class Reads {
     this.address = address;
   }
 
+  /** Completes once the copy is as fresh as a short wait can make it, and its status is known. */
+  public CompletableFuture<Void> prepare(String conversation) {
+    return domain.call(
+        services -> {
+          CompletableFuture<Void> prepared = services.calls().start();
+          services.views().prepareRead(conversation, address, () -> prepared.complete(null));
+          return prepared.thenCompose(_ -> services.learnTargets(List.of(conversation)));
+        });
+  }
+
   /** The reader must not keep or change the document. What it throws fails the result. */
   public <T> CompletableFuture<T> document(String conversation, Function<Conversation, T> reader) {
     return start(conversation, document -> completedFuture(reader.apply(document)));
@@ -39,12 +50,7 @@ public final class Reads {
 
   /** An earlier version is rebuilt from the history, since documents drop deleted text. */
   public CompletableFuture<FrozenConversation> at(String conversation, long version, Aside aside) {
-    return AwaitedVersion.of(domain, address, conversation, version)
-        .thenCompose(_ -> atHeld(conversation, version, aside));
-  }
 
-  private CompletableFuture<FrozenConversation> atHeld(
-      String conversation, long version, Aside aside) {
     return start(
         conversation,
         document -> {
@@ -57,8 +63,7 @@ public final class Reads {
 
   /** There may be fewer than the limit before the head. */
   public CompletableFuture<Changes> changes(String conversation, long after, int limit) {
-    return AwaitedVersion.of(domain, address, conversation, after)
-        .thenCompose(_ -> document(conversation, document -> checkVersion(after, document)))
+    return document(conversation, document -> checkVersion(after, document))
         .thenCompose(
             head ->
                 new Inspector(domain)
@@ -76,21 +81,24 @@ public final class Reads {
   /** As {@link #document}, for work that goes on after the document has been read. */
   public <T> CompletableFuture<T> start(
       String conversation, Function<Conversation, CompletableFuture<T>> work) {
-    return domain.call(
-        services ->
-            startAsAnyone(
-                domain,
-                conversation,
-                document -> {
-                  if (!admits(services, document, address)) {
-                    throw DeniedException.notFound(conversation);
-                  }
-                  services
-                      .leadership()
-                      .watches()
-                      .glance(services.ledger().conversation(conversation));
-                  return work.apply(document);
-                }));
+    return new Absence(domain, address, conversation)
+        .confirm(
+            cause ->
+                Absence.isOfVersionOrAccess(cause)
+                    || DeniedException.hasCode(cause, Refusal.NO_MESSAGE),
+            () ->
+                startUnchecked(
+                    conversation,
+                    (services, document) -> {
+                      if (!admits(services, document, address)) {
+                        throw DeniedException.notFound(conversation);
+                      }
+                      services
+                          .leadership()
+                          .watches()
+                          .glance(services.ledger().conversation(conversation));
+                      return work.apply(document);
+                    }));
   }
 
   static boolean admits(Services services, Conversation document, String address) {
@@ -100,30 +108,45 @@ public final class Reads {
         .admits(services.ledger().conversation(document.id()), document, address);
   }
 
-  /** Starts work while the document is at hand, whoever asks. */
-  static <T> CompletableFuture<T> startAsAnyone(
-      DomainAccess domain, String conversation, Function<Conversation, CompletableFuture<T>> work) {
+  /**
+   * Starts work while the document is at hand, whether or not it admits the account. For one that
+   * was never invited, the document is empty.
+   */
+  <T> CompletableFuture<T> startUnchecked(
+      String conversation, BiFunction<Services, Conversation, CompletableFuture<T>> work) {
+    return domain.call(
+        services -> {
+          Ledger ledger = services.ledger();
+          Supplier<Boolean> invited =
+              () -> ledger.access().wasInvited(ledger.conversation(conversation), address);
+          return (invited.get() ? completedFuture(true) : services.calls().read(invited))
+              .thenCompose(
+                  known ->
+                      known
+                          ? startOnDocument(
+                              conversation, document -> work.apply(services, document))
+                          : work.apply(services, Conversation.empty(conversation)));
+        });
+  }
+
+  private <T> CompletableFuture<T> startOnDocument(
+      String conversation, Function<Conversation, CompletableFuture<T>> work) {
     record Started<R>(CompletableFuture<R> result) {}
     return new Inspector(domain)
         .<Started<T>>read(
-            conversation,
-            document -> {
-              try {
-                return new Started<>(work.apply(document));
-              } catch (DeniedException | IllegalArgumentException | UnavailableException e) {
-                return new Started<>(failedFuture(e));
-              }
-            })
+            conversation, document -> new Started<>(completedFuture(document).thenCompose(work)))
         .thenCompose(Started::result);
   }
 
   /** Returns the document's version. */
   static long checkVersion(long version, Conversation document) {
-    checkArgument(
-        version >= 0 && version <= document.version(),
-        "There is no version %s: the newest is %s.",
-        version,
-        document.version());
-    return document.version();
+    if (version >= 0 && version <= document.version()) {
+      return document.version();
+    }
+    String message =
+        "There is no version " + version + ": the newest is " + document.version() + ".";
+    throw version < 0
+        ? new IllegalArgumentException(message)
+        : new NoSuchVersionException(version, message);
   }
 }

@@ -102,7 +102,7 @@ final class Submission implements LocalConnection.Listener {
     }
   }
 
-  private static UnavailableException unanswered() {
+  static UnavailableException unanswered() {
     return new UnavailableException(
         "There is no answer yet, and the write may still be applied. Repeat it with the same"
             + " Idempotency-Key.");

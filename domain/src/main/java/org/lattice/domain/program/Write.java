@@ -1,7 +1,9 @@
 package org.lattice.domain.program;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
@@ -20,6 +23,8 @@ import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.rewind.HeldVersions;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -43,8 +48,21 @@ public final class Write {
    *
    * @param key names the write among the account's others in the same conversation
    * @param waitMillis how long to wait for the host before answering that the write is held
+   * @param repeatable whether the caller knows the key
    */
-  public record Caller(String address, String token, String key, long waitMillis) {}
+  public record Caller(
+      String address, String token, String key, long waitMillis, boolean repeatable) {
+    public Caller(String address, String token, String key, long waitMillis) {
+      this(address, token, key, waitMillis, true);
+    }
+  }
+
+  /** An answer that no later history can change. */
+  private static final class Settled extends RuntimeException {
+    Settled(RuntimeException answer) {
+      super(null, answer, false, false);
+    }
+  }
 
   public Write(DomainAccess domain, Loop loop, Caller caller) {
     this.domain = domain;
@@ -67,13 +85,26 @@ public final class Write {
   public CompletableFuture<Outcome> create(String conversation, List<Op> ops) {
     List<Op> all = new ArrayList<>(ops);
     all.addFirst(new Op.SetParticipant(caller.address(), Role.OWNER));
-    return checkReply(conversation, all).thenCompose(_ -> createChecked(conversation, all));
+    Change change = new Change.Plain(all);
+    return decide(
+        conversation,
+        change,
+        () -> checkReply(conversation, all).thenCompose(_ -> createChecked(conversation, change)));
   }
 
   public CompletableFuture<Outcome> apply(String conversation, Change change) {
-    return checkReply(conversation, change instanceof Change.Plain plain ? plain.ops() : List.of())
-        .thenCompose(_ -> AwaitedVersion.of(domain, caller.address(), conversation, change.base()))
-        .thenCompose(_ -> applyChecked(conversation, unlikeCreation(conversation, change)));
+    Change asked = unlikeCreation(conversation, change);
+    List<Op> ops = change instanceof Change.Plain plain ? plain.ops() : List.of();
+    return decide(
+        conversation,
+        asked,
+        () ->
+            new Absence(domain, caller.address(), conversation)
+                .confirm(
+                    Absence::isOfVersionOrAccess,
+                    () ->
+                        checkReply(conversation, ops)
+                            .thenCompose(_ -> applyChecked(conversation, asked))));
   }
 
   /** On version 0, making oneself owner is how a conversation on one's own domain is created. */
@@ -85,14 +116,72 @@ public final class Write {
         : change;
   }
 
-  private CompletableFuture<Outcome> createChecked(String conversation, List<Op> all) {
+  /** Makes sure that no other try is applied, if this one is denied. */
+  private CompletableFuture<Outcome> decide(
+      String conversation, Change change, Supplier<CompletableFuture<Outcome>> attempt) {
+    return attempt
+        .get()
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = Absence.cause(failure);
+              return caller.repeatable() && Denials.couldPass(cause)
+                  ? deny(conversation, change, cause)
+                  : failedFuture(cause);
+            })
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = Absence.cause(failure);
+              return failedFuture(
+                  cause instanceof Settled ? requireNonNull(cause.getCause()) : cause);
+            });
+  }
+
+  private CompletableFuture<Outcome> deny(String conversation, Change change, Throwable cause) {
     return withDocument(
         conversation,
         (services, document) -> {
-          if (document.version() > 0 && !isSaved(document)) {
+          ConversationCopy copy = services.ledger().conversation(conversation);
+          boolean stranger = !services.ledger().access().wasInvited(copy, caller.address());
+          long seen = stranger ? copy.version() : document.version();
+          CompletableFuture<Void> logged =
+              isRepeat(services, document)
+                  ? completedFuture(null)
+                  : services
+                      .leadership()
+                      .request(Denials.command(copy, seen, writer, change, cause));
+          return logged.thenApply(
+              _ -> {
+                checkDenial(services, conversation, change);
+                throw Submission.unanswered(); // Another try got in first.
+              });
+        });
+  }
+
+  /** Gives the first answer again, if that was a denial. */
+  private void checkDenial(Services services, String conversation, Change change) {
+    ConversationCopy copy = services.ledger().conversation(conversation);
+    Denial denial = services.ledger().refusals().denial(copy, writer);
+    if (denial != null && Denials.isOf(denial, change)) {
+      throw new Settled(Denials.answer(denial));
+    }
+    if (denial != null) {
+      boolean outside =
+          denial.getRefusal().getCode().equals(DeniedException.NOT_FOUND)
+              && !services.ledger().access().lists(copy, caller.address());
+      throw new Settled(outside ? DeniedException.notFound(conversation) : Submission.keyReused());
+    }
+  }
+
+  private CompletableFuture<Outcome> createChecked(String conversation, Change change) {
+    return withDocument(
+        conversation,
+        (services, document) -> {
+          ConversationCopy copy = services.ledger().conversation(conversation);
+          if (copy.version() > 0 && !isRepeat(services, document)) {
             throw exists(conversation);
           }
-          return submit(services, document, new Change.Plain(all))
+          checkDenial(services, conversation, change);
+          return submit(services, conversation, change, delta(services, document, change))
               .thenApply(
                   outcome -> {
                     if (outcome instanceof Outcome.Refused refused
@@ -108,22 +197,50 @@ public final class Write {
     return withDocument(
         conversation,
         (services, document) -> {
-          if (Reads.admits(services, document, caller.address())) {
-            return submit(services, document, change);
-          }
+          checkDenial(services, conversation, change);
+          boolean admitted = Reads.admits(services, document, caller.address());
           if (!isRepeat(services, document)) {
-            throw DeniedException.notFound(conversation);
+            if (!admitted) {
+              throw DeniedException.notFound(conversation);
+            }
+            return submit(services, conversation, change, delta(services, document, change));
           }
-          // One who has left still gets the first answer, but cannot probe the text with edits.
-          return completedFuture(change)
-              .thenCompose(_ -> submit(services, document, change))
-              .exceptionally(
-                  failure -> {
-                    throw failure.getCause() instanceof UnavailableException unavailable
-                        ? unavailable
-                        : DeniedException.notFound(conversation);
-                  });
+          if (!admitted) {
+            return repeatFromOutside(services, document, change);
+          }
+          if (change.base() > document.version()) {
+            throw new Settled(Submission.keyReused());
+          }
+          return submit(services, conversation, change, delta(services, document, change));
         });
+  }
+
+  /**
+   * One who has left gets the first answer to the very same write, and cannot probe with others.
+   */
+  private CompletableFuture<Outcome> repeatFromOutside(
+      Services services, Conversation document, Change change) {
+    Settled notFound = new Settled(DeniedException.notFound(document.id()));
+    return completedFuture(change)
+        .thenCompose(
+            _ -> {
+              Delta delta = delta(services, document, change);
+              ConversationCopy copy = services.ledger().conversation(document.id());
+              Refusals refusals = services.ledger().refusals();
+              // A refusal covers any delta, and earlier releases did not always note whose it was.
+              if (change.base() > 0
+                  && refusals.covering(copy, delta) != null
+                  && !delta.link().equals(refusals.refusedLink(copy, delta))) {
+                throw notFound;
+              }
+              return submit(services, document.id(), change, delta);
+            })
+        .exceptionally(
+            failure -> {
+              throw Absence.cause(failure) instanceof UnavailableException unavailable
+                  ? unavailable
+                  : notFound;
+            });
   }
 
   /** Fails if the operations would bring an outsider into a private reply. */
@@ -138,16 +255,21 @@ public final class Write {
               document.version() == 0 || Reads.admits(services, document, caller.address());
           ReplyCheck check =
               writes && !isRepeat(services, document) ? ReplyCheck.of(document, ops) : null;
-          return check == null
-              ? completedFuture(true)
-              : Reads.startAsAnyone(
-                  domain,
-                  check.parent(),
-                  parent -> {
-                    check.run(parent, Reads.admits(services, parent, caller.address()));
-                    return completedFuture(true);
-                  });
+          return check == null ? completedFuture(true) : checkParent(check);
         });
+  }
+
+  private CompletableFuture<Boolean> checkParent(ReplyCheck check) {
+    return new Absence(domain, caller.address(), check.parent())
+        .confirm(
+            cause -> DeniedException.hasCode(cause, Refusal.FORBIDDEN),
+            () ->
+                withDocument(
+                    check.parent(),
+                    (services, parent) -> {
+                      check.run(parent, Reads.admits(services, parent, caller.address()));
+                      return completedFuture(true);
+                    }));
   }
 
   private boolean isRepeat(Services services, Conversation document) {
@@ -159,13 +281,10 @@ public final class Write {
 
   private <T> CompletableFuture<T> withDocument(
       String conversation, BiFunction<Services, Conversation, CompletableFuture<T>> write) {
-    return domain.call(
-        services ->
-            Reads.startAsAnyone(domain, conversation, document -> write.apply(services, document)));
+    return new Reads(domain, caller.address()).startUnchecked(conversation, write);
   }
 
-  private CompletableFuture<Outcome> submit(
-      Services services, Conversation document, Change change) {
+  private Delta delta(Services services, Conversation document, Change change) {
     Reads.checkVersion(change.base(), document);
     List<Op> ops;
     try {
@@ -174,9 +293,18 @@ public final class Write {
       throw new DeniedException(refusal.code(), refusal.getMessage());
     }
     ByteString baseHash = HeldVersions.hashAt(services.ledger(), document.id(), change.base());
-    Delta delta = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
+    return Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
+  }
+
+  private CompletableFuture<Outcome> submit(
+      Services services, String conversation, Change change, Delta delta) {
     return new Submission(loop, caller.waitMillis())
-        .submit(domain, caller.token(), document.id(), delta);
+        .submit(domain, caller.token(), conversation, delta)
+        .thenApply(
+            outcome -> {
+              checkDenial(services, conversation, change); // Another try's may have overtaken it.
+              return outcome;
+            });
   }
 
   private static DeniedException exists(String conversation) {

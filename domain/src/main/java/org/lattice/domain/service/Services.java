@@ -181,6 +181,8 @@ public final class Services {
       agreement.heard(sibling, note.getSplitList());
     } else if (note.hasTargetQuestion() || note.hasTargetAnswer()) {
       views.targets().receive(note);
+    } else if (note.hasInquiry() || note.hasInquiryAnswer()) {
+      views.hostHeads().receive(note);
     } else {
       leadership.receive(sibling, note);
     }

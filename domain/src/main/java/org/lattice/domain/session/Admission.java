@@ -1,13 +1,14 @@
 package org.lattice.domain.session;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
-import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Iterables;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.lattice.document.Conversation;
 import org.lattice.document.Leap;
+import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.lead.Targets;
 import org.lattice.domain.ledger.Access;
@@ -23,20 +24,21 @@ import org.lattice.protocol.proto.ClientProto.Snapshot;
 
 /**
  * Takes a view's new viewers from Open to live. Each starts no earlier than the domain's latest
- * commit, so a reload through another node never goes back.
+ * commit, so a reload through another node never goes back. One who does not take part is told
+ * nothing that depends on the conversation.
  */
 final class Admission {
-  private static final long ASK_AGAIN_NANOS = SECOND;
+
   private static final long UNREAD_BYTES = 1 << 20;
   private static final long READER_PAUSE_NANOS = 20 * MILLI;
-  private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
+  private static final long LOOK_AGAIN_NANOS = 200 * MILLI;
 
   private final SessionParts parts;
   private final Targets targets;
   private final View view;
   private final ConversationCopy copy;
   private final Set<Viewer> waiting = new LinkedHashSet<>(2);
-  private final Alarm askAgain;
+  private final Access access;
   private final Alarm admitLater;
 
   Admission(SessionParts parts, Targets targets, View view) {
@@ -44,7 +46,7 @@ final class Admission {
     this.targets = targets;
     this.view = view;
     this.copy = view.copy();
-    this.askAgain = new Alarm(parts.loop(), this::askHost);
+    this.access = parts.ledger().access();
     this.admitLater = new Alarm(parts.loop(), this::admitAll);
   }
 
@@ -55,7 +57,7 @@ final class Admission {
 
   void add(Viewer viewer) {
     waiting.add(viewer);
-    if (!viewer.resumes()) {
+    if (!viewer.resumes() && viewer.asStranger == null) {
       view.load();
     }
     if (parts.leadership().health().getBehindList().contains(copy.host())) {
@@ -65,7 +67,7 @@ final class Admission {
         List.of(copy.id()),
         () -> viewer.state == State.SYNCING,
         () -> {
-          if (targets.mayBeBehind(copy.id())) {
+          if (targets.mayBeBehind(copy.id()) || view.isCatchingUp()) {
             view.showStatus();
           }
           parts.barrier(() -> synced(viewer));
@@ -75,16 +77,13 @@ final class Admission {
   private void synced(Viewer viewer) {
     if (viewer.state == State.SYNCING) {
       viewer.state = State.WAITING;
-      viewer.needs = Math.max(copy.version(), viewer.open.getVersion());
-      if (missedNothing(viewer)) {
+      viewer.needs = copy.version();
+      if (viewer.asStranger == null && missedNothing(viewer)) {
+        view.showStatus(viewer);
         sendResumed(viewer);
-      } else {
-        view.load();
+        viewer.admittedAt = copy.version();
       }
       admit(viewer);
-      if (viewer.state == State.WAITING && viewer.needs > copy.version()) {
-        askHost();
-      }
     }
   }
 
@@ -92,19 +91,13 @@ final class Admission {
     waiting.remove(viewer);
   }
 
-  void hostHas(long version) {
-    for (Viewer viewer : waiting) {
-      if (viewer.state == State.INQUIRING) {
-        viewer.state = State.WAITING;
-        viewer.needs = Math.max(viewer.needs, version);
-      }
-    }
-    admitAll();
+  void showStatus() {
+    waiting.forEach(view::showStatus);
   }
 
   void historyCut() {
     for (Viewer viewer : waiting) {
-      viewer.needs = Math.max(Math.min(viewer.needs, copy.version()), viewer.open.getVersion());
+      viewer.needs = Math.min(viewer.needs, copy.version());
     }
   }
 
@@ -120,9 +113,7 @@ final class Admission {
    */
   private boolean missedNothing(Viewer viewer) {
     return viewer.open.getVersion() == copy.version()
-        && copy.locals().contains(viewer.session.address())
-        && !Access.isLeaving(copy, viewer.session.address())
-        && !parts.ledger().access().isBarred(copy, viewer.session.address())
+        && access.lists(copy, viewer.session.address())
         && viewer.open.getHash().equals(copy.hash());
   }
 
@@ -136,47 +127,104 @@ final class Admission {
   }
 
   private void admit(Viewer viewer) {
+    String address = viewer.session.address();
+    boolean creating = viewer.open.getCreate() && copy.hosted() && copy.version() == 0;
+    if (viewer.state == State.WAITING
+        && viewer.asStranger != null
+        && (creating || access.wasInvited(copy, address))) {
+      view.enrol(viewer);
+    }
+    if (viewer.state != State.WAITING) {
+      return;
+    }
+    view.showStatus(viewer);
+    if (viewer.asStranger != null) {
+      turnAway(viewer, copy.version());
+      return;
+    }
+    if (!viewer.resumed) {
+      view.load();
+    }
     Conversation document = view.document();
-    if (viewer.state == State.WAITING && wantsLostVersion(viewer)) {
-      if (parts.ledger().isRecovering()) {
-        admitLater.within(SNAPSHOT_PAUSE_NANOS);
-      } else {
-        viewer.close(Closed.Cause.DIVERGED);
-      }
+    if (document == null || document.version() < viewer.needs) {
       return;
     }
-    if (viewer.state == State.SYNCING || document == null || document.version() < viewer.needs) {
-      return;
-    }
-    boolean creating = viewer.open.getCreate() && copy.hosted() && document.version() == 0;
-    if (creating || parts.ledger().access().admits(copy, document, viewer.session.address())) {
-      if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
-        waiting.remove(viewer);
-        start(viewer, document);
-      } else {
-        admitLater.within(SNAPSHOT_PAUSE_NANOS);
+    boolean admitted = creating || access.admits(copy, document, address);
+    if (!admitted && !viewer.resumed) {
+      turnAway(viewer, document.version());
+    } else if (document.version() < viewer.open.getVersion()) {
+      awaitVersion(viewer);
+    } else if (awaitsRest(viewer, document)) {
+      admitLater.within(LOOK_AGAIN_NANOS);
+    } else if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
+      waiting.remove(viewer);
+      viewer.admittedAt = admitted ? document.version() : viewer.admittedAt;
+      start(viewer, document, admitted);
+      if (viewer.state != State.GONE) {
+        view.showStatus(viewer);
       }
-    } else if (!copy.hosted()
-        && !viewer.hostAsked
-        && !viewer.resumed
-        && !Access.isLeaving(copy, viewer.session.address())) {
-      viewer.hostAsked = true;
-      viewer.state = State.INQUIRING;
-      askHost();
-    } else if (viewer.state != State.INQUIRING) {
-      boolean hadIt = viewer.resumes() && viewer.open.getVersion() > 0;
-      viewer.close(hadIt ? Closed.Cause.REMOVED : Closed.Cause.NOT_FOUND);
+    } else {
+      admitLater.within(LOOK_AGAIN_NANOS);
     }
   }
 
-  /** A restored host lacks it, and would give its number to another entry. */
-  private boolean wantsLostVersion(Viewer viewer) {
-    return copy.hosted()
-        && viewer.open.getVersion() > copy.version()
-        && parts.ledger().cache().restores().any();
+  /** Closes one whom the history up to a version does not admit, unless more of it may. */
+  private void turnAway(Viewer viewer, long version) {
+    boolean stranger = viewer.asStranger != null;
+    // Were a stranger to wait only for this copy, the wait would show that there is one.
+    boolean sure =
+        Access.isLeaving(copy, viewer.session.address())
+            || (!copy.hosted() && (copy.stop() != null || !parts.ledger().trusts(copy.host())))
+            || (hostEndsBy(viewer, version) && !(stranger && targets.mayBeBehind(copy.id())));
+    if (!sure) {
+      admitLater.within(LOOK_AGAIN_NANOS);
+    } else if (!viewer.resumes() || viewer.open.getVersion() == 0) {
+      viewer.close(Closed.Cause.NOT_FOUND);
+    } else {
+      // A restore may have lost the invitation, or the whole conversation.
+      boolean lost = stranger && parts.ledger().cache().restores().any();
+      viewer.close(lost ? Closed.Cause.DIVERGED : Closed.Cause.REMOVED);
+    }
   }
 
-  private void start(Viewer viewer, Conversation document) {
+  /** One whose invitation had to be fetched starts at the host's head, not at that invitation. */
+  private boolean awaitsRest(Viewer viewer, Conversation document) {
+    return viewer.question != null
+        && viewer.open.getVersion() == 0
+        && !viewer.question.endsBy(document.version())
+        && view.isFollowing();
+  }
+
+  /** A version that once was, and that the host lacks, would be given to another entry. */
+  private void awaitVersion(Viewer viewer) {
+    long version = viewer.open.getVersion();
+    if (version <= copy.version()) {
+      return;
+    }
+    boolean hostLacksIt = hostEndsBy(viewer, version - 1);
+    if (hostLacksIt
+        && copy.stop() == null
+        && (viewer.resumes() || parts.ledger().cache().restores().any())) {
+      viewer.close(Closed.Cause.DIVERGED);
+    } else if (!hostLacksIt) {
+      admitLater.within(LOOK_AGAIN_NANOS);
+    }
+  }
+
+  /** Whether the host is known to have had nothing after a version, since the viewer came. */
+  private boolean hostEndsBy(Viewer viewer, long version) {
+    if (copy.hosted()) {
+      return !parts.ledger().isRecovering();
+    }
+    if (viewer.question == null) {
+      viewer.question =
+          view.askHost(
+              viewer.session.address(), () -> viewer.state == State.WAITING, () -> admit(viewer));
+    }
+    return viewer.question.endsBy(version);
+  }
+
+  private void start(Viewer viewer, Conversation document, boolean admitted) {
     if (!viewer.resumes()) {
       Snapshot.Builder snapshot =
           Snapshot.newBuilder()
@@ -194,7 +242,8 @@ final class Admission {
       return;
     }
     sendResumed(viewer);
-    if (viewer.open.getWriter() != 0
+    if (admitted
+        && viewer.open.getWriter() != 0
         && Leap.pays(document, version)
         && viewer.session.takesSnapshot(document)) {
       leap(viewer, document);
@@ -227,28 +276,32 @@ final class Admission {
     if (viewer.state != State.RESUMING) {
       return false;
     }
+    Conversation document = view.document();
     // After a cut, the history below what was shown may be new and unchecked.
-    if (viewer.session.unreadBytes() > UNREAD_BYTES || view.document() == null) {
+    if (viewer.session.unreadBytes() > UNREAD_BYTES || document == null) {
       parts.loop().schedule(READER_PAUSE_NANOS, () -> parts.background().add(() -> resume(viewer)));
       return false;
     }
     List<Version> next =
         parts.ledger().histories().after(copy, viewer.position).versionsAfter(viewer.position);
     next = next.subList(0, (int) Math.min(next.size(), view.shown() - viewer.position));
+    int removal =
+        document.role(viewer.session.address()) != null
+            ? -1
+            : Iterables.indexOf(next, version -> removes(version, viewer));
+    next = removal < 0 ? next : next.subList(0, removal + 1);
     viewer.session.send(Messages.encodeUpdate(copy.id(), next));
     viewer.position = next.getLast().number();
-    if (viewer.position == view.shown()) {
+    if (removal >= 0) {
+      viewer.close(Closed.Cause.REMOVED);
+    } else if (viewer.position == view.shown()) {
       viewer.state = State.LIVE;
     }
     return viewer.state == State.RESUMING;
   }
 
-  private void askHost() {
-    if (!copy.hosted()
-        && waiting.stream()
-            .anyMatch(viewer -> viewer.state == State.INQUIRING || viewer.needs > copy.version())) {
-      parts.leadership().want(copy.id());
-      askAgain.after(ASK_AGAIN_NANOS);
-    }
+  private static boolean removes(Version version, Viewer viewer) {
+    return version.number() > viewer.admittedAt
+        && version.entry().ops().contains(new Op.RemoveParticipant(viewer.session.address()));
   }
 }

@@ -13,6 +13,11 @@ public interface ClientLink {
   /** How much the client has not read yet. */
   long queuedBytes();
 
+  /** Whether it stands for a call of the HTTP API. */
+  default boolean isProgram() {
+    return false;
+  }
+
   /** What the connection holds now counts against this account's share. */
   default void signedIn(String address) {}
 

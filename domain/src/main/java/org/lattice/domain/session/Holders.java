@@ -51,6 +51,18 @@ final class Holders {
         : pool.refusal(account, weight() / (holders.size() + 1));
   }
 
+  /** Why the account cannot wait for a conversation that it has no part in, or null if it can. */
+  @Nullable String refusalOfStranger(String account) {
+    return pool.refusal(account, VIEW_BYTES + USE_BYTES);
+  }
+
+  /** The same for every conversation, so that it tells nothing of this one. */
+  Pool.Claim claimForStranger(String account) {
+    Pool.Claim claim = pool.claim(account, reason -> dismiss.accept(account, reason));
+    claim.set(VIEW_BYTES + USE_BYTES);
+    return claim;
+  }
+
   void add(String account) {
     Holder holder = holders.get(account);
     if (holder == null) {

@@ -49,6 +49,9 @@ final class Session implements ClientInput, Inboxes.Watcher {
 
   long runBytes;
 
+  /** It has handed back deltas that nothing was missing before, so a gap may be its own doing. */
+  boolean hasDeferred;
+
   /** Null once it has been released. */
   Heartbeats.@Nullable Pulse pulse;
 
@@ -94,6 +97,10 @@ final class Session implements ClientInput, Inboxes.Watcher {
 
   ByteString tokenKey() {
     return tokenKey;
+  }
+
+  boolean isProgram() {
+    return link.isProgram();
   }
 
   boolean isClosed() {
@@ -322,7 +329,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
 
   private void view(Open open) {
     View view = sessions.views().of(open.getConversation());
-    if (view.holders().refusal(address) != null) {
+    if (view.refusal(address) != null) {
       sendClosed(open.getConversation(), Closed.Cause.TOO_MANY);
       return;
     }

@@ -61,7 +61,7 @@ final class Submissions {
             ? view.holders().refusal(session.address())
             : "a writer's deltas must come in order";
     if (parts.ledger().access().isBarred(view.copy(), session.address())) {
-      refusal = "this server does not hold the conversation";
+      refusal = SubmittedRun.NOT_HERE;
     }
     view.holders().add(session.address());
     if (refusal == null) {

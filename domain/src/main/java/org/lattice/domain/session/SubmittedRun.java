@@ -1,15 +1,22 @@
 package org.lattice.domain.session;
 
+import static org.lattice.document.Refusal.BAD_SEQUENCE;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
+import org.lattice.domain.lead.HostHeads;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.schedule.Nanos;
@@ -42,6 +49,7 @@ final class SubmittedRun {
   /** Holding a delta reads the history that this node has not checked yet. */
   private static final int MOST_UNCHECKED = 2048;
 
+  static final String NOT_HERE = "this server does not hold the conversation";
   private static final String TO_HELD = "submit_to_held";
   private static final String TO_SAVED = "submit_to_saved";
 
@@ -68,6 +76,9 @@ final class SubmittedRun {
   private long timed;
 
   private long timedNanos;
+
+  /** Null until the host is asked. */
+  private HostHeads.@Nullable Question question;
 
   private boolean searching;
   private boolean closed;
@@ -200,7 +211,7 @@ final class SubmittedRun {
         && idle > ORPHAN_NANOS
         && view.document() != null
         && copy.unchecked() == 0) {
-      defer(pending.firstKey(), "the writer's earlier deltas are missing");
+      answerOrphan(idle);
     } else if (sent > known && idle > Nanos.backoff(RESEND_NANOS, resends, LONGEST_RESEND_NANOS)) {
       resends++; // A leader that is only slow would be slowed further.
       progressNanos = parts.loop().nanos();
@@ -220,6 +231,61 @@ final class SubmittedRun {
 
   /** Drops the deltas from this number on, for the client to send again. */
   void defer(long number, String reason) {
+    session.hasDeferred = true;
+    handBack(number, reason);
+  }
+
+  /**
+   * The first delta's predecessor is not here, and has not come. Another connection may yet bring
+   * it. But where history has been lost, the client may have been told that it was saved.
+   */
+  private void answerOrphan(long idleNanos) {
+    Delta first = pending.firstEntry().getValue();
+    Ledger ledger = parts.ledger();
+    if (ledger.refusals().of(copy, writer) != null) {
+      pump();
+      return;
+    }
+    boolean lost =
+        ledger.cache().restores().any()
+            && (!session.hasDeferred
+                || first.baseVersion() > copy.version()
+                || !ledger.histories().hashAt(copy, first.baseVersion()).equals(first.baseHash()));
+    if (lost && holdsAllOfHost()) {
+      Denial.Builder denial =
+          Denial.newBuilder()
+              .setSeenVersion(copy.version())
+              .setRefusal(
+                  Refusals.refusal(
+                      copy,
+                      first,
+                      BAD_SEQUENCE,
+                      "The edits before this one were lost when the server was restored."));
+      parts
+          .leadership()
+          .send(Command.newBuilder().setConversation(copy.id()).setDenial(denial).build());
+    }
+    if (!lost || idleNanos > 2 * ORPHAN_NANOS) {
+      handBack(first.number(), "the writer's earlier deltas are missing");
+    }
+  }
+
+  /** Whether the copy is known to lack nothing that the host had when this was first called. */
+  private boolean holdsAllOfHost() {
+    if (copy.hosted()) {
+      return !parts.ledger().isRecovering();
+    }
+    if (question == null) {
+      question = view.askHost(writer.author(), this::awaitsHost, this::pump);
+    }
+    return question.endsBy(copy.version());
+  }
+
+  private boolean awaitsHost() {
+    return !closed && (question == null || !question.endsBy(copy.version()));
+  }
+
+  private void handBack(long number, String reason) {
     var dropped = pending.tailMap(number, true);
     dropped.values().forEach(delta -> quotas.release(session, delta));
     dropped.clear();
@@ -251,9 +317,13 @@ final class SubmittedRun {
     if (pending.firstKey() > from + 1 || pending.lastKey() <= from) {
       return;
     }
-    if (!copy.hosted() && copy.version() == 0) {
-      parts.leadership().want(copy.id());
-      defer(pending.firstKey(), "this server does not hold the conversation");
+    // The invitation may be on its way. If not, the host refuses, whether or not it has the name.
+    if (!copy.hosted()
+        && !parts.ledger().access().wasInvited(copy, writer.author())
+        && !holdsAllOfHost()) {
+      if (parts.loop().nanos() - progressNanos > ORPHAN_NANOS) {
+        defer(pending.firstKey(), NOT_HERE);
+      }
       return;
     }
     String full =
@@ -293,6 +363,7 @@ final class SubmittedRun {
       command.setHold(
           Hold.newBuilder()
               .setDelta(delta.bytes())
+              .setCommitFirst(session.isProgram())
               .setSeenVersion(document.version())
               .setSeenNumber(document.lastNumber(writer))
               .setTimeMs(parts.loop().wallMillis()));
@@ -350,6 +421,12 @@ final class SubmittedRun {
   }
 
   private void refuse(Refusal refusal, Conversation document) {
+    Delta first = pending.firstEntry().getValue();
+    ByteString link = parts.ledger().refusals().refusedLink(copy, first);
+    if (link != null && !link.equals(first.link())) {
+      conflict(first);
+      return;
+    }
     // The ledger keeps the text of those that it has not seen.
     pending.tailMap(sent, false).values().forEach(delta -> send(delta, document));
     Refused.Builder refused =

@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
+import org.lattice.domain.lead.HostHeads;
 import org.lattice.domain.lead.Targets;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
@@ -65,7 +67,13 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   record Limits(Quotas quotas, Pool openDocuments, Loads loads) {}
 
   interface Owner {
-    Status status(ConversationCopy copy);
+    /** {@code shown} is how far its viewers have been brought while it was catching up. */
+    Status status(ConversationCopy copy, long shown);
+
+    /** What anyone may know, whether or not the conversation exists. */
+    Status hostStatus(ConversationCopy copy);
+
+    HostHeads hostHeads();
 
     /** Passes a cursor to the other nodes and domains. */
     void share(String conversation, Cursor cursor);
@@ -84,7 +92,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     this.admission = new Admission(parts, targets, this);
     this.holders = new Holders(limits.openDocuments(), copy, this::turnAway);
     this.housekeeping = new Alarm(parts.loop(), this::keepHouse);
-    this.status = owner.status(copy);
+    this.status = owner.status(copy, copy.version());
     ledger.cache().pin(copy);
     copy.setReader(this);
     housekeeping.after(LINGER_NANOS);
@@ -107,6 +115,17 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   Holders holders() {
     return holders;
+  }
+
+  HostHeads.Question askHost(String address, BooleanSupplier wanted, Runnable answered) {
+    return owner.hostHeads().ask(copy.id(), address, wanted, answered);
+  }
+
+  /** Why the account cannot open it now, or null if it can. */
+  @Nullable String refusal(String account) {
+    return ledger.access().wasInvited(copy, account)
+        ? holders.refusal(account)
+        : holders.refusalOfStranger(account);
   }
 
   long shown() {
@@ -152,16 +171,33 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   void add(Viewer viewer) {
     viewers.add(viewer);
-    holders.add(viewer.session.address());
-    if (status.getState() != Status.State.LIVE || status.getVouchedCount() > 0) {
-      viewer.session.send(ServerMessage.newBuilder().setStatus(status));
+    String address = viewer.session.address();
+    if (ledger.access().wasInvited(copy, address)) {
+      holders.add(address);
+    } else {
+      viewer.asStranger = holders.claimForStranger(address);
     }
     admission.add(viewer);
   }
 
+  /** A stranger has been invited, or is the creator. It is closed if the document is too much. */
+  void enrol(Viewer viewer) {
+    if (holders.refusal(viewer.session.address()) != null) {
+      viewer.close(Closed.Cause.TOO_MANY);
+    } else if (viewer.asStranger != null) {
+      viewer.asStranger.set(0);
+      viewer.asStranger = null;
+      holders.add(viewer.session.address());
+    }
+  }
+
   void remove(Viewer viewer) {
     viewers.remove(viewer);
-    holders.remove(viewer.session.address());
+    if (viewer.asStranger != null) {
+      viewer.asStranger.set(0);
+    } else {
+      holders.remove(viewer.session.address());
+    }
     admission.remove(viewer);
     if (room != null) {
       room.left(viewer);
@@ -171,10 +207,6 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   void mayBeUnused() {
     housekeeping.within(LINGER_NANOS);
-  }
-
-  void hostHas(long version) {
-    admission.hostHas(version);
   }
 
   @Override
@@ -208,12 +240,45 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   void showStatus() {
-    Status now = owner.status(copy);
+    boolean lagging = status.getState() != Status.State.LIVE && shown >= 0 && working;
+    Status now = owner.status(copy, lagging ? shown : copy.version());
     if (!now.equals(status)) {
       status = now;
-      ByteString encoded = Messages.encode(ServerMessage.newBuilder().setStatus(now));
-      viewers.forEach(viewer -> viewer.session.send(encoded));
+      viewers.forEach(this::showStatus);
+    } else {
+      admission.showStatus();
     }
+  }
+
+  void showStatus(Viewer viewer) {
+    if (viewer.state == Viewer.State.SYNCING) {
+      return;
+    }
+    boolean entitled =
+        viewer.state != Viewer.State.WAITING
+            || viewer.resumed
+            || (viewer.question != null
+                && viewer.question.takesPart()
+                && !ledger.access().isBarred(copy, viewer.session.address()))
+            || ledger.access().lists(copy, viewer.session.address());
+    Status now = entitled ? status : owner.hostStatus(copy);
+    boolean known =
+        viewer.status == null
+            ? now.getState() == Status.State.LIVE && now.getVouchedCount() == 0
+            : now.equals(viewer.status);
+    if (!known) {
+      viewer.status = now;
+      viewer.session.send(ServerMessage.newBuilder().setStatus(now));
+    }
+  }
+
+  /** Whether what the host has can be expected to arrive. */
+  boolean isFollowing() {
+    return isCatchingUp() || status.getState() == Status.State.LIVE;
+  }
+
+  boolean isCatchingUp() {
+    return status.getState() == Status.State.CATCHING_UP;
   }
 
   private void work() {
@@ -337,8 +402,8 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       return; // Added again since, so the whole history is theirs to read.
     }
     for (Viewer viewer : List.copyOf(viewers)) {
-      boolean reading = viewer.state == Viewer.State.LIVE || viewer.state == Viewer.State.RESUMING;
-      if (reading && viewer.session.address().equals(address)) {
+      // One that is still resuming ends when it gets there.
+      if (viewer.state == Viewer.State.LIVE && viewer.session.address().equals(address)) {
         viewer.close(Closed.Cause.REMOVED);
       }
     }

@@ -1,8 +1,12 @@
 package org.lattice.domain.session;
 
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.budget.Pool;
+import org.lattice.domain.lead.HostHeads;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.Status;
 
 /** One client's interest in one conversation. */
 final class Viewer {
@@ -10,10 +14,8 @@ final class Viewer {
   enum State {
     /** Until this node has the domain's latest commit. */
     SYNCING,
-    /** Until the document is checked up to what the viewer needs. */
+    /** Until the document is checked up to what the viewer needs, or it is surely not admitted. */
     WAITING,
-    /** Not a participant here, but an invitation may be on its way: the host is being asked. */
-    INQUIRING,
     /** Being sent the versions that it missed. */
     RESUMING,
     LIVE,
@@ -28,7 +30,19 @@ final class Viewer {
   /** The least version that it may be shown first. */
   long needs;
 
-  boolean hostAsked;
+  /** Null until the host is asked. */
+  HostHeads.@Nullable Question question;
+
+  /** What it takes while its account has never been invited, and so holds no document. */
+  Pool.@Nullable Claim asStranger;
+
+  /** The last that it was sent. */
+  @Nullable Status status;
+
+  /**
+   * A version at which it took part. The next entry that removes it is the last that it is sent.
+   */
+  long admittedAt;
 
   /** It has been sent Resumed. */
   boolean resumed;

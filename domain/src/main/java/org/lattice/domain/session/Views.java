@@ -3,6 +3,8 @@ package org.lattice.domain.session;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,14 +14,18 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
+import org.lattice.domain.lead.HostHeads;
+import org.lattice.domain.lead.HostStates;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.lead.Targets;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Vouchings;
@@ -33,7 +39,6 @@ import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Status;
-import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /**
@@ -42,6 +47,7 @@ import org.lattice.protocol.proto.FederationProto.Refusal;
 public final class Views implements Ledger.Listener, Leadership.Listener {
   private static final long TARGET_GAP_NANOS = 500 * MILLI;
   private static final int TARGETS_PER_QUESTION = 2048;
+  private static final ByteString RECOVERY = ByteString.copyFrom(Keys.RECOVERY.of());
   private static final long CURSOR_GAP_NANOS = 100 * MILLI;
 
   private final SessionParts parts;
@@ -50,15 +56,15 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final View.Limits limits;
   private final View.Owner owner = new Owner();
   private final CursorQueue cursors;
+  private final HostStates hosts;
+  private final HostHeads hostHeads;
+  private final Glances glances;
   private final Targets targets;
   private final Alarm targetCheck;
   private final Map<String, View> views = new LinkedHashMap<>();
   private final Set<String> catchingUp = new LinkedHashSet<>();
   private final Queue<String> unchecked = new ArrayDeque<>();
   private long checkedNanos;
-
-  // The leader's health, indexed: every view may look itself up at each change.
-  private Set<String> unreachable = Set.of();
 
   public Views(SessionParts parts, Budget budget) {
     Loop loop = parts.loop();
@@ -70,7 +76,10 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
             new Quotas(loop, budget.deltas()),
             new Pool(loop::execute, budget.openDocuments(), "open conversations"),
             new Loads(loop));
-    this.targets = new Targets(loop, leadership);
+    this.hosts = new HostStates(loop, ledger, leadership);
+    this.hostHeads = new HostHeads(loop, leadership);
+    this.glances = new Glances(loop, ledger, hostHeads);
+    this.targets = new Targets(loop, leadership, hosts);
     this.targetCheck = new Alarm(loop, this::checkTargets);
     this.checkedNanos = loop.nanos() - TARGET_GAP_NANOS;
     this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
@@ -84,10 +93,29 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     return targets;
   }
 
+  public HostHeads hostHeads() {
+    return hostHeads;
+  }
+
+  /** Runs {@code done} once the account may read the head, and {@link #status} is true of that. */
+  public void prepareRead(String conversation, String account, Runnable done) {
+    ConversationCopy copy = ledger.conversation(conversation);
+    View view = views.get(conversation);
+    if (copy.hosted()
+        || copy.stop() != null
+        || hosts.isUnreachable(copy.host())
+        || (view != null && view.hasViewers())
+        || !ledger.access().lists(copy, account)) {
+      done.run();
+    } else {
+      glances.catchUp(conversation, account, done);
+    }
+  }
+
   /** Why the account cannot open the conversation now, or null if it can. */
   public @Nullable String refusal(String account, String conversation) {
     ConversationCopy copy = ledger.conversation(conversation);
-    if (!copy.locals().contains(account)) {
+    if (!ledger.access().lists(copy, account)) {
       return null; // An outsider is told only that it is not there.
     }
     View view = views.get(conversation);
@@ -128,6 +156,8 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
       String reliant = Vouchings.reliant(row);
       if (reliant != null) {
         tell(reliant, View::showStatus);
+      } else if (row.getKey().startsWith(RECOVERY)) {
+        views.values().forEach(View::showStatus);
       }
     }
   }
@@ -138,36 +168,50 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   }
 
   @Override
-  public void reached(Head head) {
-    tell(head.getConversation(), view -> view.hostHas(head.getVersion()));
-  }
-
-  @Override
   public void cursors(Cursors heard) {
     tell(heard.getConversation(), view -> view.room().heard(heard.getCursorsList()));
   }
 
   @Override
   public void health(Health before, Health now) {
-    unreachable = Set.copyOf(now.getUnreachableList());
-    boolean lackingChanged = targets.setLacking(now.getLackingList());
-    if (lackingChanged) {
+    hosts.take(now);
+    Set<String> changed = new HashSet<>(differing(before, now, Health::getConfirmedList));
+    changed.addAll(differing(before, now, Health::getUnreachableList));
+    if (!changed.isEmpty() || !before.getLackingList().equals(now.getLackingList())) {
+      targets.forgetSettled();
       List.copyOf(catchingUp).forEach(id -> tell(id, View::showStatus));
       targetCheck.within(Math.max(0, checkedNanos + TARGET_GAP_NANOS - parts.loop().nanos()));
     }
+    if (!now.getConfirmedList().containsAll(before.getConfirmedList())) {
+      parts.loop().schedule(HostStates.GRACE_NANOS, this::showUnconfirmed);
+    }
     Set<String> newlyBehind = new HashSet<>(now.getBehindList());
     before.getBehindList().forEach(newlyBehind::remove);
-    if (newlyBehind.isEmpty()
-        && before.getUnreachableList().equals(now.getUnreachableList())
-        && before.getUnreportedList().equals(now.getUnreportedList())) {
+    changed.addAll(newlyBehind);
+
+    if (changed.isEmpty()) {
       return;
     }
     for (View view : views.values()) {
-      view.showStatus();
+      if (changed.contains(view.copy().host())) {
+        view.showStatus();
+      }
       if (newlyBehind.contains(view.copy().host())) {
         leadership.want(view.copy().id());
       }
     }
+  }
+
+  private static Set<String> differing(
+      Health one, Health other, Function<Health, List<String>> list) {
+    return Sets.symmetricDifference(
+        new HashSet<>(list.apply(one)), new HashSet<>(list.apply(other)));
+  }
+
+  private void showUnconfirmed() {
+    views.values().stream()
+        .filter(view -> targets.isUnconfirmed(view.copy().id()))
+        .forEach(View::showStatus);
   }
 
   /**
@@ -175,13 +219,14 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
    * node some always are, so its views take turns, and only those known to be behind go each time.
    */
   private void checkTargets() {
-    if (leadership.health().getLackingCount() > 0) {
+    if (leadership.health().getLackingCount() > 0 || !catchingUp.isEmpty()) {
       targetCheck.after(TARGET_GAP_NANOS);
       checkedNanos = parts.loop().nanos();
       if (unchecked.isEmpty()) {
         unchecked.addAll(views.keySet());
       }
       Set<String> due = new LinkedHashSet<>(catchingUp);
+      due.stream().filter(id -> !targets.mayBeBehind(id)).forEach(id -> tell(id, View::showStatus));
       for (int i = 0; i < TARGETS_PER_QUESTION && !unchecked.isEmpty(); i++) {
         due.add(unchecked.remove());
       }
@@ -193,7 +238,9 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   }
 
   private void learntTarget(String conversation) {
-    if (targets.of(conversation) > 0 || catchingUp.contains(conversation)) {
+    if (targets.of(conversation) > 0
+        || targets.isUnconfirmed(conversation)
+        || catchingUp.contains(conversation)) {
       tell(conversation, View::showStatus);
     }
   }
@@ -212,28 +259,44 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
         });
   }
 
-  /** What every read of the conversation says about this domain's copy. */
+  /** What every read of the conversation's head says about this domain's copy. */
   public Status status(ConversationCopy copy) {
-    Health health = leadership.health();
-    Status.Builder status = Status.newBuilder().setConversation(copy.id());
-    status.addAllVouched(ledger.vouchings().domains(copy));
+    return status(copy, copy.version());
+  }
+
+  /** As {@link #status(ConversationCopy)}, for a reader who has been brought only so far. */
+  public Status status(ConversationCopy copy, long shown) {
+    Status.Builder status = hostStatus(copy).addAllVouched(ledger.vouchings().domains(copy));
     var stop = copy.stop();
     if (stop != null) {
       return status.setState(Status.State.STOPPED).setReason(stop.getReason()).build();
     }
-    if (copy.hosted()) {
-      if (health.getUnreportedCount() > 0) {
-        status.setState(Status.State.STOPPED).setReason("the server is recovering from a backup");
-      }
-    } else if (unreachable.contains(copy.host())) {
-      status.setState(Status.State.HOST_UNREACHABLE);
-    } else {
-      long target = targets.of(copy.id());
-      if (target > copy.version()) {
-        status.setState(Status.State.CATCHING_UP).setVersion(copy.version()).setTarget(target);
+    if (!copy.hosted() && status.getState() == Status.State.LIVE) {
+      long target = Math.max(copy.version(), targets.of(copy.id()));
+      if (target > shown
+          || targets.isUnconfirmed(copy.id())
+          || (!copy.pinned() && glances.isOpen(copy.id()))) {
+        status.setState(Status.State.CATCHING_UP).setVersion(shown).setTarget(target);
       }
     }
     return status.build();
+  }
+
+  private Status.Builder hostStatus(ConversationCopy copy) {
+    Status.Builder status = Status.newBuilder().setConversation(copy.id());
+    if (copy.hosted()) {
+      if (isRecovering()) {
+        status.setState(Status.State.STOPPED).setReason("the server is recovering from a backup");
+      }
+    } else if (hosts.isUnreachable(copy.host())) {
+      status.setState(Status.State.HOST_UNREACHABLE);
+    }
+    return status;
+  }
+
+  /** A domain that was never restored is spared the look at the store. */
+  private boolean isRecovering() {
+    return ledger.cache().restores().any() && ledger.isRecovering();
   }
 
   private void tell(String conversation, Consumer<View> news) {
@@ -245,10 +308,21 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   private final class Owner implements View.Owner {
     @Override
-    public Status status(ConversationCopy copy) {
-      Status status = Views.this.status(copy);
+    public HostHeads hostHeads() {
+      return hostHeads;
+    }
+
+    @Override
+    public Status hostStatus(ConversationCopy copy) {
+      return Views.this.hostStatus(copy).build();
+    }
+
+    @Override
+    public Status status(ConversationCopy copy, long shown) {
+      Status status = Views.this.status(copy, shown);
       if (status.getState() == Status.State.CATCHING_UP) {
         catchingUp.add(copy.id());
+        targetCheck.within(TARGET_GAP_NANOS);
       } else {
         catchingUp.remove(copy.id());
       }

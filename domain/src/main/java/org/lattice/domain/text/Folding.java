@@ -11,6 +11,11 @@ import java.io.UncheckedIOException;
 /** The form in which text is searched: without case, accents or differences of Unicode form. */
 public final class Folding {
   private static final String TABLE = "org/apache/lucene/analysis/icu/utr30.nrm";
+  private static final char FIRST_NON_ASCII = 0x80;
+
+  /** Putting a run of marks in order is quadratic, so a longer one is folded in parts. */
+  private static final int MOST_MARKS = 32;
+
   private static final String ANCHOR = "\uFFFC";
 
   /** The table drops these two as accents, but code is searched too. */
@@ -21,7 +26,19 @@ public final class Folding {
 
   /** Also drops inline replies' anchors, which may stand inside a word. */
   public static String fold(String text) {
-    return FOLDER.normalize(text.replace(ANCHOR, ""));
+    String whole = text.replace(ANCHOR, "");
+    StringBuilder folded = new StringBuilder(whole.length());
+    int start = 0;
+    int marks = 0;
+    for (int i = 0; i < whole.length(); i += Character.charCount(whole.codePointAt(i))) {
+      marks = whole.charAt(i) < FIRST_NON_ASCII || startsCharacter(whole, i) ? 0 : marks + 1;
+      if (marks > MOST_MARKS) {
+        folded.append(FOLDER.normalize(whole.substring(start, i)));
+        start = i;
+        marks = 1;
+      }
+    }
+    return folded.append(FOLDER.normalize(whole.substring(start))).toString();
   }
 
   /** Where in the text the character is that stands at an index of the folded text. */

@@ -31,6 +31,16 @@ final class TextTest {
   }
 
   @Test
+  void marksAreReorderedOnlyWithinAShortRunSoThatFoldingIsLinear() {
+    // The sign decomposes into two marks. Ordering a whole run would put all of one kind first.
+    String folded = fold("a" + "\u0f73".repeat(4000) + " Report");
+    assertThat(folded)
+        .endsWith(" report")
+        .hasSize(1 + 8000 + 7)
+        .doesNotContain("\u0f71".repeat(100));
+  }
+
+  @Test
   void aMatchIsFoundAgainInTheOriginal() {
     for (String unit : List.of("ß ", "e\u0301", "😀", "\u1112\u1161\u11ab", "\uFFFCx")) {
       String text = unit.repeat(333) + "Needle" + unit.repeat(50);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.service.Services;
 import org.lattice.node.http.Response;
 import org.lattice.protocol.proto.ClientProto.Status;
@@ -17,6 +18,9 @@ import org.lattice.protocol.proto.ClientProto.Status;
  */
 record CopyStatus(
     String state, @Nullable String reason, @Nullable Long target, @Nullable List<Vouched> vouched) {
+  /** Typing that goes on while an answer is made does not put it behind. */
+  private static final int FEW_VERSIONS = 200;
+
   /** A domain for whose root this server takes a host's word. */
   record Vouched(String domain, String by) {}
 
@@ -34,11 +38,20 @@ record CopyStatus(
 
   /** Call it on the loop, after a read that has checked the caller's access. */
   static CopyStatus of(Domain domain, String conversation) {
+    return of(domain, conversation, Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #of(Domain, String)}, for an answer that was made some time ago, at the head then.
+   */
+  static CopyStatus of(Domain domain, String conversation, long shown) {
     Services services = domain.services();
     if (services == null) {
       throw new UnavailableException("the node is repairing itself");
     }
-    return of(services.views().status(services.ledger().conversation(conversation)));
+    ConversationCopy copy = services.ledger().conversation(conversation);
+    boolean overtaken = copy.version() - shown >= FEW_VERSIONS;
+    return of(services.views().status(copy, overtaken ? shown : copy.version()));
   }
 
   /** For a reader of a transcript, if the copy is stopped or known to be behind. */
@@ -46,7 +59,9 @@ record CopyStatus(
     if (reason != null) {
       return "This copy is stopped, and may lack later changes: " + reason + ".";
     }
-    return target == null ? null : "This copy is behind. Its host has version " + target + ".";
+    return target == null
+        ? null
+        : "This copy is behind, or may be. Its host has at least version " + target + ".";
   }
 
   /** Repeats the state in a header, for answers that are not JSON. */
@@ -61,7 +76,6 @@ record CopyStatus(
 
   /** The handler, run once the state of its conversation is known. */
   static UserApi.Handler learnedFirst(UserApi.Handler read) {
-    return call ->
-        learn(call.domain(), List.of(call.conversation())).thenCompose(_ -> read.handle(call));
+    return call -> call.reads().prepare(call.conversation()).thenCompose(_ -> read.handle(call));
   }
 }

@@ -66,7 +66,10 @@ final class InboxCalls {
                         page.conversations().stream()
                             .map(
                                 summary ->
-                                    entry(summary, CopyStatus.of(call.domain(), summary.id())))
+                                    entry(
+                                        summary,
+                                        CopyStatus.of(
+                                            call.domain(), summary.id(), summary.version())))
                             .toList(),
                         page.next())));
   }

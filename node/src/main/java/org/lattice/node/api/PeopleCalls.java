@@ -12,7 +12,8 @@ import org.lattice.node.http.Response;
 final class PeopleCalls {
   private record Found(String address, String status) {}
 
-  private record Roster(long version, boolean orphaned, List<Bodies.Listed> participants) {}
+  private record Roster(
+      long version, boolean orphaned, List<Bodies.Listed> participants, CopyStatus copy) {}
 
   private PeopleCalls() {}
 
@@ -23,8 +24,15 @@ final class PeopleCalls {
   }
 
   static CompletableFuture<Response> participants(Call call) {
-    return People.roster(call.domain(), call.reads(), call.conversation())
-        .thenCompose(roster -> call.render(() -> Bodies.json(body(roster))));
+    String conversation = call.conversation();
+    return call.reads()
+        .prepare(conversation)
+        .thenCompose(_ -> People.roster(call.domain(), call.reads(), conversation))
+        .thenCompose(
+            roster -> {
+              CopyStatus status = CopyStatus.of(call.domain(), conversation);
+              return call.render(() -> status.inHeader(Bodies.json(body(roster, status))));
+            });
   }
 
   /** Takes any spelling. */
@@ -36,12 +44,13 @@ final class PeopleCalls {
     return address;
   }
 
-  private static Roster body(People.Roster roster) {
+  private static Roster body(People.Roster roster, CopyStatus status) {
     return new Roster(
         roster.version(),
         roster.orphaned(),
         roster.participants().stream()
             .map(one -> Bodies.listed(one.address(), one.role(), one.status()))
-            .toList());
+            .toList(),
+        status);
   }
 }

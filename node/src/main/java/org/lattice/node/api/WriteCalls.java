@@ -163,6 +163,7 @@ final class WriteCalls {
 
   private static Write write(Call call) {
     String key = call.request().header(KEY_HEADER);
+    boolean repeatable = key != null;
     if (key == null) {
       key = UUID.randomUUID().toString();
     } else if (key.isEmpty() || key.length() > MOST_KEY_LENGTH) {
@@ -173,7 +174,8 @@ final class WriteCalls {
     return new Write(
         call.domain(),
         call.server().loop(),
-        new Write.Caller(call.address(), call.request().bearer(), key, SECONDS.toMillis(wait)));
+        new Write.Caller(
+            call.address(), call.request().bearer(), key, SECONDS.toMillis(wait), repeatable));
   }
 
   private static Response answer(

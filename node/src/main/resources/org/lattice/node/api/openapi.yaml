@@ -367,8 +367,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, orphaned, participants]
+                required: [version, orphaned, participants, copy]
                 properties:
+                  copy: { $ref: "#/components/schemas/CopyStatus" }
                   version: { $ref: "#/components/schemas/Version" }
                   orphaned:
                     type: boolean

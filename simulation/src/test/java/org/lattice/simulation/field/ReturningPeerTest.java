@@ -59,10 +59,10 @@ class ReturningPeerTest extends Story {
 
   private void bobThenCarolTypeWhileTheHostIsBusy() {
     SimulatedProcess host = federation.domain(A).leader().process();
+    host.pause();
     type(bob, "b");
     federation.runFor(ofMillis(40));
     type(carol, "c");
-    host.pause();
     federation.runFor(ofMillis(120));
     host.resume();
     awaitSaved(bob);

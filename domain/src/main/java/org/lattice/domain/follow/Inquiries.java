@@ -1,0 +1,105 @@
+package org.lattice.domain.follow;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.proto.LedgerProto.Inquiry;
+import org.lattice.platform.Alarm;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.Membership;
+
+/**
+ * Those who wait to hear how far one host has a conversation. Each is answered only from a want
+ * that left after it began to wait: the answer to an earlier one may lack what it has heard of
+ * since.
+ */
+final class Inquiries {
+  /** One that has not been repeated for this long is forgotten. */
+  private static final long IDLE_NANOS = 10 * SECOND;
+
+  private final LeaderTerm term;
+  private final Fetcher fetcher;
+  private final Alarm sweep;
+
+  /** By conversation and ticket. */
+  private final Map<String, Map<Long, Waiter>> waiting = new LinkedHashMap<>();
+
+  private static final class Waiter {
+    final Inquiry inquiry;
+    final Consumer<Inquiry> answer;
+    long repeatedNanos;
+    boolean takesNextAnswer;
+
+    Waiter(Inquiry inquiry, Consumer<Inquiry> answer) {
+      this.inquiry = inquiry;
+      this.answer = answer;
+    }
+  }
+
+  Inquiries(LeaderTerm term, Fetcher fetcher) {
+    this.term = term;
+    this.fetcher = fetcher;
+    this.sweep = new Alarm(term.loop(), this::sweep);
+  }
+
+  void add(ConversationCopy copy, Inquiry inquiry, Consumer<Inquiry> answer) {
+    fetcher.inquire(copy);
+    Fetch fetch = fetcher.find(copy.id());
+    Waiter waiter =
+        waiting
+            .computeIfAbsent(copy.id(), _ -> new LinkedHashMap<>(2))
+            .computeIfAbsent(inquiry.getTicket(), _ -> new Waiter(inquiry, answer));
+    waiter.repeatedNanos = term.loop().nanos();
+    waiter.takesNextAnswer |= fetch == null || fetch.state != Fetch.State.ASKED;
+    sweep.within(IDLE_NANOS);
+  }
+
+  void answered(Head head) {
+    String conversation = head.getConversation();
+    Map<Long, Waiter> waiters = waiting.remove(conversation);
+    if (waiters == null) {
+      return;
+    }
+    for (var all = waiters.values().iterator(); all.hasNext(); ) {
+      Waiter waiter = all.next();
+      if (waiter.takesNextAnswer) {
+        all.remove();
+        term.loop()
+            .execute(
+                () ->
+                    waiter.answer.accept(
+                        waiter.inquiry.toBuilder().setVersion(head.getVersion()).build()));
+      }
+      waiter.takesNextAnswer = true;
+    }
+    if (!waiters.isEmpty()) {
+      waiting.put(conversation, waiters);
+      term.loop().execute(() -> fetcher.inquire(term.ledger().conversation(conversation)));
+    }
+  }
+
+  void takesPart(Membership membership) {
+    Waiter waiter =
+        waiting.getOrDefault(membership.getConversation(), Map.of()).get(membership.getId());
+    if (waiter != null) {
+      term.loop()
+          .execute(
+              () -> waiter.answer.accept(waiter.inquiry.toBuilder().setTakesPart(true).build()));
+    }
+  }
+
+  private void sweep() {
+    long now = term.loop().nanos();
+    for (Map<Long, Waiter> waiters : waiting.values()) {
+      waiters.values().removeIf(waiter -> now - waiter.repeatedNanos >= IDLE_NANOS);
+    }
+    waiting.values().removeIf(Map::isEmpty);
+    if (!waiting.isEmpty()) {
+      sweep.within(IDLE_NANOS);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.lattice.domain.lead;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Health;
+import org.lattice.platform.Loop;
+
+/**
+ * What this node knows of each host, from one leader after another. A new leader knows nothing at
+ * first, so what its predecessor said stands: bad news until the host answers, and good for a
+ * while.
+ */
+public final class HostStates {
+  /** As long as a silent link takes to be called lost, and longer than a failover. */
+  public static final long GRACE_NANOS = 3 * SECOND;
+
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Leadership leadership;
+  private final Set<String> unreachable = new HashSet<>();
+
+  /** When each host that is no longer confirmed last was, with nothing lacking. */
+  private final Map<String, Long> lapsedNanos = new HashMap<>();
+
+  private Set<String> confirmed = Set.of();
+  private Set<String> lacking = Set.of();
+
+  public HostStates(Loop loop, Ledger ledger, Leadership leadership) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.leadership = leadership;
+  }
+
+  public void take(Health health) {
+    Set<String> now = Set.copyOf(health.getConfirmedList());
+    for (String host : confirmed) {
+      if (!now.contains(host) && !lacking.contains(host)) {
+        lapsedNanos.put(host, loop.nanos());
+      }
+    }
+    confirmed = now;
+    lacking = Set.copyOf(health.getLackingList());
+    unreachable.removeAll(confirmed);
+    unreachable.addAll(health.getUnreachableList());
+    lapsedNanos.keySet().removeIf(host -> confirmed.contains(host) || unreachable.contains(host));
+  }
+
+  public boolean isUnreachable(String host) {
+    return unreachable.contains(host) || !ledger.trusts(host);
+  }
+
+  /** Whether only the leader can tell how the copy of one of this host's conversations stands. */
+  boolean isInDoubt(String host) {
+    return lacking.contains(host) || isUnknown(host);
+  }
+
+  /** Whether nothing has been heard lately, either way. */
+  boolean isUnknown(String host) {
+    if (host.equals(ledger.domain()) || isUnreachable(host)) {
+      return false;
+    }
+    Long lapsed = lapsedNanos.get(host);
+    return leadership.isHealthStale()
+        || !(confirmed.contains(host) || (lapsed != null && loop.nanos() - lapsed < GRACE_NANOS));
+  }
+}

@@ -1,0 +1,104 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.lattice.document.Conversation;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Status;
+
+/** A copy is live only on its host's recent word. */
+class CopyStateTest extends CallStory {
+  @Test
+  void aNewLeaderDoesNotCallAnUnreachableHostsCopyLive() {
+    RawClient bob = open(BOB, pad());
+    federation.linkDown(B);
+    federation.await("it is noticed", () -> state() == Status.State.HOST_UNREACHABLE);
+    federation.runFor(ofSeconds(1));
+    federation.domain(B).leader().replica().stepDown();
+
+    assertThat(statesFor(10)).containsOnly(Status.State.HOST_UNREACHABLE);
+    assertThat(bob.received(ServerMessage::hasStatus)).hasSize(1);
+    federation.heal(B);
+    federation.await("it is live", () -> state() == Status.State.LIVE);
+  }
+
+  @Test
+  void aRestartedDomainDoesNotCallACopyLiveBeforeItsHostAnswers() {
+    federation.linkDown(B);
+    federation.domain(B).nodes().forEach(SimulatedNode::kill);
+    federation.domain(B).nodes().forEach(SimulatedNode::restart);
+    assertThat(statesFor(10)).doesNotContain(Status.State.LIVE);
+  }
+
+  @Test
+  void aCopyIsNotLiveWhileItsHostCannotHearThisDomain() {
+    federation.relay().intercept(parcel -> !parcel.from().equals(B));
+    typeUpTo(2);
+    federation.runFor(ofSeconds(20));
+    for (int version = 3; version < 9; version++) {
+      typeUpTo(version);
+      assertThat(statesFor(3)).doesNotContain(Status.State.LIVE);
+    }
+  }
+
+  @Test
+  void anOrdinaryChangeOfLeaderRaisesNoNotice() {
+    RawClient bob = open(BOB, pad());
+    for (String domain : List.of(A, B)) {
+      federation.runFor(ofSeconds(5));
+      federation.domain(domain).leader().replica().stepDown();
+    }
+    federation.runFor(ofSeconds(10));
+    assertThat(bob.received(ServerMessage::hasStatus)).isEmpty();
+  }
+
+  @Test
+  void aReadOfACopyThatNobodyWatchesIncludesWhatTheHostHad() {
+    federation.runFor(ofSeconds(60));
+    typeUpTo(2);
+    federation.runFor(ofMillis(300));
+    typeUpTo(3);
+    await(reads(BOB).prepare(PAD));
+    assertThat(await(reads(BOB).document(PAD, Conversation::version))).isEqualTo(3);
+    assertThat(state()).isEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  void aReadThatTheHostDoesNotConfirmIsNotLive() {
+    federation.runFor(ofSeconds(60));
+    federation.linkDown(B);
+    await(reads(BOB).prepare(PAD));
+    assertThat(state()).isNotEqualTo(Status.State.LIVE);
+  }
+
+  private Set<Status.State> statesFor(int seconds) {
+    Set<Status.State> states = new HashSet<>();
+    for (int i = 0; i < 10 * seconds; i++) {
+      states.add(state());
+      federation.runFor(ofMillis(100));
+    }
+    return states;
+  }
+
+  private Status.State state() {
+    return await(
+        nodeOf(BOB)
+            .domain()
+            .call(
+                services ->
+                    services
+                        .learnTargets(List.of(PAD))
+                        .thenApply(
+                            _ ->
+                                services
+                                    .views()
+                                    .status(services.ledger().conversation(PAD))
+                                    .getState())));
+  }
+}
