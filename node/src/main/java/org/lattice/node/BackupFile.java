@@ -50,6 +50,7 @@ public final class BackupFile {
         throw e;
       }
       Optional<Path> aside = NodeData.replace(folder, staged);
+      OwnerFile.claim(folder, config);
       delete(staged);
       return aside;
     }

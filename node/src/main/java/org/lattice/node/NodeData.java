@@ -15,9 +15,6 @@ import org.lattice.platform.local.Folders;
 
 /** A node's data folder, which says whose it is so that it is never run as another node's. */
 public final class NodeData {
-  private static final String FORMAT = "lattice data 1";
-  private static final String OWNER = "owner";
-
   /**
    * What a {@link DataFolder} holds. Without its log a store counts for nothing, so that is first.
    */
@@ -29,14 +26,11 @@ public final class NodeData {
   public static DataFolder open(NodeConfig config, Executor loop) throws IOException {
     Path folder = config.paths().data();
     DataFolder data = lock(folder, loop);
-    String expected = "%s: node %d of %s".formatted(FORMAT, config.index(), config.domain());
-    Path owner = folder.resolve(OWNER);
-    String found = Files.exists(owner) ? Files.readString(owner).strip() : "";
-    if (found.isEmpty()) {
-      Secrets.write(owner, expected);
-    } else if (!found.equals(expected)) {
+    try {
+      OwnerFile.claim(folder, config);
+    } catch (IOException e) {
       data.close();
-      throw new IOException("%s says \"%s\", not \"%s\"".formatted(owner, found, expected));
+      throw e;
     }
     return data;
   }
@@ -72,7 +66,7 @@ public final class NodeData {
 
   private static Optional<Path> moveAside(Path folder) throws IOException {
     if (isEmpty(folder.resolve("log")) && isEmpty(folder.resolve("store"))) {
-      Files.deleteIfExists(folder.resolve(OWNER));
+      Files.deleteIfExists(folder.resolve(OwnerFile.NAME));
       return Optional.empty();
     }
     String time = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "");
@@ -80,8 +74,8 @@ public final class NodeData {
     for (String part : PARTS) {
       Files.move(folder.resolve(part), aside.resolve(part));
     }
-    if (Files.exists(folder.resolve(OWNER))) {
-      Files.move(folder.resolve(OWNER), aside.resolve(OWNER));
+    if (Files.exists(folder.resolve(OwnerFile.NAME))) {
+      Files.move(folder.resolve(OwnerFile.NAME), aside.resolve(OwnerFile.NAME));
     }
     return Optional.of(aside);
   }

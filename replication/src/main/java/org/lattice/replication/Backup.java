@@ -24,9 +24,6 @@ import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 public final class Backup implements AutoCloseable {
   private static final int PIECE_BYTES = 512 << 10;
 
-  /** The domain ran on after the backup. A restore skips every index that it could have used. */
-  private static final long INDEX_GAP = 1L << 40;
-
   /**
    * What a backup holds.
    *
@@ -110,7 +107,8 @@ public final class Backup implements AutoCloseable {
     int era = head.getEra() + 1;
     Position base =
         new Position(
-            (head.getAppliedIndex() / INDEX_GAP + 1) * INDEX_GAP, NodeState.firstTermOf(era));
+            (head.getAppliedIndex() / Position.RESTORE_GAP + 1) * Position.RESTORE_GAP,
+            NodeState.firstTermOf(era));
     try (NodeState state = new NodeState(storage.disk());
         LogFiles files = new LogFiles(storage.disk())) {
       state.setTerm(base.term(), NodeState.NO_VOTE);

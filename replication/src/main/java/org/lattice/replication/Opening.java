@@ -39,17 +39,15 @@ final class Opening {
   void openAll(Scope scope, int segmentBytes, long seed) {
     openState();
     state().checkReadable();
+    if (state().isBlank() && !scope.peers().isEmpty()) {
+      state().setLacking(true);
+    }
     storage.store().open();
     Position settled = SettledMark.recover(storage.store());
     files = new LogFiles(storage.disk());
     files.scan();
     DiskLog log = new DiskLog(scope, files, settled, segmentBytes, new SplittableRandom(seed));
     recovered = new Running.Recovered(state(), log, settled);
-  }
-
-  /** 0 until the state has been read. */
-  int era() {
-    return state == null ? 0 : state.era();
   }
 
   NodeState state() {

@@ -8,12 +8,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
+import org.lattice.replication.copy.Need;
 import org.lattice.replication.copy.Rebuild;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.scope.Scope;
@@ -151,7 +155,8 @@ public final class Replica implements ReplicatedLog {
    * the third. If either of their disks is old, what only it and the lost node held is lost. Should
    * that node return, it is rebuilt.
    *
-   * @throws IllegalStateException if the domain works, or this node's store is closed
+   * @throws IllegalStateException if the domain works, this node's store is closed, or the two were
+   *     not restored alike
    */
   public void proceedWithout(int lostNode) {
     checkArgument(scope.peers().contains(lostNode), "node %s is not a sibling", lostNode);
@@ -180,24 +185,35 @@ public final class Replica implements ReplicatedLog {
           state = "opening";
           running =
               new Running(
-                  life, settings, opening.recovered(), requireNonNull(machine), this::rebuild);
+                  life,
+                  settings,
+                  opening.recovered(),
+                  requireNonNull(machine),
+                  need -> rebuild(need.reason(), () -> need));
           running.start();
         });
   }
 
-  private void rebuild(Rebuild.Need need) {
-    LOG.warn("Rebuilding the store from a sibling's, because {}", need.reason());
+  /**
+   * @param need may block
+   */
+  private void rebuild(String reason, Supplier<Need> need) {
+    LOG.warn("Rebuilding the store from a sibling's, because {}", reason);
     Scope life = startOver();
     state = "rebuilding";
+    List<Need> found = new ArrayList<>();
     afterWrites(
         life,
-        opening::openState,
+        () -> {
+          opening.openState();
+          found.add(need.get());
+        },
         () -> {
           rebuild =
               new Rebuild(
                   life,
                   opening.state(),
-                  need,
+                  found.getFirst(),
                   () -> {
                     LOG.info("The store is rebuilt");
                     open();
@@ -224,7 +240,7 @@ public final class Replica implements ReplicatedLog {
     } else {
       int leader = running != null ? running.member().leader() : NO_LEADER;
       int donor = scope.peers().contains(leader) ? scope.third(leader) : scope.peers().getFirst();
-      rebuild(new Rebuild.Need(reason, donor, 0, opening.era()));
+      rebuild(reason, () -> Need.faulty(reason, donor, opening.state(), world.storage().disk()));
       if (unreadable) {
         scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
       }
@@ -232,7 +248,9 @@ public final class Replica implements ReplicatedLog {
   }
 
   private void reopenWithoutDonor() {
-    if (rebuild == null || !rebuild.hasDonor()) {
+    if (rebuild == null || rebuild.hasDonor()) {
+      scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
+    } else {
       state = "opening";
       scope.end(this::open);
     }

@@ -6,7 +6,7 @@ import org.lattice.replication.ReplicatedLog.StateMachine;
 import org.lattice.replication.ReplicatedLog.Status;
 import org.lattice.replication.copy.Donor;
 import org.lattice.replication.copy.Dump;
-import org.lattice.replication.copy.Rebuild;
+import org.lattice.replication.copy.Need;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.log.NodeState;
 import org.lattice.replication.log.Position;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.helpers.NOPLogger;
 
 /** A replica whose store is open: it joins consensus to the state machine. */
-final class Running implements Member.Owner {
+final class Running implements Member.Owner, Donor.Owner {
 
   /** What was found on disk. */
   record Recovered(NodeState state, DiskLog log, Position settled) {}
@@ -29,7 +29,7 @@ final class Running implements Member.Owner {
   private final NodeState state;
   private final DiskLog log;
   private final StateMachine machine;
-  private final Consumer<Rebuild.Need> rebuild;
+  private final Consumer<Need> rebuild;
   private final Applier applier;
   private final Member member;
   private final Donor donor;
@@ -44,7 +44,7 @@ final class Running implements Member.Owner {
       ReplicaSettings settings,
       Recovered recovered,
       StateMachine machine,
-      Consumer<Rebuild.Need> rebuild) {
+      Consumer<Need> rebuild) {
     this.logger = settings.quiet() ? NOPLogger.NOP_LOGGER : LoggerFactory.getLogger(Running.class);
     this.scope = scope;
     this.machine = machine;
@@ -53,7 +53,7 @@ final class Running implements Member.Owner {
     log = recovered.log;
     member = new Member(scope, state, log, this);
     applier = new Applier(scope, settings, log, member, recovered.settled);
-    donor = new Donor(scope, settings.sliceBytes(), this::describeStore);
+    donor = new Donor(scope, settings.sliceBytes(), this);
   }
 
   void start() {
@@ -96,7 +96,28 @@ final class Running implements Member.Owner {
     return new Dump(scope.storage().store().view(), describeStore());
   }
 
-  private DumpBlock.Head describeStore() {
+  @Override
+  public boolean isUndisputedFor(int peer) {
+    return member.isUndisputedFor(peer);
+  }
+
+  @Override
+  public long lastIndex() {
+    return log.last();
+  }
+
+  @Override
+  public int term() {
+    return member.term();
+  }
+
+  @Override
+  public boolean isLacking() {
+    return state.isLacking();
+  }
+
+  @Override
+  public DumpBlock.Head describeStore() {
     return DumpBlock.Head.newBuilder()
         .setSettledIndex(applier.settled().index())
         .setSettledTerm(applier.settled().term())
@@ -163,7 +184,7 @@ final class Running implements Member.Owner {
         minEra > state.era()
             ? "the domain was restored or went on without this node"
             : "the leader's log no longer reaches back to this node";
-    Rebuild.Need need = new Rebuild.Need(reason, scope.third(leader), minIndex, minEra);
+    Need need = Need.obsolete(reason, scope.third(leader), minIndex, minEra);
     scope.end(() -> rebuild.accept(need));
   }
 }

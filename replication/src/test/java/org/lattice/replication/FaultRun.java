@@ -43,6 +43,14 @@ final class FaultRun {
     UNREADABLE_STORE
   }
 
+  /** Each involves several nodes, and begins only while no disk is bad. */
+  private enum Mishap {
+    PASSING_STORE_ERRORS,
+    PASSING_DISK_ERRORS,
+    LONE_RESTORE,
+    UNUSED_OVERRIDE
+  }
+
   record Outcome(long entries, long barriers, long badDisks, long events) {
     Outcome plus(Outcome other) {
       return new Outcome(
@@ -63,16 +71,20 @@ final class FaultRun {
 
   private final Duration usualDiskLatency;
   private final Duration usualDelay;
+  private final boolean withMishaps;
   private int bad = NOBODY;
   private long badDisks;
   private long barriers;
 
-  FaultRun(long seed, int nodeCount) {
+  FaultRun(long seed, int nodeCount, boolean withMishaps) {
+    this.withMishaps = withMishaps;
     this.nodeCount = nodeCount;
     domain = new SimulatedDomain(seed, nodeCount);
     random = domain.scheduler.random();
     domain.disks.forEach(disk -> copies.add(disk.copy()));
-    usualDiskLatency = Duration.ofNanos(1L << random.nextInt(18, 27));
+    // Mishaps make a run long. On the slowest disks its store would take longer to copy than the
+    // leader's small log lasts.
+    usualDiskLatency = Duration.ofNanos(1L << random.nextInt(18, withMishaps ? 24 : 27));
     usualDelay = Duration.ofNanos(1L << random.nextInt(16, 25));
     int kinds = random.nextInt(3, 9);
     while (faults.size() < kinds) {
@@ -84,7 +96,8 @@ final class FaultRun {
   public static void main(String[] arguments) {
     for (long seed = 0; seed < Long.parseLong(arguments[0]); seed++) {
       try {
-        new FaultRun(seed, 3).run();
+        new FaultRun(seed, 3, false).run();
+        new FaultRun(seed, 3, true).run();
       } catch (RuntimeException e) {
         System.out.println("seed " + seed + " failed: " + e.getMessage());
         return;
@@ -106,6 +119,10 @@ final class FaultRun {
       }
       if (random.nextInt(5) == 0) {
         healAll();
+      }
+      if (withMishaps && bad == NOBODY && random.nextInt(20) == 0) {
+        inject(Mishap.values()[random.nextInt(Mishap.values().length)], pickNode());
+        expectRecovery();
       }
     }
     expectRecovery();
@@ -177,8 +194,16 @@ final class FaultRun {
     domain.runFor(1000);
     int size = domain.history.size();
     // A node that fell out of the log's reach starts over, and then rightly waits for both peers.
+    // So does one that cannot read its log, and it keeps that log meanwhile.
     domain.await(
-        "progress by two", () -> domain.history.size() > size || !openings().equals(openings));
+        "progress by two",
+        () ->
+            domain.history.size() > size
+                || !openings().equals(openings)
+                || (bad != NOBODY
+                    && bad != lost
+                    && domain.disks.get(bad).disk().hasLostSector()
+                    && domain.state(bad).startsWith("waiting for a sibling's store")));
   }
 
   private List<Integer> openings() {
@@ -239,6 +264,75 @@ final class FaultRun {
       case OLD_DISK, EMPTY_DISK, DAMAGED_LOG, DAMAGED_STORE -> spoil(fault, node);
       case UNREADABLE_LOG, UNREADABLE_STORE -> loseSector(fault, node);
     }
+  }
+
+  private void inject(Mishap mishap, int node) {
+    switch (mishap) {
+      case PASSING_STORE_ERRORS, PASSING_DISK_ERRORS ->
+          failReadsBehindTheBackOf(node, mishap == Mishap.PASSING_DISK_ERRORS);
+      case LONE_RESTORE -> restoreAlone(node);
+      case UNUSED_OVERRIDE -> {
+        domain.nodes.forEach(each -> domain.kill(each.number()));
+        mend(node);
+        override(node, (node + 1) % 3);
+        domain.kill(node);
+      }
+    }
+  }
+
+  /** One node falls behind, and then the reads of the other two fail, each for its own while. */
+  private void failReadsBehindTheBackOf(int behind, boolean logsToo) {
+    healAll();
+    domain.losePower(behind);
+    domain.runFor(random.nextInt(15_000));
+    List<Integer> failing = List.of((behind + 1) % 3, (behind + 2) % 3);
+    for (int node : failing) {
+      setReadsFail(node, true, logsToo);
+      restart(node, domain.disks.get(node));
+    }
+    mend(behind);
+    for (int node : failing) {
+      domain.runFor(random.nextInt(1 << random.nextInt(4, 15)));
+      setReadsFail(node, false, false);
+    }
+  }
+
+  private void setReadsFail(int node, boolean store, boolean log) {
+    domain.disks.get(node).store().setReadsFail(store);
+    domain.disks.get(node).disk().setReadsFail(log);
+    if (log) {
+      domain.taps.get(node).loseTerm();
+    }
+  }
+
+  /** An operator restores one node and overrides the loss of another, and then thinks again. */
+  private void restoreAlone(int node) {
+    expectRecovery();
+    if (!domain.node(node).log().status().serving()) {
+      return;
+    }
+    History backedUp = domain.history.copyUpTo(domain.node(node).machine().applied());
+    SimulatedStorage restored = domain.restoredDisk(domain.backUp(node));
+    domain.runFor(1000);
+    int lost = (node + 1) % 3;
+    int intact = (node + 2) % 3;
+    domain.kill(lost);
+    domain.kill(node);
+    domain.taps.set(node, new Tap());
+    domain.startStranger(node, restored, backedUp);
+    override(random.nextBoolean() ? node : intact, lost);
+    domain.kill(intact);
+    restart(node, domain.emptyDisk());
+  }
+
+  private void override(int commanded, int lost) {
+    domain.runFor(3000);
+    try {
+      domain.node(commanded).log().proceedWithout(lost);
+    } catch (IllegalStateException refused) {
+      return;
+    }
+    domain.runFor(random.nextInt(5000));
   }
 
   /** The node runs on until it meets the sector, which a restart makes it do at once. */

@@ -13,32 +13,37 @@ class FaultSimulationTest {
 
   @Test
   void threeNodesKeepOneHistoryAndRecover() {
-    assertThat(run(3, SEEDS).entries()).isGreaterThan(SEEDS);
+    assertThat(run(3, SEEDS, false).entries()).isGreaterThan(SEEDS);
+  }
+
+  @Test
+  void theyAlsoOutlastPassingErrorsAndAnOperatorsSlips() {
+    assertThat(run(3, SEEDS, true).entries()).isGreaterThan(SEEDS);
   }
 
   @Test
   void oneNodeKeepsItsHistoryAndRecovers() {
-    assertThat(run(1, Math.ceilDiv(SEEDS, 4)).entries()).isGreaterThan(SEEDS);
+    assertThat(run(1, Math.ceilDiv(SEEDS, 4), false).entries()).isGreaterThan(SEEDS);
   }
 
   @Test
   void aSeedReplaysExactly() {
-    assertThat(new FaultRun(1, 3).run()).isEqualTo(new FaultRun(1, 3).run());
+    assertThat(new FaultRun(1, 3, false).run()).isEqualTo(new FaultRun(1, 3, false).run());
   }
 
-  private static Outcome run(int nodeCount, long seeds) {
+  private static Outcome run(int nodeCount, long seeds, boolean withMishaps) {
     Outcome total =
         LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
             .parallel()
-            .mapToObj(seed -> runSeed(seed, nodeCount))
+            .mapToObj(seed -> runSeed(seed, nodeCount, withMishaps))
             .reduce(new Outcome(0, 0, 0, 0), Outcome::plus);
     System.out.println(seeds + " seeds of " + nodeCount + " nodes: " + total);
     return total;
   }
 
-  private static Outcome runSeed(long seed, int nodeCount) {
+  private static Outcome runSeed(long seed, int nodeCount, boolean withMishaps) {
     try {
-      return new FaultRun(seed, nodeCount).run();
+      return new FaultRun(seed, nodeCount, withMishaps).run();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + ": " + e, e);
     }

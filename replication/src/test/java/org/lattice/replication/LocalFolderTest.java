@@ -2,12 +2,15 @@ package org.lattice.replication;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.platform.StorageException;
 import org.lattice.platform.local.DataFolder;
 
 /** Three nodes on the real disk and RocksDB. Each opening checks the store against the history. */
@@ -70,6 +74,26 @@ class LocalFolderTest {
     start(1);
     commit(10);
     assertThat(node(1).call(() -> node(1).log.status().serving())).isTrue();
+  }
+
+  @Test
+  void aManifestRecordOfAnotherTypeIsDamage() throws Exception {
+    stop(1);
+    Path manifest = files(folder(1).resolve("store"), "MANIFEST-.*").getFirst();
+    byte[] bytes = Files.readAllBytes(manifest);
+    int second = 7 + ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getChar(4);
+    // Downwards, so that it is left with 5, on which RocksDB alone would never return.
+    for (int type = 255; type >= 5; type--) {
+      bytes[second + 6] = (byte) type;
+      Files.write(manifest, bytes);
+      try (DataFolder folder = DataFolder.open(folder(1), Runnable::run)) {
+        assertThatExceptionOfType(StorageException.class)
+            .isThrownBy(folder.storage().store()::open)
+            .matches(failure -> failure.kind() == StorageException.Kind.DAMAGED);
+      }
+    }
+    start(1);
+    commit(10);
   }
 
   @Test

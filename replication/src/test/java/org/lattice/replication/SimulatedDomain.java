@@ -2,6 +2,10 @@ package org.lattice.replication;
 
 import static com.google.common.base.Verify.verify;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +100,33 @@ final class SimulatedDomain {
 
   SimulatedStorage emptyDisk() {
     return new SimulatedStorage(scheduler);
+  }
+
+  /** A backup of all that a serving node has applied. */
+  byte[] backUp(int node) {
+    node(node).machine.writeAll();
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (Backup backup = node(node).log.backup()) {
+      backup.writeTo(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return file.toByteArray();
+  }
+
+  SimulatedStorage restoredDisk(byte[] backup) {
+    SimulatedStorage disk = emptyDisk();
+    try {
+      Backup.restore(
+          new ByteArrayInputStream(backup), disk.mount(scheduler.newProcess("restore")), _ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return disk;
+  }
+
+  String state(int node) {
+    return node(node).log.status().state();
   }
 
   Optional<Node> leader() {

@@ -79,6 +79,7 @@ public final class SimulatedDomain {
         .flush()
         .thenApply(
             _ -> {
+              node.domain().operator().flushRest();
               ByteString.Output out = ByteString.newOutput();
               try (Backup backup = replica.backup()) {
                 backup.writeTo(out);

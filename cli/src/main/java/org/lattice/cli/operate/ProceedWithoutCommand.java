@@ -35,7 +35,11 @@ public final class ProceedWithoutCommand extends DomainCommand {
     }
     AdminClient.of(config, config.index() == lost ? (lost + 1) % count : config.index())
         .proceedWithout(lost);
-    out().printf("Proceeding without node %d. If it returns, it will be rebuilt.%n", lost);
+    out()
+        .printf(
+            "Proceeding without node %d once both others run; lattice status shows when."
+                + " If it returns later, it will be rebuilt.%n",
+            lost);
     return 0;
   }
 }

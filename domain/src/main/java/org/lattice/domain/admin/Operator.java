@@ -1,6 +1,7 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
 
 /** The decisions that only an operator may take. */
 public final class Operator {
@@ -22,7 +24,10 @@ public final class Operator {
     this.domain = domain;
   }
 
-  /** Completes once this node's store holds everything committed before the call, for a backup. */
+  /**
+   * Completes once this node's store holds everything committed before the call, for a backup.
+   * Later changes are in it only in part, until {@link #flushRest}.
+   */
   public CompletableFuture<Void> flush() {
     return domain.call(
         services -> {
@@ -43,6 +48,18 @@ public final class Operator {
                                 }
                               }));
         });
+  }
+
+  /**
+   * Writes what changed during {@link #flush}, so that the store is one moment of the domain until
+   * the next entry is applied.
+   */
+  public void flushRest() {
+    Services services = requireNonNull(domain.services());
+    ConversationCache cache = services.ledger().cache();
+    while (cache.settledIndex() < services.ledger().appliedIndex()) {
+      cache.flushOldest();
+    }
   }
 
   /**

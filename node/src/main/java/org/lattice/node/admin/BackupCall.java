@@ -11,6 +11,7 @@ import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
 import org.lattice.node.http.Router;
+import org.lattice.platform.StorageException;
 import org.lattice.replication.Backup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,7 @@ final class BackupCall implements Router.Handler {
         .flush()
         .thenApply(
             _ -> {
-              if (running || !node.log().status().serving()) {
+              if (!canStart()) {
                 throw HttpException.unavailable("This node is busy with a backup, or not serving.");
               }
               return Response.stream(
@@ -43,8 +44,25 @@ final class BackupCall implements Router.Handler {
             });
   }
 
+  private boolean canStart() {
+    return !running && node.log().status().serving();
+  }
+
+  /** Some turns after the answer's head was decided. */
   private void start(ResponseStream stream, String bearer) {
-    Backup backup = node.log().backup();
+    if (!canStart()) {
+      stream.abort();
+      return;
+    }
+    Backup backup;
+    try {
+      node.domain().operator().flushRest();
+      backup = node.log().backup();
+    } catch (StorageException e) {
+      LOG.warn("A backup could not begin: {}", e.getMessage());
+      stream.abort();
+      return;
+    }
     OutputStream body = whileValid(bearer, new BlockingBody(node.loop(), stream));
     running = true;
     Thread.ofPlatform()

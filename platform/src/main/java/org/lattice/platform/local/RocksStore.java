@@ -51,6 +51,7 @@ final class RocksStore implements DurableStore {
 
   @Override
   public void open() {
+    Manifest.checkTypes(folder);
     RocksOptions options = new RocksOptions();
     lifetime.writeLock().lock();
     try {

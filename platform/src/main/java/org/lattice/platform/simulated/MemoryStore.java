@@ -29,6 +29,7 @@ public final class MemoryStore implements DurableStore {
   private boolean open;
   private int openings;
   private boolean full;
+  private boolean readsFail;
 
   /** An empty store that is ready for use without a log. */
   public static MemoryStore opened() {
@@ -142,6 +143,11 @@ public final class MemoryStore implements DurableStore {
     this.full = full;
   }
 
+  /** While set, every read of a row fails, and nothing is lost. */
+  public void setReadsFail(boolean readsFail) {
+    this.readsFail = readsFail;
+  }
+
   /** The process died: some suffix of the unflushed batches is lost, often all of them. */
   public void crash(RandomGenerator random) {
     rollBackTo(random.nextBoolean() ? 0 : random.nextInt(undo.size() + 1));
@@ -199,7 +205,7 @@ public final class MemoryStore implements DurableStore {
     if (value == DAMAGED) {
       throw fail(StorageException.damaged("the store: block checksum mismatch", null));
     }
-    if (value == UNREADABLE) {
+    if (value == UNREADABLE || readsFail) {
       throw fail(StorageException.unreadable("the store: Input/output error", null));
     }
     return value.clone();

@@ -21,6 +21,8 @@ public final class SimulatedNetwork {
   private double strays;
   private long maxStrayNanos = 1;
   private long messagesSent;
+  private long bytesSent;
+  private long nanosPerByte;
 
   private record Address(int node, int channel) {}
 
@@ -39,7 +41,7 @@ public final class SimulatedNetwork {
         () -> {
           for (int other = 0; other < nodeCount; other++) {
             if (other != node) {
-              port.carry(other, receiver -> receiver.disconnected(node));
+              port.carry(other, 0, receiver -> receiver.disconnected(node));
             }
           }
         });
@@ -49,6 +51,11 @@ public final class SimulatedNetwork {
   public void setDelay(Duration min, Duration max) {
     minDelayNanos = min.toNanos();
     maxDelayNanos = max.toNanos();
+  }
+
+  /** Limits each direction of each link. Messages queue for it, and none is dropped. */
+  public void setBytesPerSecond(long rate) {
+    nanosPerByte = Duration.ofSeconds(1).toNanos() / rate;
   }
 
   public void setLoss(double probability) {
@@ -91,6 +98,10 @@ public final class SimulatedNetwork {
     return messagesSent;
   }
 
+  public long bytesSent() {
+    return bytesSent;
+  }
+
   private boolean chance(double probability) {
     return probability > 0 && scheduler.random().nextDouble() < probability;
   }
@@ -109,7 +120,8 @@ public final class SimulatedNetwork {
     public void send(int node, byte[] message) {
       if (process.isAlive()) {
         messagesSent++;
-        carry(node, target -> target.receive(address.node, message));
+        bytesSent += message.length;
+        carry(node, message.length, target -> target.receive(address.node, message));
       }
     }
 
@@ -118,7 +130,7 @@ public final class SimulatedNetwork {
       this.receiver = receiver;
     }
 
-    void carry(int to, Consumer<Receiver> arrival) {
+    void carry(int to, int bytes, Consumer<Receiver> arrival) {
       int from = address.node;
       if (cut[from][to] || chance(loss)) {
         return;
@@ -132,7 +144,8 @@ public final class SimulatedNetwork {
       }
       long now = scheduler.nanos();
       long delay = scheduler.random().nextLong(minDelayNanos, maxDelayNanos + 1);
-      lastArrivalNanos[from][to] = Math.max(lastArrivalNanos[from][to], now + delay);
+      lastArrivalNanos[from][to] =
+          Math.max(lastArrivalNanos[from][to], now + delay) + bytes * nanosPerByte;
       scheduler.schedule(lastArrivalNanos[from][to] - now, delivery);
     }
   }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.lattice.platform.Alarm;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
@@ -21,39 +20,46 @@ public final class Donor {
   private static final long MAX_REST_NANOS = SECONDS.toNanos(1);
   private static final long ABANDONED_NANOS = SECONDS.toNanos(60);
 
-  private final Scope scope;
-  private final int sliceBytes;
-  private final Supplier<DumpBlock.Head> head;
-  private final Map<Integer, Transfer> transfers = new TreeMap<>();
+  /** A transfer whose requests have stopped for so long holds up no other. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
-  /**
-   * Makes a donor.
-   *
-   * @param head describes the store as it is now
-   */
-  public Donor(Scope scope, int sliceBytes, Supplier<DumpBlock.Head> head) {
-    this.scope = scope;
-    this.sliceBytes = sliceBytes;
-    this.head = head;
+  /** What a donor needs of its node. */
+  public interface Owner {
+    /** The store as it is now. */
+    DumpBlock.Head describeStore();
+
+    /** Whether the peer may take the store in place of one of another origin. */
+    boolean isUndisputedFor(int peer);
+
+    /** Whether the node is known to have lost entries. */
+    boolean isLacking();
+
+    long lastIndex();
+
+    int term();
   }
 
-  public static void decline(Scope scope, int peer, SliceRequest request) {
-    Slice.Builder refusal =
-        Slice.newBuilder()
-            .setTransfer(request.getTransfer())
-            .setNumber(request.getNumber())
-            .setDeclined(true);
-    scope.send(peer, Envelope.newBuilder().setSlice(refusal));
+  private final Scope scope;
+  private final int sliceBytes;
+  private final Owner owner;
+  private final Map<Integer, Transfer> transfers = new TreeMap<>();
+
+  public Donor(Scope scope, int sliceBytes, Owner owner) {
+    this.scope = scope;
+    this.sliceBytes = sliceBytes;
+    this.owner = owner;
+  }
+
+  static Slice.Builder answer(SliceRequest request) {
+    return Slice.newBuilder().setTransfer(request.getTransfer()).setNumber(request.getNumber());
   }
 
   public void onRequest(int peer, SliceRequest request) {
     Transfer transfer = transfers.get(peer);
     if (transfer == null || transfer.id != request.getTransfer()) {
-      DumpBlock.Head now = head.get();
-      if (request.getNumber() > 0
-          || now.getSettledIndex() < request.getMinIndex()
-          || now.getEra() < request.getMinEra()) {
-        decline(scope, peer, request);
+      DumpBlock.Head now = owner.describeStore();
+      if (request.getNumber() > 0 || !willDo(now, peer, request)) {
+        decline(now, peer, request);
         return;
       }
       if (transfer != null) {
@@ -63,7 +69,33 @@ public final class Donor {
       transfer = new Transfer(peer, request.getTransfer(), dump);
       transfers.put(peer, transfer);
     }
-    transfer.serve(request.getNumber());
+    transfer.serve(request);
+  }
+
+  private boolean willDo(DumpBlock.Head store, int peer, SliceRequest request) {
+    boolean recent =
+        store.getEra() >= request.getMinEra() && store.getSettledIndex() >= request.getMinIndex();
+    if (!request.hasOrigin()) {
+      return recent && owner.isUndisputedFor(peer);
+    }
+    // Two siblings that erased their stores at once would leave this one the only copy.
+    Transfer other = transfers.get(scope.third(peer));
+    return store.getOrigin() == request.getOrigin()
+        && (recent || store.getEra() > request.getMinEra())
+        && (other == null || scope.nanos() - other.askedNanos > IDLE_NANOS);
+  }
+
+  private void decline(DumpBlock.Head store, int peer, SliceRequest request) {
+    Slice.Builder refusal = answer(request).setDeclined(true);
+    if (!owner.isLacking() && owner.isUndisputedFor(peer)) {
+      refusal
+          .getIntactBuilder()
+          .setEra(store.getEra())
+          .setSettledIndex(store.getSettledIndex())
+          .setLastIndex(owner.lastIndex())
+          .setTerm(owner.term());
+    }
+    scope.send(peer, Envelope.newBuilder().setSlice(refusal));
   }
 
   private final class Transfer {
@@ -73,6 +105,8 @@ public final class Donor {
     private final Alarm abandoned = new Alarm(scope, this::end);
     private final Alarm rested = new Alarm(scope, this::read);
     private Slice latest;
+    private int attempt;
+    private long askedNanos;
     private long restedNanos = scope.nanos();
     private boolean reading;
 
@@ -83,11 +117,19 @@ public final class Donor {
       latest = Slice.newBuilder().setTransfer(id).setNumber(-1).build();
     }
 
-    void serve(long number) {
+    /** A repeat gets a few bytes, since on a slow link the data may still be on its way. */
+    void serve(SliceRequest request) {
+      askedNanos = scope.nanos();
       abandoned.after(ABANDONED_NANOS);
-      if (number == latest.getNumber()) {
+      long number = request.getNumber();
+      if (number == latest.getNumber() && request.getAttempt() > attempt) {
+        attempt = request.getAttempt();
         scope.send(peer, Envelope.newBuilder().setSlice(latest));
-      } else if (number == latest.getNumber() + 1 && !reading) {
+      } else if (number == latest.getNumber()) {
+        scope.send(peer, Envelope.newBuilder().setSlice(answer(request).setSentAttempt(attempt)));
+      } else if (number == latest.getNumber() + 1 && reading) {
+        scope.send(peer, Envelope.newBuilder().setSlice(answer(request).setPending(true)));
+      } else if (number == latest.getNumber() + 1) {
         reading = true;
         rested.after(Math.max(0, restedNanos - scope.nanos()));
       }
@@ -100,6 +142,7 @@ public final class Donor {
           () -> {
             if (next.getNumber() == 0) {
               next.setEstimatedTotalBytes(dump.estimatedBytes());
+              return;
             }
             next.setData(dump.read(sliceBytes));
             if (next.getData().size() < sliceBytes) {
@@ -110,6 +153,7 @@ public final class Donor {
             long now = scope.nanos();
             restedNanos = now + Math.min(MAX_REST_NANOS, REST_PER_WORK * (now - startNanos));
             reading = false;
+            attempt = 0;
             latest = next.build();
             scope.send(peer, Envelope.newBuilder().setSlice(latest));
           });

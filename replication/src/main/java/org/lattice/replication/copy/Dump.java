@@ -5,6 +5,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.lattice.platform.DurableStore;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 
@@ -16,7 +17,7 @@ public final class Dump implements AutoCloseable {
   private byte[] nextKey = DumpFormat.FIRST_KEY.toByteArray();
   private int checksum;
   private long rowCount;
-  private int blockBytes;
+  private long blockBytes;
   private boolean ended;
 
   public Dump(DurableStore.View view, DumpBlock.Head head) {
@@ -24,7 +25,7 @@ public final class Dump implements AutoCloseable {
     this.head = head;
     ByteBuffer format = ByteBuffer.allocate(Integer.BYTES).putInt(DumpFormat.FORMAT).flip();
     unread = DumpFormat.MAGIC.concat(unsafeWrap(format));
-    add(DumpBlock.newBuilder().setHead(head));
+    add(DumpBlock.HEAD_FIELD_NUMBER, head.toByteString());
   }
 
   public DumpBlock.Head head() {
@@ -56,22 +57,28 @@ public final class Dump implements AutoCloseable {
         nextKey,
         (key, value) -> {
           rows.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
-          blockBytes += key.length + value.length;
+          blockBytes += (long) key.length + value.length;
           return blockBytes < aboutBytes;
         });
     if (rows.getKeysCount() == 0) {
       ended = true;
-      add(DumpBlock.newBuilder().setEnd(DumpBlock.End.newBuilder().setRows(rowCount)));
+      add(
+          DumpBlock.END_FIELD_NUMBER,
+          DumpBlock.End.newBuilder().setRows(rowCount).build().toByteString());
     } else {
       byte[] lastKey = rows.getKeys(rows.getKeysCount() - 1).toByteArray();
       nextKey = Arrays.copyOf(lastKey, lastKey.length + 1);
       rowCount += rows.getKeysCount();
-      add(DumpBlock.newBuilder().setRows(rows));
+      // Only the last value can be huge, and a serving node has no room for a second copy of it.
+      List<ByteString> values = rows.getValuesList();
+      ByteString last = DumpFormat.field(DumpBlock.Rows.VALUES_FIELD_NUMBER, values.getLast());
+      rows.clearValues().addAllValues(values.subList(0, values.size() - 1));
+      add(DumpBlock.ROWS_FIELD_NUMBER, rows.build().toByteString().concat(last));
     }
   }
 
-  private void add(DumpBlock.Builder block) {
-    ByteString bytes = block.build().toByteString();
+  private void add(int field, ByteString body) {
+    ByteString bytes = DumpFormat.field(field, body);
     checksum = DumpFormat.checksum(checksum, bytes);
     ByteBuffer blockHead =
         ByteBuffer.allocate(DumpFormat.BLOCK_HEAD_BYTES).putInt(bytes.size()).putInt(checksum);

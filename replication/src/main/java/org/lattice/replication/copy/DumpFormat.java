@@ -1,6 +1,10 @@
 package org.lattice.replication.copy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -13,12 +17,31 @@ final class DumpFormat {
   static final int FORMAT = 1;
   static final int PREAMBLE_BYTES = MAGIC.size() + Integer.BYTES;
   static final int BLOCK_HEAD_BYTES = 2 * Integer.BYTES;
-  static final int MAX_BLOCK_BYTES = 256 << 20;
+
+  /** Enough for a block's first tag and length. */
+  static final int FIELD_HEAD_BYTES = 6;
 
   /** The keys below it are the log's own. */
   static final ByteString FIRST_KEY = ByteString.copyFrom(new byte[] {1});
 
   private DumpFormat() {}
+
+  /** A field of a Protobuf message, which shares its bytes with the value. */
+  static ByteString field(int number, ByteString value) {
+    return fieldHead(number, value.size()).concat(value);
+  }
+
+  private static ByteString fieldHead(int number, int length) {
+    byte[] head = new byte[CodedOutputStream.computeUInt32Size(number, length)];
+    try {
+      CodedOutputStream out = CodedOutputStream.newInstance(head);
+      out.writeTag(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      out.writeUInt32NoTag(length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteString.copyFrom(head);
+  }
 
   static int checksum(int previous, ByteString block) {
     CRC32C crc = new CRC32C();

@@ -1,7 +1,10 @@
 package org.lattice.replication.copy;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
@@ -52,16 +55,22 @@ public final class DumpLoader {
     }
     while (!complete && unread.size() >= DumpFormat.BLOCK_HEAD_BYTES) {
       int length = intAt(0);
-      check(length >= 0 && length <= DumpFormat.MAX_BLOCK_BYTES);
-      int end = DumpFormat.BLOCK_HEAD_BYTES + length;
-      if (unread.size() < end) {
+      int arrived = unread.size() - DumpFormat.BLOCK_HEAD_BYTES;
+      check(length >= 0);
+      if (arrived < length) {
+        check(arrived < DumpFormat.FIELD_HEAD_BYTES || fieldBytes() == length);
         return;
       }
-      ByteString block = unread.substring(DumpFormat.BLOCK_HEAD_BYTES, end);
-      checksum = DumpFormat.checksum(checksum, block);
-      check(checksum == intAt(Integer.BYTES));
+      int expected = intAt(Integer.BYTES);
+      byte[] block = new byte[length];
+      int end = DumpFormat.BLOCK_HEAD_BYTES + length;
+      unread.substring(DumpFormat.BLOCK_HEAD_BYTES, end).copyTo(block, 0);
+      // The pieces go before the rows are copied out, so a huge row is never held three times.
+      unread = unread.substring(end);
+      checksum = DumpFormat.checksum(checksum, unsafeWrap(block));
+      check(checksum == expected);
       load(parse(block));
-      consume(end);
+      offset += end;
     }
     check(!complete || unread.isEmpty());
   }
@@ -76,13 +85,33 @@ public final class DumpLoader {
           "the copy has format " + format + ", and this release reads only " + DumpFormat.FORMAT,
           null);
     }
-    consume(DumpFormat.PREAMBLE_BYTES);
+    unread = unread.substring(DumpFormat.PREAMBLE_BYTES);
+    offset = DumpFormat.PREAMBLE_BYTES;
   }
 
-  private DumpBlock parse(ByteString block) {
+  /**
+   * A block is one field, and so states its length twice. That shows a damaged length before up to
+   * 2 GB have been gathered for it.
+   */
+  private long fieldBytes() {
+    int start = DumpFormat.BLOCK_HEAD_BYTES;
+    CodedInputStream field =
+        unread.substring(start, start + DumpFormat.FIELD_HEAD_BYTES).newCodedInput();
     try {
-      return DumpBlock.parseFrom(block.toByteArray());
-    } catch (InvalidProtocolBufferException e) {
+      field.readTag();
+      long bodyBytes = field.readRawVarint32();
+      return bodyBytes + field.getTotalBytesRead();
+    } catch (IOException e) {
+      throw damage();
+    }
+  }
+
+  private DumpBlock parse(byte[] block) {
+    CodedInputStream input = unsafeWrap(block).newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return DumpBlock.parseFrom(input);
+    } catch (IOException e) {
       throw damage();
     }
   }
@@ -108,11 +137,6 @@ public final class DumpLoader {
 
   private int intAt(int position) {
     return unread.substring(position, position + Integer.BYTES).asReadOnlyByteBuffer().getInt();
-  }
-
-  private void consume(int bytes) {
-    unread = unread.substring(bytes);
-    offset += bytes;
   }
 
   private void check(boolean intact) {

@@ -1,10 +1,14 @@
 package org.lattice.replication.copy;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Alarm;
@@ -16,7 +20,6 @@ import org.lattice.replication.log.SettledMark;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Rebuilding;
-import org.lattice.replication.proto.ReplicationProto.Report;
 import org.lattice.replication.proto.ReplicationProto.Slice;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
 import org.lattice.replication.scope.Scope;
@@ -25,18 +28,16 @@ import org.lattice.replication.scope.Scope;
  * Replaces this node's store with a sibling's. The old one is erased only when a donor has begun to
  * send, and the new one is marked settled last, so after a crash the node simply rebuilds again.
  * Meanwhile the node takes no part in consensus, except to report its term.
+ *
+ * <p>A node whose files failed asks for a store that its own log continues. It settles for less,
+ * and gives up that log, only if both siblings run with logs that are whole: one of them then has
+ * each committed entry. It is marked as lacking until it is proven, so that neither does the same.
  */
 public final class Rebuild {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
-  private static final long FIRST_SLICE_PATIENCE_NANOS = SECONDS.toNanos(2);
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
-
-  /**
-   * Why a store is needed, and which will do.
-   *
-   * @param firstDonor the sibling to ask first
-   */
-  public record Need(String reason, int firstDonor, long minIndex, int minEra) {}
+  private static final long OFFER_PATIENCE_NANOS = SECONDS.toNanos(2);
+  private static final long LEAST_PATIENCE_NANOS = SECONDS.toNanos(10);
+  private static final long MOST_PATIENCE_NANOS = HOURS.toNanos(1);
 
   private final Scope scope;
   private final DurableStore store;
@@ -48,7 +49,13 @@ public final class Rebuild {
   /** Read here because the worker changes the state at the end. Null if the term is unknown. */
   private final @Nullable Envelope report;
 
+  /** The siblings whose last word was that they are intact, though their stores fall short. */
+  private final Map<Integer, Slice.Intact> intact = new TreeMap<>();
+
   private Transfer transfer;
+
+  /** For a donor that has offered its store. It grows to fit the link, however slow. */
+  private long patienceNanos = LEAST_PATIENCE_NANOS;
 
   public Rebuild(Scope scope, NodeState state, Need need, Runnable finished) {
     this.scope = scope;
@@ -59,12 +66,9 @@ public final class Rebuild {
     retry = new Alarm(scope, this::timeOut);
     report =
         state.isKnown()
-            ? Envelope.newBuilder()
-                .setTerm(state.term())
-                .setReport(Report.getDefaultInstance())
-                .build()
+            ? Envelope.newBuilder().setTerm(state.term()).setReport(need.holding()).build()
             : null;
-    transfer = new Transfer(need.firstDonor);
+    transfer = new Transfer(need.firstDonor(), need.terms());
   }
 
   public void start() {
@@ -73,12 +77,12 @@ public final class Rebuild {
 
   /** Whether a donor is sending. */
   public boolean hasDonor() {
-    return transfer.receivedBytes > 0;
+    return transfer.next > 0;
   }
 
   public String describe() {
     if (!hasDonor()) {
-      return "waiting for a sibling's store, because " + need.reason;
+      return "waiting for a sibling's store, because " + need.reason();
     }
     return String.format(
         Locale.ROOT,
@@ -96,43 +100,84 @@ public final class Rebuild {
     } else if (report != null && message.getAppend().getHeartbeat()) {
       scope.send(peer, report.toBuilder().setRebuilding(Rebuilding.getDefaultInstance()));
     } else if (message.hasSliceRequest()) {
-      Donor.decline(scope, peer, message.getSliceRequest());
+      Slice.Builder refusal = Donor.answer(message.getSliceRequest()).setDeclined(true);
+      scope.send(peer, Envelope.newBuilder().setSlice(refusal));
     } else if (message.hasSlice()) {
       transfer.onSlice(message.getSlice());
     }
   }
 
   private void timeOut() {
-    long patience = transfer.next == 0 ? FIRST_SLICE_PATIENCE_NANOS : PATIENCE_NANOS;
-    if (transfer.declined || scope.nanos() - transfer.askedNanos > patience) {
-      transfer = new Transfer(scope.third(transfer.donor));
+    long patience = hasDonor() ? patienceNanos : OFFER_PATIENCE_NANOS;
+    if (transfer.declined) {
+      changeDonor();
+    } else if (transfer.isWaiting() && scope.nanos() - transfer.heardNanos > patience) {
+      if (hasDonor()) {
+        patienceNanos = Math.min(MOST_PATIENCE_NANOS, 2 * patienceNanos);
+      }
+      intact.remove(transfer.donor);
+      changeDonor();
     }
     transfer.request();
+  }
+
+  private boolean mayGiveUpLog() {
+    // The first election needs every node's vote, so one that is in term 0 shows that there was
+    // none.
+    return (intact.size() == 2 || intact.values().stream().anyMatch(log -> log.getTerm() == 0))
+        && intact.values().stream().anyMatch(log -> log.getLastIndex() >= need.committed());
+  }
+
+  private void changeDonor() {
+    if (!need.hasLog() || !mayGiveUpLog()) {
+      transfer = new Transfer(scope.third(transfer.donor), need.terms());
+      return;
+    }
+    Map.Entry<Integer, Slice.Intact> best =
+        intact.entrySet().stream()
+            .max(
+                Map.Entry.comparingByValue(
+                    Comparator.comparingInt(Slice.Intact::getEra)
+                        .thenComparingLong(Slice.Intact::getSettledIndex)))
+            .orElseThrow();
+    SliceRequest terms =
+        SliceRequest.newBuilder()
+            .setMinEra(best.getValue().getEra())
+            .setMinIndex(best.getValue().getSettledIndex())
+            .build();
+    transfer = new Transfer(best.getKey(), terms);
+    intact.clear();
   }
 
   /** One attempt, with one donor. One slice is fetched while the one before it is written. */
   private final class Transfer {
     final int donor;
+    final SliceRequest terms;
     final long id = scope.random().nextLong();
     final DumpLoader loader = new DumpLoader(store);
-    long askedNanos = scope.nanos();
+    long heardNanos = scope.nanos();
+    long asked;
+    int attempt;
     long next;
     long receivedBytes;
     long estimatedBytes;
     int loading;
     boolean declined;
 
-    Transfer(int donor) {
+    Transfer(int donor, SliceRequest terms) {
       this.donor = donor;
+      this.terms = terms;
     }
 
+    /** For the donor, rather than for this node's disk. */
+    boolean isWaiting() {
+      return asked == next;
+    }
+
+    /** Goes on while this node's disk is busy too, so that the donor keeps its view. */
     void request() {
       SliceRequest.Builder request =
-          SliceRequest.newBuilder()
-              .setTransfer(id)
-              .setNumber(next)
-              .setMinIndex(need.minIndex)
-              .setMinEra(need.minEra);
+          terms.toBuilder().setTransfer(id).setNumber(asked).setAttempt(attempt);
       scope.send(donor, Envelope.newBuilder().setSliceRequest(request));
       retry.after(RETRY_NANOS);
     }
@@ -141,15 +186,29 @@ public final class Rebuild {
       if (slice.getTransfer() != id || slice.getNumber() != next) {
         return;
       }
+      long waitedNanos = scope.nanos() - heardNanos;
+      heardNanos = scope.nanos();
       if (slice.getDeclined()) {
         declined = true;
+        intact.compute(donor, (_, _) -> slice.hasIntact() ? slice.getIntact() : null);
+      } else if (slice.hasSentAttempt()) {
+        // Messages keep their order, so the data was lost.
+        attempt = Math.max(attempt, slice.getSentAttempt() + 1);
+      } else if (!slice.getPending()) {
+        patienceNanos = Math.clamp(4 * waitedNanos, patienceNanos, MOST_PATIENCE_NANOS);
+        take(slice);
+      }
+    }
+
+    private void take(Slice slice) {
+      estimatedBytes = slice.getEstimatedTotalBytes();
+      if (next++ == 0) {
+        requestNext();
         return;
       }
-      retry.cancel();
-      boolean first = next++ == 0;
+      boolean first = receivedBytes == 0;
       ByteString data = slice.getData();
       receivedBytes += data.size();
-      estimatedBytes = slice.getEstimatedTotalBytes();
       AtomicBoolean complete = new AtomicBoolean();
       loading++;
       scope.inBackground(() -> complete.set(load(first, data)), () -> loaded(complete.get()));
@@ -160,7 +219,9 @@ public final class Rebuild {
     }
 
     private void requestNext() {
-      askedNanos = scope.nanos();
+      heardNanos = scope.nanos();
+      asked = next;
+      attempt = 0;
       request();
     }
 
@@ -182,18 +243,27 @@ public final class Rebuild {
       }
       loader.load(data);
       if (loader.isComplete()) {
-        install(loader.head());
+        install(loader.head(), terms.hasOrigin());
       }
       return loader.isComplete();
     }
   }
 
-  private void install(DumpBlock.Head head) {
-    LogFiles.emptyUnreadable(scope.storage().disk());
+  /**
+   * @param continued the store was given as one that this node's log continues
+   */
+  private void install(DumpBlock.Head head, boolean continued) {
+    boolean sameEra = head.getEra() == state.era() && head.getOrigin() == state.origin();
+    if (!sameEra || (need.hasLog() && !continued)) {
+      state.setLacking(true);
+    }
+    if (!continued) {
+      LogFiles.emptyUnreadable(scope.storage().disk());
+    }
     try (LogFiles files = new LogFiles(scope.storage().disk())) {
       files.scan();
       // A log that can continue the new store may hold entries that this node acknowledged.
-      if (head.getEra() != state.era() || !files.reaches(head.getSettledIndex())) {
+      if (!sameEra || !files.reaches(head.getSettledIndex())) {
         files.erase();
       }
     }

@@ -149,6 +149,18 @@ public final class LogFiles implements AutoCloseable {
     return runs.stream().anyMatch(run -> run.reaches(index));
   }
 
+  /** What a run holds, and how far it shows that to be committed. */
+  public record Extent(long first, long committed, long last) {}
+
+  /** Of the newest run. All are 0 if there is none. */
+  public Extent newest() {
+    return runs.reversed().stream()
+        .filter(run -> !run.entries.isEmpty())
+        .findFirst()
+        .map(run -> new Extent(run.entries.first(), run.commitIndex, run.entries.last()))
+        .orElse(new Extent(0, 0, 0));
+  }
+
   /** Deletes every segment, newest first, so that a crash leaves an older log. */
   public void erase() {
     deleteAllBut(null);

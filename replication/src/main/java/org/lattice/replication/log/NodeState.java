@@ -1,6 +1,7 @@
 package org.lattice.replication.log;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
 import org.lattice.platform.StorageException;
@@ -17,11 +18,14 @@ public final class NodeState implements AutoCloseable {
   public static final int NO_VOTE = -1;
 
   private static final String FILE = "state";
+  private static final String LACKING = "lacking";
   private static final int FORMAT = 1;
   private static final int SLOT_BYTES = 32 + Checksums.BYTES;
   private static final int ERA_SHIFT = 20;
 
+  private final Disk disk;
   private final Disk.File file;
+  private boolean lacking;
   private long saves;
   private int term;
   private int vote = NO_VOTE;
@@ -32,6 +36,8 @@ public final class NodeState implements AutoCloseable {
 
   /** Reads the state, or starts a new one. An unreadable file stays as it is until a save. */
   public NodeState(Disk disk) {
+    this.disk = disk;
+    lacking = disk.list().contains(LACKING);
     file = disk.open(FILE);
     try {
       read();
@@ -48,6 +54,11 @@ public final class NodeState implements AutoCloseable {
   /** False while the term is unknown, because the file could not be read. */
   public boolean isKnown() {
     return unreadable == null;
+  }
+
+  /** Whether the disk is new or emptied: it has no saved state, and no log. */
+  public boolean isBlank() {
+    return saves == 0 && disk.list().equals(List.of(FILE));
   }
 
   /** Throws what kept the file from being read, if anything did. */
@@ -110,6 +121,21 @@ public final class NodeState implements AutoCloseable {
     dirty |= era != this.era || origin != this.origin;
     this.era = era;
     this.origin = origin;
+  }
+
+  /** Whether the node is known to have lost entries, which may leave a sibling the only copy. */
+  public boolean isLacking() {
+    return lacking;
+  }
+
+  /** Blocks until a change is on disk, as an empty file. */
+  public void setLacking(boolean lacking) {
+    if (lacking && !this.lacking) {
+      disk.open(LACKING).close();
+    } else if (!lacking && this.lacking) {
+      disk.delete(LACKING);
+    }
+    this.lacking = lacking;
   }
 
   /** Blocks until any change is on disk. */

@@ -38,6 +38,11 @@ final class Following {
     return term;
   }
 
+  /** How far this node's log, on disk or not, is known to match the leader's. */
+  long received() {
+    return matched;
+  }
+
   /** How far this node's disk is known to match the leader's log. */
   long held() {
     return Math.min(matched, parts.log().durable());

@@ -44,6 +44,7 @@ public final class Member {
   /** With a leader that has a majority. */
   private final Contact contact;
 
+  private final Lag lag = new Lag();
   private @Nullable Leading leadership;
   private @Nullable Following following;
   private boolean joined;
@@ -102,6 +103,7 @@ public final class Member {
   public boolean isServing() {
     return standing.isProven()
         && hasContact()
+        && !lag.isLasting()
         && owner.applied() >= Math.max(catchUpIndex, standing.proofIndex());
   }
 
@@ -110,10 +112,13 @@ public final class Member {
   }
 
   public String describe() {
-    if (standing.isSilent()) {
-      return standing.describeSilence();
+    String wait = standing.describeWait();
+    if (wait != null) {
+      return wait;
     } else if (!hasContact()) {
       return standing.isProven() ? "no leader" : "no leader; an election needs all three nodes";
+    } else if (lag.isLasting()) {
+      return "behind, because its disk or its link to the leader does not keep up";
     } else if (!isServing()) {
       return "catching up";
     } else if (core.leader() == RaftCore.NO_LEADER) {
@@ -160,9 +165,11 @@ public final class Member {
 
   public void excuse(int lost) {
     standing.excuse(lost);
-    parts.state().save();
-    followCore();
-    scope.execute(this::advance);
+  }
+
+  /** Whether a peer may take this node's store in place of one of another origin. */
+  public boolean isUndisputedFor(int peer) {
+    return standing.isUndisputedFor(peer);
   }
 
   public void disconnected(int peer) {
@@ -233,7 +240,7 @@ public final class Member {
       return;
     }
     int era = NodeState.eraOf(term);
-    if (era > parts.state().era()) {
+    if (!standing.followsIn(era)) {
       owner.needRebuild(leader, append.getFirstIndex(), era);
       return;
     }
@@ -252,6 +259,10 @@ public final class Member {
     everywhereIndex = append.getEverywhereIndex();
     if (append.getBacked()) {
       renewContact(append.getCommitIndex());
+      if (lag.isLasting()) {
+        catchUpIndex = append.getCommitIndex();
+      }
+      lag.observe(following.received() < append.getCommitIndex(), scope.nanos());
     }
   }
 
@@ -281,9 +292,8 @@ public final class Member {
     }
     scope.flush();
     owner.advance();
-    if (isServing()
-        && NodeState.eraOf(parts.log().position(commitIndex()).term()) == parts.state().era()) {
-      standing.endExcuse();
+    if (isServing()) {
+      standing.servesIn(NodeState.eraOf(parts.log().position(commitIndex()).term()));
     }
   }
 
@@ -301,6 +311,7 @@ public final class Member {
     if (leadership == null && core.isLeader()) {
       leadership = new Leading(parts, owner, this::resign);
       election.won();
+      lag.observe(false, scope.nanos());
       standing.aimAt(parts.log().position(parts.log().last()));
       standing.leadsIn(NodeState.eraOf(core.term()));
     }

@@ -1,8 +1,10 @@
 package org.lattice.replication.raft;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Alarm;
 import org.lattice.replication.log.NodeState;
 import org.lattice.replication.log.Position;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
@@ -27,10 +29,12 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>An operator may excuse a lost node. Until the domain serves again, "both peers" and
- * "unanimous" then leave that node out.
+ * "unanimous" then leave that node out. The command waits for the remaining sibling's report, so
+ * that the new era is above both of theirs, and a node enters that era only with its first leader.
  */
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
+  private static final int NOBODY = -1;
 
   private final Parts parts;
   private final Scope scope;
@@ -46,11 +50,17 @@ final class Standing {
 
   private @Nullable Excuse excuse;
 
+  /** The node that an operator has declared lost, until the remaining sibling has answered. */
+  private int toExcuse = NOBODY;
+
+  private final Alarm probing;
+
   Standing(Parts parts) {
     this.parts = parts;
     scope = parts.scope();
     state = parts.state();
     nonce = scope.random().nextLong();
+    probing = new Alarm(scope, this::keepProbing);
     silent = !scope.peers().isEmpty();
   }
 
@@ -76,9 +86,9 @@ final class Standing {
   }
 
   void keepProbing() {
-    if (!proven && !scope.peers().isEmpty()) {
+    if ((!proven || toExcuse != NOBODY) && !scope.peers().isEmpty()) {
       scope.peers().forEach(this::probe);
-      scope.schedule(Timing.RETRY, this::keepProbing);
+      probing.after(Timing.RETRY);
     }
   }
 
@@ -94,21 +104,27 @@ final class Standing {
     if (probe.hasExcuse()) {
       learn(probe.getExcuse(), serving);
     }
-    Report.Builder report =
-        Report.newBuilder()
-            .setNonce(probe.getNonce())
-            .setLeader(parts.core().isLeader())
-            .setLastIndex(parts.log().last())
-            .setEra(state.era())
-            .setOrigin(state.origin());
+    Report.Builder report = ownReport().setNonce(probe.getNonce());
     if (excuse != null) {
       report.setExcuse(excuse);
     }
     parts.send(peer, Envelope.newBuilder().setReport(report));
   }
 
+  private Report.Builder ownReport() {
+    long last = parts.log().last();
+    long committed = parts.core().commitIndex();
+    return Report.newBuilder()
+        .setLeader(parts.core().isLeader())
+        .setLastIndex(last)
+        .setEra(state.era())
+        .setOrigin(state.origin())
+        .setFresh(last > 0 && last % Position.RESTORE_GAP == 0 && !state.isLacking())
+        .setRanOn(committed % Position.RESTORE_GAP > 0);
+  }
+
   void onReport(int peer, int term, Report report) {
-    if (report.getNonce() != nonce || proven) {
+    if (report.getNonce() != nonce || (proven && toExcuse == NOBODY)) {
       return;
     }
     reports.put(peer, report);
@@ -118,6 +134,15 @@ final class Standing {
     }
     if (report.hasExcuse()) {
       learn(report.getExcuse(), false);
+    }
+    if (peer == toExcuse) {
+      // It is not lost after all.
+      toExcuse = NOBODY;
+    } else if (toExcuse != NOBODY && conflict() == null) {
+      int fromEra = Math.max(state.era(), report.getEra());
+      int era = 1 + Math.max(fromEra, NodeState.eraOf(Math.max(highestTerm, state.term())));
+      accept(Excuse.newBuilder().setNode(toExcuse).setEra(era).setFromEra(fromEra).build());
+      probe(peer);
     }
     breakSilenceIfReady();
   }
@@ -129,25 +154,41 @@ final class Standing {
     }
   }
 
-  /** A leader whose state file had fallen back an era takes that era's origin from its siblings. */
+  /** A leader whose state file had fallen back an era takes the origin from its siblings. */
   void leadsIn(int era) {
     long origin =
         reports.values().stream()
-            .filter(report -> era > state.era() && report.getEra() == era)
-            .mapToLong(Report::getOrigin)
-            .findFirst()
+            .filter(report -> report.getEra() > state.era() && report.getEra() <= era)
+            .max(Comparator.comparingInt(Report::getEra))
+            .map(Report::getOrigin)
             .orElse(state.origin());
     state.setEra(era, origin);
   }
 
+  /** Returns whether this node may follow a leader of that era without a rebuild. */
+  boolean followsIn(int era) {
+    if (excuse != null && excuse.getEra() == era && excuse.getFromEra() == state.era()) {
+      state.setEra(era, state.origin());
+      state.save();
+    }
+    return era <= state.era();
+  }
+
   /** This node's disk matches the log of that term's leader up to the index. */
   void holds(int term, long index) {
-    proven |= term == proof.term() && index >= proof.index();
+    if (!proven && term == proof.term() && index >= proof.index()) {
+      state.setLacking(false);
+      proven = true;
+      reports.clear();
+    }
   }
 
   private void breakSilenceIfReady() {
-    if (silent && unheardPeer() < 0 && conflict() == null) {
+    if (silent && unheardPeer() == NOBODY && conflict() == null) {
       silent = false;
+      if (isNewDomain()) {
+        state.setLacking(false);
+      }
       raiseTerm(highestTerm);
     }
   }
@@ -158,53 +199,59 @@ final class Standing {
         return peer;
       }
     }
-    return -1;
+    return NOBODY;
   }
 
-  /** One restored node must not overrule two that hold data, nor different restores be mixed. */
+  private boolean isNewDomain() {
+    return parts.log().last() == 0
+        && reports.values().stream().allMatch(report -> report.getLastIndex() == 0);
+  }
+
+  /** Among the nodes that have been heard. */
   private @Nullable String conflict() {
-    Map<Integer, Report> holders = new TreeMap<>(reports);
-    holders.put(
-        scope.node(),
-        Report.newBuilder()
-            .setLastIndex(parts.log().last())
-            .setEra(state.era())
-            .setOrigin(state.origin())
-            .build());
-    holders.entrySet().removeIf(holder -> isExcused(holder.getKey()));
-    holders.values().removeIf(report -> report.getLastIndex() == 0);
-    int newest = holders.values().stream().mapToInt(Report::getEra).max().orElse(0);
-    Map<Integer, Report> latest = new TreeMap<>(holders);
-    latest.values().removeIf(report -> report.getEra() < newest);
-    if (latest.values().stream().map(Report::getOrigin).distinct().count() > 1) {
-      return "nodes " + latest.keySet() + " hold different restores; empty those that are wrong";
-    }
-    if (latest.size() == 1 && holders.size() > 1 && excuse == null) {
-      return "only node " + latest.keySet() + " was restored; empty either it or the others";
-    }
-    return null;
+    Map<Integer, Report> heard = new TreeMap<>(reports);
+    heard.put(scope.node(), ownReport().build());
+    heard.keySet().removeIf(node -> isExcused(node) || node == toExcuse);
+    return new Lineages(heard).conflict();
   }
 
-  /** Why the node is silent. */
-  String describeSilence() {
-    int unheard = unheardPeer();
-    return unheard >= 0 ? "waiting to hear from node " + unheard : "waiting: " + conflict();
+  /** Whether this node knows its store to be no lone restore, which must not spread to the peer. */
+  boolean isUndisputedFor(int peer) {
+    return !silent || (reports.containsKey(scope.third(peer)) && conflict() == null);
+  }
+
+  /** Why the node is silent or its override has not begun, if so. */
+  @Nullable String describeWait() {
+    String conflict = silent || toExcuse != NOBODY ? conflict() : null;
+    int unheard = toExcuse != NOBODY ? scope.third(toExcuse) : unheardPeer();
+    if (conflict != null) {
+      return unheard == NOBODY || reports.containsKey(unheard)
+          ? "waiting: " + conflict
+          : "waiting to hear from node " + unheard + "; so far, " + conflict;
+    }
+    return silent || toExcuse != NOBODY ? "waiting to hear from node " + unheard : null;
   }
 
   /** The operator's command. */
   void excuse(int lost) {
-    int partner = scope.third(lost);
-    Report report = proven ? null : reports.get(partner);
-    if (report != null && report.getEra() > state.era()) {
-      throw new IllegalStateException("node " + partner + " is more recent: give it the command");
+    if (excuse != null && isExcused(lost) && excuse.getEra() == NodeState.eraOf(state.term())) {
+      return;
     }
-    accept(Excuse.newBuilder().setNode(lost).setEra(state.era() + 1).build());
-    probe(partner);
+    toExcuse = lost;
+    String conflict = silent ? conflict() : null;
+    if (conflict != null) {
+      toExcuse = NOBODY;
+      throw new IllegalStateException(conflict);
+    }
+    keepProbing();
   }
 
   private void learn(Excuse heard, boolean serving) {
-    boolean news = heard.getEra() > state.era() || (heard.getEra() == state.era() && !serving);
-    if (news && heard.getNode() != scope.node() && !heard.equals(excuse)) {
+    boolean news =
+        (heard.getEra() > state.era() || (heard.getEra() == state.era() && !serving))
+            && heard.getEra() >= NodeState.eraOf(state.term())
+            && (excuse == null || heard.getEra() > excuse.getEra());
+    if (news && heard.getNode() != scope.node()) {
       accept(heard);
     }
   }
@@ -212,17 +259,17 @@ final class Standing {
   private void accept(Excuse accepted) {
     LOG.warn("Proceeding without node {}, as an operator commanded", accepted.getNode());
     excuse = accepted;
-    // A node that missed a whole era stays in its own, and so is rebuilt.
-    if (accepted.getEra() == state.era() + 1) {
-      state.setEra(accepted.getEra(), state.origin());
-    }
+    toExcuse = NOBODY;
     raiseTerm(NodeState.firstTermOf(accepted.getEra()));
     breakSilenceIfReady();
   }
 
-  /** The domain works again, so a later start needs both peers. */
-  void endExcuse() {
-    excuse = null;
+  /** The domain works again in that era, so a later start needs both peers. */
+  void servesIn(int era) {
+    toExcuse = NOBODY;
+    if (excuse != null && era >= excuse.getEra()) {
+      excuse = null;
+    }
   }
 
   private void raiseTerm(int term) {

@@ -1,0 +1,75 @@
+package org.lattice.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Says a data folder's format and whose it is, in one line, and then that line's checksum. Format 1
+ * has no checksum, and may have the digits of any language.
+ */
+final class OwnerFile {
+  static final String NAME = "owner";
+
+  private static final Logger LOG = LoggerFactory.getLogger(OwnerFile.class);
+  private static final int FORMAT = 2;
+  private static final Pattern LINE =
+      Pattern.compile("lattice data ([0-9]{1,9}): node (\\p{Nd}) of ([!-~]+)");
+
+  private OwnerFile() {}
+
+  /**
+   * Marks the folder as this node's, in this format. A file that is missing or damaged says nothing
+   * against that.
+   *
+   * @throws IOException if the folder is another node's, or a later release's
+   */
+  static void claim(Path folder, NodeConfig config) throws IOException {
+    Path file = folder.resolve(NAME);
+    String own = "lattice data " + FORMAT + ": node " + config.index() + " of " + config.domain();
+    List<String> found = read(file);
+    if (found.equals(signed(own))) {
+      return;
+    }
+    if (!found.isEmpty()) {
+      String line = found.getFirst();
+      Matcher parts = LINE.matcher(line);
+      if (!found.equals(signed(line)) && !(found.size() == 1 && parts.matches())) {
+        LOG.warn("{} is damaged, and is written anew", file);
+      } else if (!parts.matches()
+          || Integer.parseInt(parts.group(1)) > FORMAT
+          || Integer.parseInt(parts.group(2)) != config.index()
+          || !parts.group(3).equals(config.domain())) {
+        throw new IOException("%s says \"%s\", not \"%s\"".formatted(file, line, own));
+      }
+    }
+    Secrets.write(file, String.join("\n", signed(own)));
+  }
+
+  private static List<String> signed(String line) {
+    return List.of(line, Hashing.crc32c().hashString(line, UTF_8).toString());
+  }
+
+  private static List<String> read(Path file) throws IOException {
+    try {
+      return new String(Files.readAllBytes(file), UTF_8).strip().lines().toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (FileSystemException e) {
+      throw e;
+    } catch (IOException e) {
+      LOG.warn("{} cannot be read, and is written anew: {}", file, e.getMessage());
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.lattice.replication.copy;
+
+import org.lattice.platform.Disk;
+import org.lattice.platform.StorageException;
+import org.lattice.replication.log.LogFiles;
+import org.lattice.replication.log.NodeState;
+import org.lattice.replication.proto.ReplicationProto.Report;
+import org.lattice.replication.proto.ReplicationProto.SliceRequest;
+
+/**
+ * Why a store is needed, and which will do.
+ *
+ * @param firstDonor the sibling to ask first
+ * @param terms what a store must be, if taking it is to lose nothing that still counts
+ * @param holding what the node tells its siblings that it holds meanwhile
+ * @param committed unless a sibling's log is this long, two disks have lost entries
+ */
+public record Need(
+    String reason, int firstDonor, SliceRequest terms, Report holding, long committed) {
+  /** A leader has shown that this node's log is of no more use. */
+  public static Need obsolete(String reason, int firstDonor, long minIndex, int minEra) {
+    SliceRequest terms = SliceRequest.newBuilder().setMinIndex(minIndex).setMinEra(minEra).build();
+    return new Need(reason, firstDonor, terms, Report.getDefaultInstance(), 0);
+  }
+
+  /**
+   * The node's files failed, so it needs a store that its own log continues. Blocks, to read that
+   * log. If it cannot, no store is known to be enough.
+   */
+  public static Need faulty(String reason, int firstDonor, NodeState state, Disk disk) {
+    SliceRequest.Builder terms = SliceRequest.newBuilder().setOrigin(state.origin());
+    Report.Builder holding = Report.newBuilder().setEra(state.era()).setOrigin(state.origin());
+    long committed = 0;
+    try (LogFiles files = new LogFiles(disk)) {
+      files.scan();
+      LogFiles.Extent log = files.newest();
+      if (log.last() == 0) {
+        return obsolete(reason, firstDonor, 0, state.era());
+      }
+      state.checkReadable();
+      terms.setMinIndex(log.first()).setMinEra(state.era());
+      holding.setLastIndex(log.last());
+      committed = log.committed();
+    } catch (StorageException e) {
+      if (e.kind() != StorageException.Kind.UNREADABLE) {
+        throw e;
+      }
+      if (state.isKnown() && state.term() == 0) {
+        return obsolete(reason, firstDonor, 0, 0);
+      }
+      terms.setMinEra(Integer.MAX_VALUE);
+      holding.setLastIndex(Long.MAX_VALUE);
+    }
+    return new Need(reason, firstDonor, terms.build(), holding.build(), committed);
+  }
+
+  /** Whether the node's log may hold entries that it must answer for. */
+  boolean hasLog() {
+    return terms.hasOrigin();
+  }
+}

@@ -1,0 +1,191 @@
+package org.lattice.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Restores and overrides, in orders that the guide does not intend. */
+class OperatorSlipTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
+  private final SimulatedDomain domain = new SimulatedDomain(1, 3);
+  private byte[] backup = new byte[0];
+  private long backedUp;
+
+  @BeforeEach
+  void backUpAndCarryOn() {
+    commit(20);
+    backedUp = domain.history.lastIndex();
+    backup = domain.backUp(0);
+    commit(5);
+  }
+
+  private void commit(int entries) {
+    domain.commit(entries, 100);
+    domain.converge();
+    domain.runFor(500);
+  }
+
+  /** Leaves the domain's history as it is. */
+  private void restore(int node) {
+    domain.kill(node);
+    domain.taps.set(node, new Tap());
+    domain.startStranger(node, domain.restoredDisk(backup), domain.history.copyUpTo(backedUp));
+  }
+
+  private void restoreAll() {
+    ALL.forEach(domain::kill);
+    domain.history.rollBackTo(backedUp);
+    ALL.forEach(node -> domain.restart(node, domain.restoredDisk(backup)));
+    commit(5);
+  }
+
+  private void proceedWithout(int lost, int commanded) {
+    domain.runFor(3000);
+    domain.node(commanded).log().proceedWithout(lost);
+  }
+
+  private void expectAllOf(int entries) {
+    commit(1);
+    assertThat(domain.history.size()).isEqualTo(entries + 1);
+  }
+
+  @Test
+  void aLoneRestoredNodeRefusesTheOverride() {
+    domain.kill(2);
+    restore(0);
+    assertThatThrownBy(() -> proceedWithout(2, 0)).hasMessageContaining("only node [0] was");
+    assertThat(domain.state(0)).contains("hear from node 2", "only node [0] was restored");
+  }
+
+  @Test
+  void theIntactNodesOverrideWaitsUntilTheRestoredOneIsEmptied() {
+    domain.kill(2);
+    restore(0);
+    proceedWithout(2, 1);
+    domain.runFor(10_000);
+    assertThat(domain.leader()).isEmpty();
+    assertThat(domain.state(1)).contains("only node [0] was restored");
+
+    domain.restart(0, domain.emptyDisk());
+    expectAllOf(25);
+  }
+
+  @Test
+  void anOverrideGivenBeforeTheIntactNodeStartsDoesNotEraseIt() {
+    ALL.forEach(domain::kill);
+    restore(0);
+    proceedWithout(2, 0);
+    domain.restart(1);
+    domain.runFor(10_000);
+    assertThat(domain.leader()).isEmpty();
+    assertThat(domain.state(0)).contains("only node [0] was restored");
+  }
+
+  @Test
+  void aNodeWhoseReadFailsDoesNotTakeALoneRestore() {
+    ALL.forEach(domain::kill);
+    restore(0);
+    domain.restart(2);
+    domain.disks.get(1).store().setReadsFail(true);
+    domain.restart(1);
+    domain.runFor(5000);
+    domain.disks.get(1).store().setReadsFail(false);
+    domain.runFor(20_000);
+    assertThat(domain.state(1)).contains("only node [0] was restored");
+  }
+
+  @Test
+  void twoRestoredNodesGoOnWithoutTheThird() {
+    ALL.forEach(domain::kill);
+    History abandoned = domain.history.copyUpTo(Long.MAX_VALUE);
+    domain.history.rollBackTo(backedUp);
+    domain.restart(0, domain.restoredDisk(backup));
+    domain.restart(1, domain.restoredDisk(backup));
+    proceedWithout(2, 0);
+    expectAllOf(20);
+
+    domain.startStranger(2, domain.disks.get(2), abandoned);
+    domain.await("a rebuild", () -> domain.state(2).startsWith("rebuilding from"));
+  }
+
+  @Test
+  void aSecondRestoreThatLeavesANodeOutIsNotUndone() {
+    restoreAll();
+    ALL.forEach(domain::kill);
+    restore(0);
+    restore(1);
+    domain.restart(2);
+    domain.runFor(10_000);
+    assertThat(domain.leader()).isEmpty();
+    assertThat(ALL).allMatch(node -> domain.state(node).contains("only nodes [0, 1] were"));
+
+    restore(2);
+    domain.await(
+        "all serve", () -> ALL.stream().allMatch(n -> domain.node(n).machine().isServing()));
+  }
+
+  @Test
+  void aNodeLeftOutOfARestoreIsNotNamedAsTheRestoredOne() {
+    for (int overrides = 0; overrides < 2; overrides++) {
+      domain.kill(0);
+      domain.restart(1);
+      proceedWithout(0, 1);
+      commit(1);
+    }
+    ALL.forEach(domain::kill);
+    restore(0);
+    restore(1);
+    domain.restart(2);
+    domain.runFor(10_000);
+    assertThat(ALL).allMatch(node -> domain.state(node).contains("only nodes [0, 1] were"));
+  }
+
+  @Test
+  void anOverrideThatNeverTookEffectIsForgotten() {
+    ALL.forEach(domain::kill);
+    domain.restart(0);
+    proceedWithout(2, 0);
+    domain.runFor(1000);
+    ALL.forEach(domain::restart);
+    expectAllOf(25);
+    assertThat(domain.node(0).log().status().era()).isZero();
+  }
+
+  @Test
+  void anOverrideThatIsInterruptedAtAnyStepLosesNothing() {
+    for (int steps = 0; steps < 150; steps += 3) {
+      int entries = domain.history.size();
+      ALL.forEach(domain::kill);
+      domain.restart(0);
+      domain.restart(1);
+      proceedWithout(2, steps % 2);
+      long end = domain.scheduler.eventsRun() + steps;
+      domain.await("the interruption", () -> domain.scheduler.eventsRun() >= end);
+      ALL.forEach(domain::restart);
+      expectAllOf(entries);
+    }
+  }
+
+  @Test
+  void anEmptyNodesOverrideBeginsAnEraAboveItsSiblings() {
+    restoreAll();
+    long common = domain.history.lastIndex();
+    domain.kill(1);
+    commit(30);
+    ALL.forEach(domain::kill);
+    History abandoned = domain.history.copyUpTo(Long.MAX_VALUE);
+    domain.history.rollBackTo(common);
+    domain.restart(0, domain.emptyDisk());
+    proceedWithout(2, 0);
+    domain.restart(1);
+    commit(40);
+    assertThat(domain.node(1).log().status().era()).isEqualTo(2);
+
+    domain.startStranger(2, domain.disks.get(2), abandoned);
+    domain.await("a rebuild", () -> domain.state(2).startsWith("rebuilding from"));
+  }
+}
