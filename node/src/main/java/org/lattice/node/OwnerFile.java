@@ -24,7 +24,7 @@ final class OwnerFile {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerFile.class);
   private static final int FORMAT = 2;
   private static final Pattern LINE =
-      Pattern.compile("lattice data ([0-9]{1,9}): node (\\p{Nd}) of ([!-~]+)");
+      Pattern.compile("lattice data ([0-9]{1,9}): node (\\p{Nd}) of ([a-z0-9.-]+)");
 
   private OwnerFile() {}
 
