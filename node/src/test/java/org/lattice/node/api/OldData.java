@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,10 +52,12 @@ final class OldData {
     return Files.isRegularFile(path) && !path.getFileName().toString().startsWith("LOG");
   }
 
+  static InputStream open(String file) {
+    return requireNonNull(OldData.class.getResourceAsStream("/old-data/" + file));
+  }
+
   static void unpack(String archive, Path dir) throws IOException {
-    try (var zip =
-        new ZipInputStream(
-            requireNonNull(OldData.class.getResourceAsStream("/old-data/" + archive)))) {
+    try (var zip = new ZipInputStream(open(archive))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         Path file = dir.resolve(entry.getName());
         Files.createDirectories(file.getParent());
