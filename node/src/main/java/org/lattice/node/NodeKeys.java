@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.network.Security;
 import org.lattice.network.monitor.Problem;
 import org.lattice.trust.Keyring;
+import org.lattice.trust.OwnKey;
 import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.FileKeyring;
 import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.folder.TlsKeys;
 import org.lattice.trust.pki.Credential;
+import org.lattice.trust.pki.Validity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -131,8 +134,7 @@ public final class NodeKeys {
   /** Of the certificates that this node has: "signing", "node" and "users". */
   public Map<String, Instant> expiries() {
     Map<String, Instant> expiries = new LinkedHashMap<>();
-    long signing =
-        keyring.keys().stream().mapToLong(key -> key.signer().notAfterMillis()).max().orElse(0);
+    long signing = keyring.keys().stream().mapToLong(this::endMillis).max().orElse(0);
     expiries.put("signing", Instant.ofEpochMilli(signing));
     if (tls != null) {
       expiries.put("node", Instant.ofEpochMilli(tls.expiresMillis()));
@@ -141,6 +143,16 @@ public final class NodeKeys {
       expiries.put("users", Instant.ofEpochMilli(certificateExpiresMillis));
     }
     return expiries;
+  }
+
+  /** When the key expires, or was revoked. */
+  private long endMillis(OwnKey key) {
+    try {
+      Validity validity = keyring.roots().check(config.domain(), key.signer().chain());
+      return Math.min(validity.notAfterMillis(), validity.revokedMillis());
+    } catch (CertificateException _) {
+      return 0;
+    }
   }
 
   void followChanges() {

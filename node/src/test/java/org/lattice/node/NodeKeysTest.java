@@ -140,6 +140,17 @@ class NodeKeysTest {
   }
 
   @Test
+  void aRevokedKeyDoesNotHideThatTheOneInUseExpires() throws Exception {
+    NodeConfig config = NodeConfig.read(file);
+    Instant expiry = new NodeKeys(config).expiries().get("signing");
+    var folder = new KeysFolder(config.paths().keys());
+    Issuer issuer = Issuer.open(folder, folder.rootKeyFile(), InstantSource.system());
+    var waiting = issuer.rotate(Duration.ofHours(1), Issuer.DEFAULT_LIFETIME);
+    issuer.revoke(List.of(waiting), Instant.now());
+    assertThat(new NodeKeys(config).expiries()).containsEntry("signing", expiry);
+  }
+
+  @Test
   void warnsBeforeAnythingExpires() throws Exception {
     NodeKeys keys = new NodeKeys(NodeConfig.read(file));
     Instant lastWeek = Instant.now().plus(Issuer.DEFAULT_LIFETIME).minus(Duration.ofDays(7));

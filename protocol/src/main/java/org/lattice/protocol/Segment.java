@@ -62,6 +62,11 @@ public final class Segment {
     return segment;
   }
 
+  /** The host's signature in bytes that this domain has parsed or made before. Cheap. */
+  public static @Nullable Proof headOf(ByteString bytes) {
+    return SegmentCodec.head(bytes);
+  }
+
   /** Joins consecutive segments. The last one's signed head vouches for them all. */
   public static Segment join(List<Segment> parts) {
     Segment first = parts.getFirst();

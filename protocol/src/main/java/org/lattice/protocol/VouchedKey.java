@@ -5,7 +5,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lattice.trust.Keyring;
 import org.lattice.trust.OwnKey;
 import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
@@ -38,10 +37,9 @@ public final class VouchedKey {
   }
 
   /** As a host: vouches for the root that the operator trusts for this key. */
-  public static Vouching vouch(Keyring keyring, Signer signer) throws UntrustedException {
-    X509Certificate root = keyring.rootOf(signer);
+  public static Vouching vouch(Trust trust, OwnKey key, Signer signer) throws UntrustedException {
+    X509Certificate root = trust.rootOf(signer);
     ByteString der = ByteString.copyFrom(Certificates.der(root));
-    OwnKey key = keyring.currentKey();
     return Vouching.newBuilder()
         .setSignerInfo(signer.info())
         .setRoot(der)
@@ -77,6 +75,11 @@ public final class VouchedKey {
 
   public Signer signer() {
     return signer;
+  }
+
+  /** The host's key that vouched. */
+  public Signer hostKey() {
+    return hostKey;
   }
 
   public String rootFingerprint() {

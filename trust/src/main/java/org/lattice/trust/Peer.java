@@ -2,6 +2,7 @@ package org.lattice.trust;
 
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -52,12 +53,11 @@ final class Peer {
   private long lastSequence;
 
   /** Past the limit, drops a key that no longer counts, or else the oldest. */
-  void add(Signer signer, Predicate<Signer> counts) {
-    if (signers.contains(signer)) {
-      return;
+  void add(Signer signer, Comparator<Signer> oldestFirst, Predicate<Signer> counts) {
+    if (!signers.contains(signer)) {
+      signers.add(signer);
     }
-    signers.add(signer);
-    signers.sort(Signer.OLDEST_FIRST.reversed());
+    signers.sort(oldestFirst.reversed());
     if (signers.size() > MAX_SIGNERS) {
       signers.remove(
           signers.reversed().stream()

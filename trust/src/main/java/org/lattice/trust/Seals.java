@@ -69,7 +69,7 @@ public final class Seals {
     long now = wallMillis.getAsLong();
     peers
         .computeIfAbsent(signer.domain(), _ -> new Peer())
-        .add(signer, known -> keyring.vouches(known, now));
+        .add(signer, keyring.oldestFirst(), known -> keyring.vouches(known, now));
   }
 
   /**
@@ -91,6 +91,12 @@ public final class Seals {
     byte[] frame = Frames.start(outbound.prefix, sequence, payload.size());
     outbound.cipher.encrypt(sequence, payload.toByteArray(), frame, Frames.HEADER_BYTES);
     return frame;
+  }
+
+  /** The peer's key that frames are sealed to, if it has a valid one. */
+  public synchronized @Nullable Signer keyOf(String domain) {
+    Peer peer = peers.get(domain);
+    return peer == null ? null : newestValid(peer);
   }
 
   /** Whether opening the frame may take a check of certificates. */
@@ -132,8 +138,7 @@ public final class Seals {
 
   private synchronized Signer learnNewest(Signer signer) {
     learn(signer);
-    Peer peer = peers.get(signer.domain());
-    Signer newest = peer == null ? null : newestValid(peer);
+    Signer newest = keyOf(signer.domain());
     return newest == null ? signer : newest;
   }
 
@@ -178,7 +183,7 @@ public final class Seals {
       return lapsed(inbound.theirs, now);
     }
     // Whoever stole a key of ours could forge any peer's frames to it.
-    if (!keyring.vouches(inbound.own, now)) {
+    if (!keyring.vouches(inbound.own, now) || keyring.isRevoked(inbound.own)) {
       return inbound.own.equals(keyring.own()) ? lapsed(inbound.own, now) : new Opened.Stranger();
     }
     long sequence = Frames.sequence(frame);

@@ -23,7 +23,7 @@ public final class Signer {
   public static final int ID_BYTES = 16;
   public static final int MAX_INFO_BYTES = 8192;
 
-  /** The order in which a domain's keys replace each other. */
+  /** The order in which one root's keys replace each other. */
   public static final Comparator<Signer> OLDEST_FIRST =
       Comparator.comparingLong(Signer::notBeforeMillis)
           .thenComparing(signer -> signer.certificate().getSerialNumber());

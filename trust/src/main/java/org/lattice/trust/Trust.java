@@ -2,6 +2,7 @@ package org.lattice.trust;
 
 import com.google.protobuf.ByteString;
 import java.security.cert.X509Certificate;
+import java.util.Comparator;
 import java.util.Set;
 import org.lattice.trust.pki.Roots;
 
@@ -29,4 +30,30 @@ public interface Trust {
    * vouch for a time before it was made: a host signs old history with its present key. Cheap.
    */
   boolean vouches(Signer signer, long atMillis);
+
+  /** Whether it is untrusted, or a list ends it early. No clock can be wrong about that. Cheap. */
+  default boolean isRevoked(Signer signer) {
+    return !vouches(signer, signer.notAfterMillis());
+  }
+
+  /**
+   * The order in which a domain's keys replace each other. One that was set up again has left its
+   * earlier root behind, whenever that root's keys began.
+   */
+  default Comparator<Signer> oldestFirst() {
+    return Comparator.comparingLong(this::rootStartMillis).thenComparing(Signer.OLDEST_FIRST);
+  }
+
+  /** Whether a signature by the first of a domain's keys is worth more than one by the second. */
+  default boolean replaces(Signer key, Signer other) {
+    return !isRevoked(key) && (isRevoked(other) || oldestFirst().compare(other, key) < 0);
+  }
+
+  private long rootStartMillis(Signer signer) {
+    try {
+      return rootOf(signer).getNotBefore().toInstant().toEpochMilli();
+    } catch (UntrustedException _) {
+      return Long.MIN_VALUE;
+    }
+  }
 }

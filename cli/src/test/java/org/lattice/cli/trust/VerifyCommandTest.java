@@ -110,7 +110,8 @@ class VerifyCommandTest {
 
   private void exportWithVouching() throws Exception {
     Signer bobs = requireNonNull(keys.get("b.test")).own();
-    Vouching word = VouchedKey.vouch(FileKeyring.open(dir.resolve("a.test")), bobs);
+    FileKeyring host = FileKeyring.open(dir.resolve("a.test"));
+    Vouching word = VouchedKey.vouch(host, host.currentKey(), bobs);
     List<ByteString> segments = List.of(history.segment(0, 2).bytes());
     Files.write(
         dir.resolve("vouched"),

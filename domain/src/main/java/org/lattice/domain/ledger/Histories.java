@@ -7,13 +7,15 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
+import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Each conversation's entries: blocks in the store, then a tail in memory. A block is a signed
- * segment, stored as it is sent.
+ * segment, stored as it is sent, unless the key that signed its head has been replaced.
  */
 public final class Histories {
   private static final int RECENT_BLOCKS = 16;
@@ -71,7 +73,8 @@ public final class Histories {
   /** The block that holds the entry after a version. It may start earlier. */
   public Block blockAfter(ConversationCopy copy, long version) {
     if (version < copy.storedVersion()) {
-      return served.after(copy, version, () -> storedBlock(copy, version));
+      served.signedBy(signers.own());
+      return served.after(copy, version, () -> resealed(copy, storedBlock(copy, version)));
     }
     Segment block = sealed(copy, Segment.join(Segment.firstBlock(copy.tail.after(version))));
     return new Block(block.end(), block.bytes());
@@ -138,7 +141,18 @@ public final class Histories {
   }
 
   private Segment sealed(ConversationCopy copy, Segment block) {
-    return copy.hosted() && block.head() == null ? signers.signHead(block) : block;
+    return copy.hosted() && needsHead(block.head()) ? signers.signHead(block) : block;
+  }
+
+  /** A node stores blocks under whatever key it has, and that may have expired or been revoked. */
+  private Block resealed(ConversationCopy copy, Block stored) {
+    return copy.hosted() && needsHead(Segment.headOf(stored.bytes()))
+        ? new Block(stored.end(), signers.signHead(Stored.segment(stored.bytes())).bytes())
+        : stored;
+  }
+
+  private boolean needsHead(@Nullable Proof head) {
+    return head == null || signers.isOutdated(head);
   }
 
   private Block storedBlock(ConversationCopy copy, long version) {

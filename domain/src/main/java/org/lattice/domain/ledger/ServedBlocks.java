@@ -2,7 +2,9 @@ package org.lattice.domain.ledger;
 
 import java.util.LinkedHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Histories.Block;
+import org.lattice.trust.Signer;
 
 /**
  * Stored blocks that were lately sent. Members that return together ask for the same ones in about
@@ -17,6 +19,7 @@ final class ServedBlocks {
 
   private final LinkedHashMap<Place, Block> blocks = new LinkedHashMap<>();
   private long bytes;
+  private @Nullable Signer signer;
 
   Block after(ConversationCopy copy, long version, Supplier<Block> stored) {
     if (copy.members().domains().size() < LEAST_MEMBERS) {
@@ -33,6 +36,14 @@ final class ServedBlocks {
       }
     }
     return block;
+  }
+
+  /** Forgets the blocks once the domain has another key, which must sign them. */
+  void signedBy(Signer own) {
+    if (!own.equals(signer)) {
+      signer = own;
+      clear();
+    }
   }
 
   void clear() {

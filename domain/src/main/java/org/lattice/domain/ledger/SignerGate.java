@@ -63,7 +63,7 @@ public final class SignerGate {
         out.addSignerInfos(signer.info());
         try {
           if (!signer.domain().equals(ledger.domain())) {
-            out.addVouchings(VouchedKey.vouch(keyring, signer));
+            out.addVouchings(VouchedKey.vouch(keyring, signers.key(), signer));
           }
         } catch (UntrustedException _) {
           // Nobody passes on another host's word, or a root that their operator removed.
@@ -188,7 +188,9 @@ public final class SignerGate {
     distrusted.remove(offer);
     VouchedKey held = findVouched(host, signer.id());
     // A key that counts now also counts for every earlier time, so the new one loses nothing.
-    if (held == null || !held.holdsAt(keyring, now)) {
+    if (held == null
+        || !held.holdsAt(keyring, now)
+        || keyring.replaces(key.hostKey(), held.hostKey())) {
       log(signer);
       vouched.put(offer, key);
       rounds.add(

@@ -88,14 +88,14 @@ public final class Signers {
   }
 
   /** A wall clock that went back would choose a key that has ended, and spoil what it signed. */
-  private OwnKey key() {
+  OwnKey key() {
     OwnKey current = keyring.currentKey();
     long now = steadyMillis.getAsLong();
     if (keyring.vouches(current.signer(), now)) {
       return current;
     }
     return keyring.keys().stream()
-        .filter(key -> keyring.vouches(key.signer(), now))
+        .filter(key -> keyring.vouches(key.signer(), now) && !keyring.isRevoked(key.signer()))
         .filter(key -> Signer.OLDEST_FIRST.compare(key.signer(), current.signer()) > 0)
         .findFirst()
         .orElse(current);
@@ -104,6 +104,24 @@ public final class Signers {
   /** The stem of a tree with a signature of its own. */
   public Proof signAlone(MerkleTree tree) {
     return signTogether(List.of(tree)).getFirst();
+  }
+
+  /** The signer that this node signs as. */
+  public Signer own() {
+    return key().signer();
+  }
+
+  /**
+   * Whether one of this domain's own signatures is better made again. The key in use counts for
+   * every earlier time, while the one that it replaced may have ended before it signed.
+   */
+  boolean isOutdated(Proof proof) {
+    Signer own = own();
+    if (own.id().equals(proof.getSigner())) {
+      return false;
+    }
+    Signer signer = find(proof.getSigner());
+    return signer == null || keyring.replaces(own, signer);
   }
 
   /** Signs the head of a committed, hosted segment. */

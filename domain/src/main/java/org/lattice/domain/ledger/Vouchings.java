@@ -1,6 +1,7 @@
 package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -89,6 +90,25 @@ public final class Vouchings {
   public @Nullable Vouching reliedOn(ConversationCopy copy, Signer signer) {
     boolean relies = store.get(new Reliance(copy.id(), signer.domain(), signer.id()).key()) != null;
     return relies ? find(copy.host(), signer.id()) : null;
+  }
+
+  /**
+   * Some of the signers that a host vouched for with another key than this one, in order of id.
+   *
+   * @param after an id, or empty for the first
+   */
+  public List<ByteString> notBy(Signer hostKey, ByteString after, int most) {
+    List<ByteString> ids = new ArrayList<>();
+    store.scan(
+        Keys.next(Keys.VOUCHING.of(hostKey.domain(), after)),
+        Keys.end(Keys.VOUCHING.of(hostKey.domain())),
+        (key, row) -> {
+          if (!Stored.parse(Vouching.parser(), row).getHostInfo().equals(hostKey.info())) {
+            ids.add(ByteString.copyFrom(key, key.length - Signer.ID_BYTES, Signer.ID_BYTES));
+          }
+          return ids.size() < most;
+        });
+    return ids;
   }
 
   @Nullable Vouching find(String host, ByteString signer) {

@@ -1,6 +1,7 @@
 package org.lattice.simulation.hostile;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.protocol.testing.ScriptedHistory.insert;
 import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
@@ -120,6 +121,34 @@ class KeyLifetimeTest extends HostileStory {
 
     trust.rotate(C);
     awaitText(alice, ">later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAHostStoredWithoutAValidKeyVerifiesOnceItHasOne(boolean revoked) throws Exception {
+    OpenConversation alice = user(ALICE, 0).create("pad", ">", List.of(BOB, CAROL));
+    OpenConversation bob = user(BOB, 0).open(alice.id());
+    endSoon(A, revoked);
+    pause(PAST_THE_GRACE_SECONDS);
+    type(alice, "late");
+    pause(60);
+    assertThatThrownBy(() -> audit(A, alice)).hasMessageContaining("expired or revoked");
+
+    trust.rotate(A);
+    federation.await("the follower catches up", () -> text(bob).equals(">late"));
+    for (String domain : List.of(A, B)) {
+      assertThat(audit(domain, alice).document().hash()).isEqualTo(alice.hash());
+    }
+    pause(40);
+  }
+
+  private ExportAudit audit(String domain, OpenConversation open) throws Exception {
+    Inspector.Export export =
+        federation.domain(domain).call(node -> node.inspector().export(open.id(), 0));
+    byte[] file =
+        ExportPages.encode(
+            open.id(), export.signers(), export.vouchings(), export.segments(), export.end(), true);
+    return ExportAudit.of(new ByteArrayInputStream(file), trust.keyring(C), evil.wallMillis());
   }
 
   /** Leaves the domain with a key that ends in five seconds. */

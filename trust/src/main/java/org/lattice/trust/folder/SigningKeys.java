@@ -35,18 +35,23 @@ record SigningKeys(List<OwnKey> newestFirst, Trust trust) {
 
   /**
    * The newest valid key whose start has come; failing that, the valid one that starts soonest.
-   * With none valid, the newest, so that peers can say what is wrong with it.
+   * With none valid, the newest, so that peers can say what is wrong with it. A revoked key is used
+   * only if all are, since a slow clock would think that it still counts.
    */
   OwnKey inUse(long nowMillis) {
-    OwnKey best = newestFirst.getFirst();
+    OwnKey best = null;
     for (OwnKey key : newestFirst) {
-      if (trust.vouches(key.signer(), nowMillis)) {
+      if (trust.isRevoked(key.signer())) {
+        continue;
+      }
+      boolean valid = trust.vouches(key.signer(), nowMillis);
+      if (valid && key.signer().notBeforeMillis() <= nowMillis) {
+        return key;
+      }
+      if (valid || best == null) {
         best = key;
-        if (key.signer().notBeforeMillis() <= nowMillis) {
-          break;
-        }
       }
     }
-    return best;
+    return best != null ? best : newestFirst.getFirst();
   }
 }

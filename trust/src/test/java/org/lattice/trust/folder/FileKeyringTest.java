@@ -17,6 +17,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.trust.Seals;
 import org.lattice.trust.Seals.Opened;
 import org.lattice.trust.Signer;
@@ -109,6 +111,51 @@ class FileKeyringTest {
     issuer().revoke(List.of(old.certificate()), now);
     a.reload();
     assertThat(a.own().certificate()).isEqualTo(waiting);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-20, 10_000_000})
+  void noWrongClockChoosesARevokedKey(long minutes) throws Exception {
+    Signer old = a.own();
+    var next = issuer().rotate(Duration.ZERO, YEAR);
+    var waiting = issuer().rotate(HOUR, YEAR);
+    issuer().revoke(List.of(old.certificate(), waiting), now);
+    a.reload();
+    now = now.plus(Duration.ofMinutes(minutes));
+    assertThat(a.own().certificate()).isEqualTo(next);
+  }
+
+  @Test
+  void aDomainWhoseOnlyKeyIsRevokedOpensNoFrameWhateverItsClock() throws Exception {
+    var sender = new Seals(b, new SecureRandom(), clock::millis);
+    var receiver = new Seals(a, new SecureRandom(), clock::millis);
+    sender.learn(a.own());
+    receiver.learn(b.own());
+    issuer().revoke(List.of(a.own().certificate()), now);
+    a.reload();
+    now = now.minus(HOUR);
+    assertThat(receiver.open(B, seal(sender, A))).isInstanceOf(Opened.Rejected.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peersSealToTheNewRootsKeyThoughTheOldRootsBeganLater(boolean newFirst) throws Exception {
+    issuer().rotate(Duration.ZERO, YEAR);
+    a.reload();
+    now = now.plusSeconds(60);
+    var again = new KeysFolder(dir.resolve("again"));
+    var root = Issuer.createDomain(again, A, clock).root();
+    new TrustEditor(folderB).trust(List.of(new TrustedRoot(TrustedRoot.Kind.DOMAIN, A, root)));
+    new TrustEditor(again)
+        .trust(List.of(new TrustedRoot(TrustedRoot.Kind.DOMAIN, B, folderB.root())));
+    b.reload();
+    FileKeyring renewed = FileKeyring.open(again.path(), clock);
+
+    var sender = new Seals(b, new SecureRandom(), clock::millis);
+    (newFirst ? List.of(renewed, a) : List.of(a, renewed)).forEach(of -> sender.learn(of.own()));
+    var receiver = new Seals(renewed, new SecureRandom(), clock::millis);
+    receiver.learn(b.own());
+    assertThat(receiver.open(B, seal(sender, A))).isInstanceOf(Opened.Payload.class);
   }
 
   @Test
