@@ -100,6 +100,7 @@ final class Fetcher {
   }
 
   void connected() {
+    wants.newConnection();
     fetches.values().forEach(wants::queue);
   }
 
@@ -189,6 +190,7 @@ final class Fetcher {
   /** Call it once the packets before the answer have been handled. */
   void answered(Answer answer) {
     Head head = answer.getHead();
+    wants.closed(head.getConversation(), answer.getWant());
     Fetch fetch = fetches.get(head.getConversation());
     Question question = fetch == null ? null : wants.answered(fetch, answer.getWant());
     if (fetch == null || question == null) {

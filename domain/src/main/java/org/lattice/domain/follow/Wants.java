@@ -2,7 +2,9 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.follow.Fetch.Question;
@@ -16,7 +18,8 @@ import org.lattice.protocol.proto.FederationProto.Want;
 /**
  * Moves one peer's fetches from state to state, and sends their wants. Only so many are open at
  * once, and urgent ones have places of their own, so they never wait behind a backfill. The link
- * delivers each want and its answer, so nothing here times out.
+ * delivers each want and its answer, so nothing here times out. A want that its fetch has given up
+ * keeps its place until it is answered, because the peer goes on serving it.
  */
 final class Wants {
   private static final int MOST_URGENT = 1024;
@@ -29,6 +32,10 @@ final class Wants {
   private final Batcher sender;
   private final LinkedHashSet<Fetch> urgent = new LinkedHashSet<>();
   private final LinkedHashSet<Fetch> ordinary = new LinkedHashSet<>();
+
+  /** The last want of each conversation, while the peer has not answered it. */
+  private final Map<String, Question> unanswered = new HashMap<>();
+
   private int openUrgent;
   private int openOrdinary;
   private long lastId;
@@ -97,6 +104,25 @@ final class Wants {
     }
   }
 
+  /** The peer has answered this want, whether or not a fetch still waits for that. */
+  void closed(String conversation, long id) {
+    Question question = unanswered.get(conversation);
+    if (question != null && question.id() == id) {
+      unanswered.remove(conversation);
+      count(question, -1);
+      if (!urgent.isEmpty() || !ordinary.isEmpty()) {
+        sender.request();
+      }
+    }
+  }
+
+  /** The peer has forgotten every want. */
+  void newConnection() {
+    unanswered.clear();
+    openUrgent = 0;
+    openOrdinary = 0;
+  }
+
   /** The question, if this is the answer to the fetch's open one. */
   @Nullable Question answered(Fetch fetch, long id) {
     Question question = fetch.question;
@@ -130,14 +156,7 @@ final class Wants {
       urgent.remove(fetch);
       ordinary.remove(fetch);
     }
-    Question open = fetch.question;
-    if (open != null) {
-      fetch.question = null;
-      count(open, -1);
-      if (!urgent.isEmpty() || !ordinary.isEmpty()) {
-        sender.request();
-      }
-    }
+    fetch.question = null;
     fetch.state = next;
   }
 
@@ -175,6 +194,10 @@ final class Wants {
             fetch.check,
             fetch.inquiry);
     fetch.question = question;
+    Question replaced = unanswered.put(fetch.conversation, question);
+    if (replaced != null) {
+      count(replaced, -1);
+    }
     count(question, 1);
     loop.meters().counter("wants_sent", "Requests for history or for a head.").add(1);
     peer.send(

@@ -255,6 +255,8 @@ final class HistoryFeed {
     if (entry == null || entry.want == null) {
       if (wants >= MOST_WANTS) {
         link.blame("wants more conversations at once than it may");
+        // No want times out, so only the connection's end makes the peer ask again.
+        loop.execute(link.whileConnected(link::restart));
         return;
       }
       wants++;

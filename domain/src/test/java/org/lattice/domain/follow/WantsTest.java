@@ -95,6 +95,21 @@ class WantsTest {
   }
 
   @Test
+  void aWantThatIsGivenUpKeepsItsPlaceUntilThePeerHasAnsweredIt() {
+    List<Fetch> all =
+        IntStream.range(0, 5000).mapToObj(i -> new Fetch("a.test/" + i, 0, 0)).toList();
+    all.forEach(this::ask);
+    List<Want> open = List.copyOf(sent);
+    all.subList(0, open.size()).forEach(wants::end);
+    scheduler.runFor(ofSeconds(1));
+    assertThat(sent).isEqualTo(open);
+
+    open.forEach(want -> wants.closed(want.getConversation(), want.getId()));
+    scheduler.runFor(ofSeconds(1));
+    assertThat(sent).hasSizeGreaterThanOrEqualTo(2 * open.size());
+  }
+
+  @Test
   void itWaitsForAConnectionAndNeverOutlivesItsEnd() {
     connected = false;
     ask(fetch);
