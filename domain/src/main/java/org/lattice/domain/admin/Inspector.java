@@ -129,6 +129,12 @@ public final class Inspector {
     return names;
   }
 
+  /** Whether this domain has stopped following it. {@link #status} names only the first few. */
+  public CompletableFuture<Boolean> isStopped(String conversation) {
+    check(conversation);
+    return domain.read(services -> services.ledger().conversation(conversation).stop() != null);
+  }
+
   public CompletableFuture<Head> head(String conversation) {
     check(conversation);
     return domain.read(services -> head(services, conversation));

@@ -38,11 +38,17 @@ final class ControlCalls {
 
   CompletableFuture<Response> resume(Request request) {
     String id = request.query("conversation");
-    var stopped = node.domain().inspector().status().stopped();
-    if (stopped.stream().noneMatch(each -> each.conversation().equals(id))) {
-      throw HttpException.conflict("That is not one of the stopped conversations in the status.");
-    }
-    return node.domain().operator().resume(id).thenApply(_ -> done("resumed " + id));
+    return node.domain()
+        .inspector()
+        .isStopped(id)
+        .thenCompose(
+            stopped -> {
+              if (!stopped) {
+                throw HttpException.conflict("That is not one of the stopped conversations.");
+              }
+              return node.domain().operator().resume(id);
+            })
+        .thenApply(_ -> done("resumed " + id));
   }
 
   CompletableFuture<Response> setCut(boolean cut) {

@@ -7,6 +7,7 @@ import static org.lattice.simulation.User.type;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,10 @@ class EndedRecoveryTest {
     assertThat(stopped()).extracting(Stopped::reason).containsOnly(lost(0));
     Store store = requireNonNull(follower.leader().domain().services()).ledger().store();
     assertThat(Stored.names(store, Keys.STOPPED.of())).containsExactlyInAnyOrderElementsOf(ids);
+    String unlisted = Collections.max(ids);
+    assertThat(stopped()).extracting(Stopped::conversation).doesNotContain(unlisted);
+    boolean found = follower.call(domain -> domain.inspector().isStopped(unlisted));
+    assertThat(found).isTrue();
   }
 
   @Test
