@@ -67,6 +67,11 @@ final class MeteredPort implements RelayPort {
   }
 
   @Override
+  public boolean isConnected() {
+    return port.isConnected();
+  }
+
+  @Override
   public void release() {
     port.release();
   }

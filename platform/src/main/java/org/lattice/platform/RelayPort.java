@@ -23,6 +23,11 @@ public interface RelayPort {
 
   void release();
 
+  /** Whether this node has a connection to the relay. */
+  default boolean isConnected() {
+    return true;
+  }
+
   /** A frame that is still to be made. */
   interface Draft {
     /** The frame's size. */

@@ -50,6 +50,11 @@ public final class CrossThreadPort implements RelayPort {
     outward.pass(port::release);
   }
 
+  @Override
+  public boolean isConnected() {
+    return port.isConnected();
+  }
+
   /** While the other loop is far behind a frame is dropped, as a full socket would drop it. */
   private static boolean hasRoom(Handover handover) {
     return handover.waitingBytes() < MOST_WAITING_BYTES;

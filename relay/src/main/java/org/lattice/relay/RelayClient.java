@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's connection to its domain's shard. It dials by itself, and drops frames while it has no
- * connection. Its methods but {@link #problem} are called on the loop.
+ * connection. Its methods but {@link #problem} and {@link #isConnected} are called on the loop.
  */
 public final class RelayClient implements RelayPort {
   private static final Logger log = LoggerFactory.getLogger(RelayClient.class);
@@ -52,6 +52,11 @@ public final class RelayClient implements RelayPort {
   /** Why there is no connection to the relay, or null if there is one. */
   public @Nullable String problem() {
     return dialer.problem();
+  }
+
+  @Override
+  public boolean isConnected() {
+    return problem() == null;
   }
 
   @Override

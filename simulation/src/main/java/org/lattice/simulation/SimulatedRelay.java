@@ -2,8 +2,10 @@ package org.lattice.simulation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -24,6 +26,7 @@ public final class SimulatedRelay {
   private final Uplink uplink;
   private final Downlink downlink;
   private final Map<String, List<Port>> claimants = new HashMap<>();
+  private final Set<SimulatedProcess> disconnected = new HashSet<>();
   private Faults faults = Faults.NONE;
   private Predicate<Parcel> passes = _ -> true;
 
@@ -57,6 +60,20 @@ public final class SimulatedRelay {
     }
   }
 
+  /** One process loses the relay, and knows it. */
+  public void disconnect(SimulatedProcess process) {
+    disconnected.add(process);
+  }
+
+  /** Ends a {@link #disconnect}. */
+  public void connect(SimulatedProcess process) {
+    disconnected.remove(process);
+    claimants.values().stream()
+        .flatMap(List::stream)
+        .filter(port -> port.process.equals(process))
+        .forEach(port -> port.tell(RelayPort.Receiver::reconnected));
+  }
+
   /** Connects a process as one of a domain's nodes. */
   public RelayPort attach(String domain, SimulatedProcess process) {
     return new Port(domain, process);
@@ -66,6 +83,7 @@ public final class SimulatedRelay {
     List<Port> ports = claimants.getOrDefault(parcel.to(), new ArrayList<>());
     ports.removeIf(port -> !port.process.isAlive());
     ports.stream()
+        .filter(Port::isConnected)
         .max((a, b) -> Long.compare(a.term, b.term))
         .ifPresent(
             port -> port.tell(receiver -> receiver.receive(parcel.from(), parcel.frame()).run()));
@@ -85,7 +103,7 @@ public final class SimulatedRelay {
     @Override
     public void send(String to, byte[] frame) {
       Parcel parcel = new Parcel(domain, to, frame);
-      if (passes.test(parcel)) {
+      if (isConnected() && passes.test(parcel)) {
         uplink.send(parcel);
       }
     }
@@ -102,6 +120,11 @@ public final class SimulatedRelay {
     public void release() {
       receiver = null;
       claimants.getOrDefault(domain, new ArrayList<>()).remove(this);
+    }
+
+    @Override
+    public boolean isConnected() {
+      return !disconnected.contains(process);
     }
 
     void tell(Consumer<Receiver> news) {

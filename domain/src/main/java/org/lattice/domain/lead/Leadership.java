@@ -13,6 +13,7 @@ import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Fitness;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Watched;
@@ -43,6 +44,7 @@ public final class Leadership implements Ledger.Listener {
   private final Alarm healthCheck;
   private final Watches watches;
   private final DomainPressure pressure;
+  private final Succession succession;
   private final Map<Long, CompletableFuture<Boolean>> requests = new HashMap<>();
 
   private final List<Command> awaitingLeader = new ArrayList<>();
@@ -79,6 +81,7 @@ public final class Leadership implements Ledger.Listener {
     this.sender = new Batcher(loop, settings.roundNanos() / 2, this::flush);
     this.healthCheck = new Alarm(loop, this::checkHealth);
     this.watches = new Watches(loop, this::opened, this::watched);
+    this.succession = new Succession(environment, ledger);
     this.pressure =
         new DomainPressure(
             loop,
@@ -210,6 +213,7 @@ public final class Leadership implements Ledger.Listener {
       movedNanos = loop.nanos();
       leaderNode = status.leader();
       early.clear();
+      succession.newLeader();
     }
     if (leader == null && status.leading()) {
       lead();
@@ -223,8 +227,15 @@ public final class Leadership implements Ledger.Listener {
   }
 
   public void receive(int sibling, Note note) {
+    if (note.hasFitness() && note.getTerm() == term && succession.heard(note.getFitness())) {
+      tellSiblings(Note.newBuilder().setFitter(true));
+    }
     if (note.hasGatherMs()) {
       pressure.heard(sibling, note.getGatherMs());
+    } else if (note.getFitter()) {
+      if (leader != null && note.getTerm() == term) {
+        succession.makeWay(sibling);
+      }
     } else {
       receive(note);
     }
@@ -302,9 +313,12 @@ public final class Leadership implements Ledger.Listener {
   private void checkHealth() {
     if (leader != null) {
       Health now = leader.health();
-      if (!now.equals(health) || loop.nanos() - healthSentNanos >= HEALTH_REPEAT_NANOS) {
+      Fitness fitness = succession.fitness();
+      if (!now.equals(health)
+          || !fitness.getHasRelay()
+          || loop.nanos() - healthSentNanos >= HEALTH_REPEAT_NANOS) {
         healthSentNanos = loop.nanos();
-        broadcast(Note.newBuilder().setHealth(now));
+        broadcast(Note.newBuilder().setHealth(now).setFitness(fitness));
       }
       healthCheck.after(HEALTH_NANOS);
     }

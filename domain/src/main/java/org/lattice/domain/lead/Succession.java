@@ -1,0 +1,84 @@
+package org.lattice.domain.lead;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Fitness;
+import org.lattice.domain.setup.Environment;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.Signer;
+import org.lattice.trust.UntrustedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a leader that cannot deal with other domains, because it lacks the relay or a good key.
+ * It steps down only for a sibling that has had both for a while, so three nodes that are alike
+ * hold no election. If the other sibling wins and is no fitter, it steps down in its turn.
+ */
+final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
+  /** Longer than the nodes differ in noticing that the relay has gone or come back. */
+  private static final long FITTER_FOR_NANOS = 2 * SECOND;
+
+  private final Environment environment;
+  private final Ledger ledger;
+  private boolean fitter;
+  private long fitterSinceNanos;
+
+  Succession(Environment environment, Ledger ledger) {
+    this.environment = environment;
+    this.ledger = ledger;
+  }
+
+  /** What this node tells its siblings while it leads. */
+  Fitness fitness() {
+    return Fitness.newBuilder()
+        .setHasRelay(environment.relay().isConnected())
+        .setSignerInfo(ledger.signers().own().info())
+        .build();
+  }
+
+  void newLeader() {
+    fitter = false;
+  }
+
+  /** At a sibling. Returns whether the leader should be told to make way. */
+  boolean heard(Fitness leaders) {
+    long now = environment.loop().nanos();
+    if (!fitter) {
+      fitterSinceNanos = now;
+    }
+    fitter =
+        environment.log().status().serving()
+            && environment.relay().isConnected()
+            && (!leaders.getHasRelay() || hasBetterKey(leaders));
+    return fitter && now - fitterSinceNanos >= FITTER_FOR_NANOS;
+  }
+
+  /** At the leader. */
+  void makeWay(int sibling) {
+    LOG.warn(
+        "Stepping down: node {} has {}, and this node does not",
+        sibling,
+        environment.relay().isConnected() ? "a newer signing key" : "the relay");
+    environment.log().stepDown();
+  }
+
+  /** Whether the leader's key has ended, and it lacks the files that replace it. */
+  private boolean hasBetterKey(Fitness leaders) {
+    Keyring keyring = environment.keyring();
+    try {
+      Signer theirs = keyring.admit(leaders.getSignerInfo());
+      Signer own = ledger.signers().own();
+      // Only ever towards a newer key, so that no difference of files or clocks goes in a circle.
+      return (keyring.isRevoked(theirs)
+              || environment.loop().wallMillis() > theirs.notAfterMillis())
+          && !keyring.isRevoked(own)
+          && keyring.oldestFirst().compare(theirs, own) < 0;
+    } catch (UntrustedException _) {
+      return false;
+    }
+  }
+}
