@@ -57,7 +57,9 @@ final class SignerWait {
     for (Signatures.Claim claim : claims) {
       ByteString id = claim.proof().getSigner();
       String fault = signerGate.turnedDown(link.peer(), id);
-      if (fault == null && now - since > PATIENCE_NANOS) {
+      if (fault == null
+          && now - since > PATIENCE_NANOS + 2 * link.roundTripNanos()
+          && !link.isLost()) {
         fault = "a key that " + link.peer() + " does not supply";
       }
       if (fault != null) {

@@ -79,6 +79,9 @@ public final class Submitter {
     int attempts;
     boolean refusalLogged;
 
+    /** It has sent a delta that is too large to go live. */
+    boolean large;
+
     Progress(Key key, long now) {
       this.key = key;
       this.waitingSinceNanos = now;
@@ -97,6 +100,7 @@ public final class Submitter {
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
       writer.sent = delta.number();
+      writer.large |= delta.bytes().size() > LIVE_RUN_BYTES;
       waits.end(delta.writer().id() + delta.number());
     }
 
@@ -326,7 +330,13 @@ public final class Submitter {
     long first = PATIENCE_NANOS + 4 * Nanos.MILLI * link.gatherMillis() + link.roundTripNanos();
     for (Progress writer : List.copyOf(writers.values())) {
       long patience = Nanos.backoff(first, writer.attempts, LONGEST_PATIENCE_NANOS);
-      if (now - writer.waitingSinceNanos >= patience
+      if (writer.large) {
+        // On a thin link its entry takes as long to come back, and a repeat would block the link.
+        patience += 2 * link.slowestNanos();
+      }
+      if (link.isLost()) {
+        writer.waitingSinceNanos = now;
+      } else if (now - writer.waitingSinceNanos >= patience
           && !backlog.contains(writer)
           && !awaitingCredit.contains(writer)) {
         writer.attempts++;

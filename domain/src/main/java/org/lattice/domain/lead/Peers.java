@@ -66,7 +66,8 @@ final class Peers implements Links.Handler {
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
   /** Our side of the conversations that one peer hosts. */
-  record Host(Link link, Submitter submitter, HostSubscription subscription) {}
+  record Host(
+      Link link, Submitter submitter, HostSubscription subscription, VouchingRenewal renewal) {}
 
   /** {@code nodes} takes a note for every node, this one included. */
   Peers(
@@ -133,7 +134,8 @@ final class Peers implements Links.Handler {
           new Host(
               link,
               new Submitter(term, signerGate, signing, link),
-              new HostSubscription(term, fetching, link));
+              new HostSubscription(term, fetching, link),
+              new VouchingRenewal(term.loop(), ledger.vouchings(), link));
       hosts.put(peer, host);
     }
     return host;
@@ -145,6 +147,7 @@ final class Peers implements Links.Handler {
     publisher.connected(link);
     host.subscription().connected();
     host.submitter().connected();
+    host.renewal().check();
     recovery.connected(link);
   }
 
@@ -240,6 +243,10 @@ final class Peers implements Links.Handler {
   @Override
   public void met(Signer signer) {
     signerGate.log(signer);
+    Host host = hosts.get(signer.domain());
+    if (host != null) {
+      host.renewal().check();
+    }
   }
 
   @Override
@@ -319,6 +326,7 @@ final class Peers implements Links.Handler {
     if (offered > 0 && link.grants(Math.min(offered, SignerGate.MOST_PER_PACKET))) {
       signerGate.receive(link.peer(), packet);
       host.subscription().signersArrived();
+      host.renewal().check();
       recovery.signersArrived(link);
     }
     int asked = packet.getSignerRequestsCount();
@@ -332,7 +340,7 @@ final class Peers implements Links.Handler {
     ledger.peers().forEach(this::host);
     List<String> awaited = recovery.unreported();
     for (Link link : List.copyOf(links.all())) {
-      if (link.isLost() && !ledger.isPeer(link.peer()) && !awaited.contains(link.peer())) {
+      if (link.isAbandoned() && !ledger.isPeer(link.peer()) && !awaited.contains(link.peer())) {
         links.drop(link);
         Host host = hosts.remove(link.peer());
         if (host != null) {

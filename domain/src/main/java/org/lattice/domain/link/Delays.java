@@ -12,7 +12,14 @@ import org.lattice.protocol.proto.FederationProto.Header;
  */
 final class Delays {
   private static final long UNMEASURED_NANOS = 250 * MILLI;
-  private static final long LONGEST_NANOS = 10 * SECOND;
+  private static final long NEVER = 3600 * SECOND;
+
+  /** A connection's first frames may echo another leader's clock, which gives any number. */
+  private static final long LONGEST_FIRST_NANOS = 10 * SECOND;
+
+  /** A round trip that has fallen to a quarter, and by this much more, is measured afresh. */
+  private static final long SUDDEN_FALL_NANOS = 2 * SECOND;
+
   private static final long SLOWEST_EXTRA_NANOS = 200 * MILLI;
 
   private static final int NONE = Integer.MAX_VALUE;
@@ -22,10 +29,11 @@ final class Delays {
   private long roundTrip = UNMEASURED_NANOS;
   private long variation = UNMEASURED_NANOS / 4;
 
-  private long quickestBefore = LONGEST_NANOS;
-  private long quickestNow = LONGEST_NANOS;
+  private long quickestBefore = NEVER;
+  private long quickestNow = NEVER;
 
   private boolean heard;
+  private long sessionNanos;
   private int peerSentMicros;
   private long peerSentAtNanos;
 
@@ -55,7 +63,8 @@ final class Delays {
   }
 
   /** The peer's stamps now come from another clock. */
-  void newSession() {
+  void newSession(long now) {
+    sessionNanos = now;
     heard = false;
     leastBefore = NONE;
     leastNow = NONE;
@@ -75,9 +84,9 @@ final class Delays {
     // The least delay is forgotten after two periods, so that a longer path is not taken for a
     // queue.
     if (now - periodStartNanos > Math.max(3 * SECOND, 15 * roundTrip)) {
-      if (quickestNow < LONGEST_NANOS) {
+      if (quickestNow < NEVER) {
         quickestBefore = quickestNow;
-        quickestNow = LONGEST_NANOS;
+        quickestNow = NEVER;
       }
       leastBefore = leastNow;
       leastNow = NONE;
@@ -88,7 +97,10 @@ final class Delays {
       leastUnreported = Math.min(leastUnreported, oneWay - origin);
     }
     if (header.getEchoUs() != 0) {
-      sample((micros(now) - header.getEchoUs()) * MICRO);
+      long nanos = (micros(now) - header.getEchoUs()) * MICRO;
+      if (nanos >= 0 && nanos <= Math.max(LONGEST_FIRST_NANOS, now - sessionNanos)) {
+        sample(nanos);
+      }
     }
     return (oneWay - origin) * MICRO;
   }
@@ -106,11 +118,8 @@ final class Delays {
   }
 
   private void sample(long nanos) {
-    if (nanos < 0 || nanos > LONGEST_NANOS) {
-      return;
-    }
     quickestNow = Math.min(quickestNow, nanos);
-    if (!measured) {
+    if (!measured || 4 * nanos + SUDDEN_FALL_NANOS < roundTrip) {
       measured = true;
       roundTrip = nanos;
       variation = nanos / 4;

@@ -13,6 +13,7 @@ import org.lattice.protocol.proto.FederationProto.Envelope;
 import org.lattice.protocol.proto.FederationProto.Header;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Traffic;
+import org.lattice.trust.Signer;
 
 /**
  * The way to one peer. It is <i>connected</i> or <i>absent</i>.
@@ -34,6 +35,7 @@ public final class Link {
   private final Loop loop;
   private final Handshake handshake;
   private final Delays delays;
+  private final Patience patience;
   private final Congestion congestion;
   private final LinkPace pace;
   private final PacedSender.Queue urgentSources;
@@ -53,6 +55,16 @@ public final class Link {
 
   private long connectedNanos;
   private long silentSinceNanos;
+
+  /** When any frame last came, even one of no connection. */
+  private long calledNanos;
+
+  /** Without a confirmed connection, the peer counts as lost from this time on. */
+  private long lostNanos;
+
+  /** Whether the peer has shown that it hears this end. An offer alone does not. */
+  private boolean confirmed;
+
   private int protocol = Protocols.FEDERATION;
   private String lastError = "";
 
@@ -63,6 +75,7 @@ public final class Link {
     long now = loop.nanos();
     this.handshake = new Handshake(loop.random());
     this.delays = new Delays(links.lateness());
+    this.patience = new Patience(delays);
     this.congestion = new Congestion(now);
     this.pace = new LinkPace(links.paced().pacer(), now);
     this.incoming = new IncomingPackets(this, links.inbound(), links.handler());
@@ -72,6 +85,8 @@ public final class Link {
     this.favours = new Allowance(FAVOURS_PER_SECOND, FAVOURS_AT_ONCE, now);
     this.offers = new Allowance(OFFERS_PER_SECOND, OFFERS_PER_SECOND / 4.0, now);
     this.silentSinceNanos = now;
+    this.calledNanos = now;
+    this.lostNanos = now + PeerConnection.ABSENT_AFTER_NANOS;
 
     prober.start();
   }
@@ -84,9 +99,22 @@ public final class Link {
     return connection != null;
   }
 
-  /** Absent for long enough to tell users, unlike a link that has only just been opened. */
+  /** Unanswered for long enough to tell users, unlike a link that has only just been opened. */
   public boolean isLost() {
-    return connection == null && silentNanos() >= PeerConnection.ABSENT_AFTER_NANOS;
+    return (connection != null && confirmed)
+        ? connection.isStalled()
+        : loop.nanos() - lostNanos >= 0;
+  }
+
+  /** Whether it is absent, and the peer is not in the middle of a slow handshake either. */
+  public boolean isAbandoned() {
+    return connection == null
+        && loop.nanos() - calledNanos >= Math.max(Prober.LONGEST_GAP_NANOS, patience.nanos());
+  }
+
+  /** The newest of the peer's keys that is known and valid. */
+  public @Nullable Signer peerKey() {
+    return links.keyOf(peer);
   }
 
   /** For how long the peer has not been heard. */
@@ -121,6 +149,11 @@ public final class Link {
   /** When an answer that takes the peer a log round or two is overdue. */
   public long timeoutNanos() {
     return delays.timeoutNanos();
+  }
+
+  /** How long an acknowledgement has lately taken, if that was far more than a round trip. */
+  public long slowestNanos() {
+    return patience.slowestNanos();
   }
 
   public double lossRate() {
@@ -269,6 +302,7 @@ public final class Link {
   }
 
   void receive(long fromSession, long sequence, Envelope envelope) {
+    calledNanos = loop.nanos();
     protocol = envelope.getProtocol();
     if (protocol != Protocols.FEDERATION) {
       blame(
@@ -283,7 +317,12 @@ public final class Link {
       return;
     }
     switch (handshake.judge(header.getFrom(), header.getTo())) {
-      case LATE -> {}
+      case LATE -> {
+        // Each end may hold a connection that the other has replaced. Offers carry no clock.
+        if (isLost() && header.getFrom() != 0 && header.getClockMs() != 0) {
+          offer(header.getFrom());
+        }
+      }
       case UNKNOWN -> offer(header.getFrom());
       case NEW -> {
         session = fromSession;
@@ -324,11 +363,17 @@ public final class Link {
     silentSinceNanos = loop.nanos() - silentNanos();
     endConnection();
     prober.stop();
-    delays.newSession();
+    delays.newSession(loop.nanos());
     congestion.newSession();
     connection =
         new PeerConnection(
-            loop, delays, congestion, links.windows(), links.meters().resent(), new Wire());
+            loop,
+            delays,
+            patience,
+            congestion,
+            links.windows(),
+            links.meters().resent(),
+            new Wire());
     connectedNanos = loop.nanos();
     links.meters().connections().add(1);
     if (lastError.startsWith("speaks federation protocol")) {
@@ -343,6 +388,7 @@ public final class Link {
     if (current == null) {
       return;
     }
+    confirmed |= header.getTo() != 0;
     LinkMeters meters = links.meters();
     (packet.isEmpty()
             ? meters.bareFrames()
@@ -395,6 +441,10 @@ public final class Link {
   private void endConnection() {
     next = null;
     if (connection != null) {
+      if (confirmed) {
+        lostNanos = loop.nanos() + (connection.isStalled() ? 0 : patience.usualNanos());
+      }
+      confirmed = false;
       connection.close();
       connection = null;
       gatherMillis = 0;

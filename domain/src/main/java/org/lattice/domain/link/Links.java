@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -48,6 +49,7 @@ public final class Links implements RelayPort.Receiver {
   private final Loop loop;
   private final BackgroundWork background;
   private final RelayPort relay;
+  private final Keyring keyring;
   private final Seals seals;
   private final Handler handler;
   private final PacedSender paced;
@@ -104,6 +106,7 @@ public final class Links implements RelayPort.Receiver {
     this.loop = loop;
     this.background = background;
     this.relay = relay;
+    this.keyring = keyring;
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
     this.handler = handler;
     this.meters = LinkMeters.of(loop.meters());
@@ -216,10 +219,14 @@ public final class Links implements RelayPort.Receiver {
 
   void greet(String peer) {
     Long last = greetedNanos.get(peer);
-    if (last == null || loop.nanos() - last >= GREETING_GAP_NANOS) {
+    if (!keyring.blocked(peer) && (last == null || loop.nanos() - last >= GREETING_GAP_NANOS)) {
       greetedNanos.put(peer, loop.nanos());
       sendTwice(peer, seals.hello(true));
     }
+  }
+
+  @Nullable Signer keyOf(String peer) {
+    return seals.keyOf(peer);
   }
 
   /** It is sealed when it is first sent, and dropped if no key of the peer's is known then. */

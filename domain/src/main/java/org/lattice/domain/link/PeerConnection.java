@@ -33,12 +33,16 @@ final class PeerConnection {
   private static final int RESENT_BYTES = 16 << 10;
   private static final long LONGEST_RESEND_NANOS = 600 * MILLI;
 
+  /** However slow the link was, it may be quick again, and only a frame can find that out. */
+  private static final long LONGEST_QUIET_NANOS = 20 * SECOND;
+
   private final Loop loop;
   private final Owner owner;
   private final Counter resent;
   private final SentPackets sent = new SentPackets();
   private final ReceivedPackets received;
   private final Delays delays;
+  private final Patience patience;
   private final Losses losses = new Losses();
   private final Congestion congestion;
   private final Alarm acknowledge;
@@ -68,6 +72,7 @@ final class PeerConnection {
   PeerConnection(
       Loop loop,
       Delays delays,
+      Patience patience,
       Congestion congestion,
       Windows windows,
       Counter resent,
@@ -76,9 +81,11 @@ final class PeerConnection {
     this.loop = loop;
     this.owner = owner;
     this.delays = delays;
+    this.patience = patience;
     this.congestion = congestion;
     this.heardNanos = loop.nanos();
     this.progressNanos = heardNanos;
+    patience.connected(heardNanos);
     this.received = new ReceivedPackets(windows, heardNanos);
     this.acknowledge = new Alarm(loop, owner::acknowledge);
     this.reportGap = new Alarm(loop, this::reportGap);
@@ -114,6 +121,11 @@ final class PeerConnection {
   /** How many paced bytes the peer has acknowledged, with their copies. */
   long pacedArrived() {
     return sent.pacedArrived();
+  }
+
+  /** Whether the peer has acknowledged nothing for so long that users should be told. */
+  boolean isStalled() {
+    return resends > 1 && loop.nanos() - progressNanos >= patience.usualNanos();
   }
 
   long heardNanos() {
@@ -170,6 +182,7 @@ final class PeerConnection {
       copies = 3;
     }
     if (sent.acknowledge(header)) {
+      patience.answered(now - progressNanos, now);
       resends = 0;
       progressNanos = now;
     }
@@ -232,14 +245,14 @@ final class PeerConnection {
   }
 
   private void transmit(Sent packet, int times, boolean wantsReply) {
-    long patience = delays.timeoutNanos() + (wantsReply ? 0 : LAZY_ACK_NANOS + Alarm.ROUGH_NANOS);
+    long wait = timeoutNanos() + (wantsReply ? 0 : LAZY_ACK_NANOS + Alarm.ROUGH_NANOS);
     packet.sentNanos = loop.nanos();
     packet.copies = Math.max(1, times);
-    packet.dueNanos = packet.sentNanos + patience;
+    packet.dueNanos = packet.sentNanos + wait;
     if (wantsReply) {
-      overdue.within(patience);
+      overdue.within(wait);
     } else {
-      overdue.roughlyWithin(patience);
+      overdue.roughlyWithin(wait);
     }
     Header.Builder header =
         header(times).setNumber(packet.number).setTraffic(packet.traffic).setWantsReply(wantsReply);
@@ -262,8 +275,7 @@ final class PeerConnection {
       // A grant that was lost is made up for by the reply.
       boolean room =
           hasRoom(Traffic.LIVE, 0) && hasRoom(Traffic.URGENT, 0) && hasRoom(Traffic.BULK, 0);
-      long patience = room ? IDLE_PROBE_NANOS : 0;
-      long left = heardNanos + Math.max(patience, delays.timeoutNanos()) - now;
+      long left = heardNanos + Math.max(room ? IDLE_PROBE_NANOS : 0, timeoutNanos()) - now;
       if (left > 0) {
         overdue.roughlyWithin(left);
       } else {
@@ -271,7 +283,7 @@ final class PeerConnection {
       }
       return;
     }
-    long timeout = delays.timeoutNanos();
+    long timeout = timeoutNanos();
     long left = Long.MAX_VALUE;
     for (Sent packet : sent.all()) {
       left = Math.min(left, packet.dueNanos - now);
@@ -280,11 +292,17 @@ final class PeerConnection {
     long silentSince = heardNanos - progressNanos > 0 ? heardNanos : progressNanos;
     if (left > 0) {
       overdue.roughlyWithin(left);
-    } else if (resends > 1 && now - silentSince >= Math.max(ABSENT_AFTER_NANOS, 6 * timeout)) {
+    } else if (resends > 1 && now - silentSince >= patience.nanos()) {
+      patience.ranOut();
       owner.silent(silentSince);
     } else {
-      resendOldest(Nanos.backoff(timeout, resends++ / 2, LONGEST_RESEND_NANOS));
+      long gap = Nanos.backoff(timeout, resends++ / 2, LONGEST_RESEND_NANOS);
+      resendOldest(Math.clamp((now - progressNanos) / 16, gap, LONGEST_QUIET_NANOS));
     }
+  }
+
+  private long timeoutNanos() {
+    return Math.min(delays.timeoutNanos(), LONGEST_QUIET_NANOS);
   }
 
   /** The rest may only be queueing. If a later packet arrives, its acknowledgement tells. */

@@ -11,7 +11,7 @@ import org.lattice.platform.Loop;
  * promptly and a long one is quiet.
  */
 final class Prober {
-  private static final long LONGEST_GAP_NANOS = 30 * SECOND;
+  static final long LONGEST_GAP_NANOS = 30 * SECOND;
   private static final long SHORTEST_GAP_NANOS = 100 * MILLI;
   private static final int PROBES_PER_HELLO = 4;
 
@@ -56,7 +56,7 @@ final class Prober {
       links.greet(link.peer());
     }
     link.check();
-    alarm.after(Math.max(2 * link.timeoutNanos(), gap(16)));
+    alarm.after(Math.clamp(2 * link.timeoutNanos(), gap(16), LONGEST_GAP_NANOS));
   }
 
   private long gap(int fractionOfSilence) {

@@ -34,6 +34,7 @@ class PeerConnectionTest {
         new PeerConnection(
             loop,
             delays,
+            new Patience(delays),
             new Congestion(loop.nanos()),
             new Windows(() -> 200),
             loop.meters().counter("resent", ""),

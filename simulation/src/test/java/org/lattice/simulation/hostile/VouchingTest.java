@@ -26,6 +26,9 @@ import org.lattice.protocol.testing.Forgery;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.simulation.SimulatedNode;
 import org.lattice.trust.Keyring;
+import org.lattice.trust.Signer;
+import org.lattice.trust.UntrustedException;
+import org.lattice.trust.proto.TrustProto.Vouching;
 
 /** B has no root for C. Both take part in A's conversations, and in the dishonest host's. */
 class VouchingTest extends HostileStory {
@@ -71,6 +74,21 @@ class VouchingTest extends HostileStory {
 
     awaitText(bob, ">hi!");
     assertThat(audit(bob, B).document().hash()).isEqualTo(bob.hash());
+  }
+
+  @Test
+  void aVouchingIsRenewedThoughItsAuthorWritesNoMore() throws Exception {
+    OpenConversation bob = padThatCarolWroteIn();
+    Signer old = trust.keyring(A).own();
+    trust.rotate(A);
+    long revokedMillis = evil.wallMillis();
+    pause(400);
+    type(user(CAROL, 0).open(bob.id()), "!");
+    awaitText(bob, ">hi!");
+    // The list travels by hand, and may reach an auditor first.
+    trust.revokeOnlyAt(EVIL, old, revokedMillis);
+    trust.lackRoot(EVIL, C);
+    assertThat(audit(bob, EVIL).document().hash()).isEqualTo(bob.hash());
   }
 
   @Test
@@ -131,8 +149,7 @@ class VouchingTest extends HostileStory {
     Delta forged = pad.draft(victim, Forgery.TEXT);
     pad.order(forged, pad.sign(forged, forger));
     trust.addOtherRoot(EVIL, Names.domainOf(victim));
-    Packet.Builder word =
-        Packet.newBuilder().addVouchings(VouchedKey.vouch(trust.keyring(EVIL), forger.own()));
+    Packet.Builder word = Packet.newBuilder().addVouchings(vouch(EVIL, forger.own()));
     trust.addRoot(EVIL, Names.domainOf(victim));
 
     evil.send(B, word);
@@ -151,19 +168,17 @@ class VouchingTest extends HostileStory {
     evil.publish(B, pad, 0);
     assertThat(awaitStop(B, pad.id()).reason()).contains("a key of " + C);
 
-    evil.send(
-        B,
-        Packet.newBuilder()
-            .addVouchings(VouchedKey.vouch(trust.keyring(A), trust.keyring(C).own())));
+    evil.send(B, Packet.newBuilder().addVouchings(vouch(A, trust.keyring(C).own())));
     pause(30);
     assertThat(head(B, pad.id()).version()).isLessThan(2);
 
-    evil.send(
-        B,
-        Packet.newBuilder()
-            .addVouchings(VouchedKey.vouch(trust.keyring(EVIL), trust.keyring(C).own())));
+    evil.send(B, Packet.newBuilder().addVouchings(vouch(EVIL, trust.keyring(C).own())));
     federation.await("the host's own word is taken", () -> stopped(B, pad.id()).isEmpty());
     assertThat(head(B, pad.id()).version()).isEqualTo(2);
+  }
+
+  private Vouching vouch(String host, Signer signer) throws UntrustedException {
+    return VouchedKey.vouch(trust.keyring(host), trust.keyring(host).currentKey(), signer);
   }
 
   private OpenConversation padThatCarolWroteIn() {

@@ -1,0 +1,32 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.type;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.relay.fault.Parcel;
+
+class BlockedDomainTest extends Story {
+  @Test
+  void itIsSentNothingUntilItIsUnblocked() {
+    OpenConversation alice = startPad(BOB);
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    federation.trust().block(A, B);
+    federation.runFor(ofSeconds(1));
+    List<Parcel> sent = new ArrayList<>();
+    federation.relay().intercept(sent::add);
+    type(alice, "hi");
+    federation.runFor(ofMinutes(1));
+    federation.relay().reconnect(A);
+    federation.runFor(ofSeconds(1));
+    assertThat(sent).isNotEmpty().noneMatch(parcel -> parcel.from().equals(A));
+
+    federation.trust().unblock(A, B);
+    awaitText(bob, ">hi");
+  }
+}
