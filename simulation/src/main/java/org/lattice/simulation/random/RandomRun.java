@@ -29,6 +29,8 @@ public final class RandomRun {
   /** For trust and clocks, so that they change no other choice of the run. */
   private final Dice setting;
 
+  private final PoorLinks links;
+
   /**
    * How a run ended.
    *
@@ -49,6 +51,7 @@ public final class RandomRun {
                     "%11.6f %s".formatted(federation.scheduler().nanos() / 1e9, line.get()));
     world = new World(federation, new Checker(federation, trace), dice, new Tally(), trace);
     setting = new Dice(new SplittableRandom(~seed).split());
+    links = new PoorLinks(world, new Dice(new SplittableRandom(~seed).split().split()));
   }
 
   public static Outcome of(long seed) {
@@ -105,6 +108,7 @@ public final class RandomRun {
     for (int step = 0; step < STEPS; step++) {
       crowd.act();
       clocks.step();
+      links.step();
       federation.runFor(dice.millis(1, longestGapMillis).dividedBy(dice.oneIn(4) ? 20 : 1));
       if (step == outageStep) {
         outage(crowd, nemesis);
@@ -114,6 +118,7 @@ public final class RandomRun {
     }
     crowd.rest();
     clocks.heal();
+    links.heal();
     nemesis.heal();
 
     Convergence convergence = new Convergence(federation, world.checker());
