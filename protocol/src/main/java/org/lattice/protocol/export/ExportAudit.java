@@ -1,5 +1,7 @@
 package org.lattice.protocol.export;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
@@ -50,6 +52,14 @@ public final class ExportAudit {
   private final List<Long> misplaced = new ArrayList<>();
   private long read;
 
+  /**
+   * The first head whose key had ended, unless a good one has followed: that vouches for the whole
+   * chain below it. A follower may have stored such a head before it knew of the revocation.
+   */
+  private @Nullable Doubt endedHead;
+
+  private record Doubt(BadHistoryException fault, long goodVersion) {}
+
   private ExportAudit(String conversation, Trust trust, long nowMillis) {
     this.trust = trust;
     this.nowMillis = nowMillis;
@@ -68,10 +78,13 @@ public final class ExportAudit {
     try {
       audit.checkFile(first, in);
     } catch (BadHistoryException e) {
-      long good = audit.hashes.size() - 1L;
-      throw good == 0
-          ? e
-          : new BadHistoryException(e.getMessage() + "; the history is good up to version " + good);
+      Doubt doubt = requireNonNullElse(audit.endedHead, new Doubt(e, audit.hashes.size() - 1L));
+      throw doubt.goodVersion() == 0
+          ? doubt.fault()
+          : new BadHistoryException(
+              doubt.fault().getMessage()
+                  + "; the history is good up to version "
+                  + doubt.goodVersion());
     }
     return audit;
   }
@@ -112,6 +125,9 @@ public final class ExportAudit {
         throw new BadHistoryException("the file is cut short, or a page cannot be read");
       }
       checkPage(page);
+    }
+    if (endedHead != null) {
+      throw endedHead.fault();
     }
     if (!unsigned.isEmpty() || read == 0) {
       throw new BadHistoryException("version " + read + " lacks the host's signature");
@@ -203,7 +219,19 @@ public final class ExportAudit {
     } catch (UntrustedException e) {
       throw new BadHistoryException(subject + "is not trusted: " + e.getMessage());
     }
-    claim.checkKey(signer, trust, claim.writtenMillis(nowMillis));
+    try {
+      claim.checkKey(signer, trust, claim.writtenMillis(nowMillis));
+      if (claim.head()) {
+        endedHead = null;
+      }
+    } catch (BadHistoryException e) {
+      if (!claim.head() || !signer.domain().equals(claim.domain())) {
+        throw e;
+      }
+      if (endedHead == null) {
+        endedHead = new Doubt(e, document.version());
+      }
+    }
   }
 
   /** Null at the end of the file, or if what follows is no page. */

@@ -146,6 +146,15 @@ class ExportAuditTest {
   }
 
   @Test
+  void aLaterHeadMakesUpForOneWhoseKeyHadEnded() throws Exception {
+    trust.expire("a.test", nowMillis - HOUR);
+    byte[] spoilt = page(false, 0, 2);
+    failure(page(true, 0, 2, 6)).hasMessageContainingAll("version 2", "expired or revoked");
+    trust.rotate("a.test");
+    assertThat(audit(spoilt, page(true, 2, 6)).document().hash()).isEqualTo(history.hashAt(6));
+  }
+
+  @Test
   void aRevocationReachesBackAsFarAsItSays() {
     Signer key = trust.keyring("b.test").own();
     trust.revoke(key, nowMillis - HOUR);
