@@ -18,6 +18,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.simulated.Scheduler;
+import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.relay.fault.Impairment;
 import org.lattice.relay.fault.LinkDelays;
 import org.lattice.replication.ReplicaSettings;
@@ -46,7 +47,7 @@ public final class Federation {
   public Federation(long seed, Options options, List<String> names) {
     this.options = options;
     this.scheduler = new Scheduler(seed);
-    this.trust = new TestFederation(seed);
+    this.trust = new TestFederation(seed, SimulatedProcess.START_WALL_MILLIS);
     this.relay = new SimulatedRelay(scheduler);
     names.forEach(trust::keyring);
     names.forEach(name -> domains.put(name, new SimulatedDomain(this, name)));

@@ -98,6 +98,27 @@ class WrongClockTest extends Story {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aKeyRevokedAfterClocksWereAheadLeavesHistoryWhole(boolean alike, boolean restart)
+      throws Exception {
+    converge();
+    List<String> wrong = alike ? List.of(A, B) : List.of(A);
+    wrong.forEach(domain -> jump(domain, DAY));
+    if (restart) {
+      wrong.forEach(domain -> powerCycle(domain, ofSeconds(1)));
+    }
+    federation.runFor(alike ? ofSeconds(30) : Duration.ofHours(7));
+    post(federation.user(BOB).open(PAD), 2);
+    wrong.forEach(domain -> jump(domain, -DAY));
+    converge();
+
+    Signer old = federation.trust().keyring(B).own();
+    federation.trust().rotate(B);
+    federation.trust().revoke(old, now());
+    assertThat(audit(A, now() + YEAR).document().hash()).isEqualTo(pad.hash());
+  }
+
   @Test
   void anEmptyDiskDoesNotMakeAWrongClockBelieved() throws Exception {
     federation.trust().expire(C, now() + YEAR);

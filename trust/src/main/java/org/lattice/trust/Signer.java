@@ -15,6 +15,7 @@ import org.lattice.trust.crypto.Ed25519;
 import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.crypto.X25519;
 import org.lattice.trust.pki.Certificates;
+import org.lattice.trust.pki.Serials;
 import org.lattice.trust.pki.Subject;
 import org.lattice.trust.proto.TrustProto.SignerInfo;
 
@@ -118,6 +119,11 @@ public final class Signer {
 
   public long notBeforeMillis() {
     return notBeforeMillis;
+  }
+
+  /** When it was issued, by the clock of the machine that also dates its domain's revocations. */
+  public long issuedMillis() {
+    return Serials.issuedMillis(certificate().getSerialNumber());
   }
 
   public long notAfterMillis() {

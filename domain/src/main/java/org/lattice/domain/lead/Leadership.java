@@ -227,6 +227,9 @@ public final class Leadership implements Ledger.Listener {
   }
 
   public void receive(int sibling, Note note) {
+    if (note.hasFitness()) {
+      ledger.keyClock().prove(note.getFitness().getProvenTimeMs());
+    }
     if (note.hasFitness() && note.getTerm() == term && succession.heard(note.getFitness())) {
       tellSiblings(Note.newBuilder().setFitter(true));
     }

@@ -144,6 +144,7 @@ final class Peers implements Links.Handler {
   @Override
   public void connected(Link link) {
     Host host = host(link.peer());
+    link.out().setProvenTimeMs(ledger.keyClock().provenMillis());
     publisher.connected(link);
     host.subscription().connected();
     host.submitter().connected();
@@ -203,6 +204,9 @@ final class Peers implements Links.Handler {
       List<ReceivedSegment> segments,
       boolean bulk) {
     Host host = host(link.peer());
+    if (packet.getProvenTimeMs() != 0) {
+      ledger.keyClock().prove(packet.getProvenTimeMs());
+    }
     exchangeSigners(host, packet);
     // As host.
     publisher.receive(link, packet);
@@ -243,6 +247,7 @@ final class Peers implements Links.Handler {
   @Override
   public void met(Signer signer) {
     signerGate.log(signer);
+    ledger.keyClock().prove(signer.issuedMillis());
     Host host = hosts.get(signer.domain());
     if (host != null) {
       host.renewal().check();

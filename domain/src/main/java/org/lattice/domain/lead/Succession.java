@@ -37,6 +37,7 @@ final class Succession {
     return Fitness.newBuilder()
         .setHasRelay(environment.relay().isConnected())
         .setSignerInfo(ledger.signers().own().info())
+        .setProvenTimeMs(ledger.keyClock().provenMillis())
         .build();
   }
 

@@ -3,7 +3,7 @@ package org.lattice.domain.ledger;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
 import org.lattice.document.Limits;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.platform.Loop;
@@ -12,8 +12,13 @@ import org.lattice.trust.Keyring;
 
 /**
  * The time at which a host has its entries' keys judged, for ever. It may not go back, so it must
- * never run ahead: it follows the wall clock, but not across a jump. It then closes the gap slowly,
- * or at once if another domain's clock agrees with ours. Time spent down counts as a jump.
+ * never run ahead. It is the lesser of two times, neither of which follows a jump of the wall
+ * clock. Time spent down counts as a jump.
+ *
+ * <p><i>Steady</i> time closes such a gap slowly, or at once if another domain's clock agrees with
+ * ours. It serves for what is decided only for now. <i>Proven</i> time takes no clock's word, since
+ * two may be wrong alike: it counts on from when a key was issued, and catches up with a sibling's
+ * or a peer's proven time. Only when all of them have been down does it wait for days of agreement.
  */
 public final class KeyClock {
   /** How far the wall clock may jump ahead and still be believed. */
@@ -23,54 +28,97 @@ public final class KeyClock {
   private static final int SLEW = 64;
 
   private static final long SAVE_NANOS = 30 * SECOND;
+  private static final long LONG_AGREEMENT_NANOS = 3 * 24 * 3600 * SECOND;
 
   private final Loop loop;
   private final Store store;
+  private final Keyring keyring;
   private long steadyMillis;
+  private long provenMillis;
   private long readNanos;
+
+  // Since when the wall clock has run without a jump, after a peer's first agreed with it.
+  private long agreedMillis;
+  private long agreedNanos;
 
   KeyClock(Loop loop, Store store, Keyring keyring) {
     this.loop = loop;
     this.store = store;
+    this.keyring = keyring;
     byte[] saved = store.get(Keys.KEY_CLOCK.of());
-    // An empty disk may meet a wrong clock, so it starts from a time that has surely come.
-    steadyMillis =
-        saved != null
-            ? Longs.fromByteArray(saved)
-            : Math.min(wallMillis(), keyring.own().notBeforeMillis());
+    if (saved == null) {
+      // An empty disk may meet a wrong clock, so it starts from a time that has surely come.
+      steadyMillis = Math.min(wallMillis(), keyring.own().notBeforeMillis());
+    } else {
+      // Earlier releases stored one time, which then stands for both.
+      steadyMillis = ByteBuffer.wrap(saved).getLong();
+      provenMillis = ByteBuffer.wrap(saved).getLong(saved.length - Long.BYTES);
+    }
     readNanos = loop.nanos();
+    agreedNanos = readNanos;
+    prove(keyring.own().issuedMillis());
   }
 
   /** Stores the time, now and from now on, for this node's next start. */
   public void keepSaving() {
-    store.write(new Store.Batch().put(Keys.KEY_CLOCK.of(), Longs.toByteArray(steadyMillis())));
+    prove(keyring.own().issuedMillis());
+    ByteBuffer row =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(steadyMillis).putLong(provenMillis);
+    store.write(new Store.Batch().put(Keys.KEY_CLOCK.of(), row.array()));
     loop.schedule(SAVE_NANOS, this::keepSaving);
   }
 
   /** Gives a delta its two times. */
   Order.Builder stamp(Order.Builder order) {
     long wall = wallMillis();
-    return order.setTimeMs(wall).setKeyTimeMs(Math.clamp(steadyMillis() + SLACK_MILLIS, 1, wall));
+    long time = Math.min(steadyMillis(), provenMillis());
+    return order.setTimeMs(wall).setKeyTimeMs(Math.clamp(time + SLACK_MILLIS, 1, wall));
   }
 
-  /** Another domain's clock shows this. Two wrong clocks hardly ever agree. */
+  /** Another domain's clock shows this. */
   void witness(long theirMillis) {
     long wall = wallMillis();
-    if (Math.abs(theirMillis - wall) <= SLACK_MILLIS) {
-      steadyMillis = wall;
-      readNanos = loop.nanos();
+    if (Math.abs(theirMillis - wall) > SLACK_MILLIS) {
+      return;
     }
+    advance();
+    steadyMillis = wall;
+    long agreed = loop.nanos() - agreedNanos;
+    if (Math.abs(agreedMillis + agreed / MILLI - wall) > SLACK_MILLIS) {
+      agreedMillis = wall;
+      agreedNanos = loop.nanos();
+    } else if (agreed >= LONG_AGREEMENT_NANOS) {
+      provenMillis = wall;
+    }
+  }
+
+  /** This time has surely come, if this node's own clock has reached it too. */
+  public void prove(long millis) {
+    advance();
+    provenMillis = Math.max(provenMillis, Math.min(millis, wallMillis()));
   }
 
   /** What the time would be, had the wall clock not jumped. */
   public long steadyMillis() {
+    advance();
+    return steadyMillis;
+  }
+
+  /** A time that has surely come. */
+  public long provenMillis() {
+    advance();
+    return provenMillis;
+  }
+
+  private void advance() {
     long steps = (loop.nanos() - readNanos) / (SLEW * MILLI);
     if (steps > 0) {
       readNanos += steps * SLEW * MILLI;
       steadyMillis += steps * SLEW;
       steadyMillis += Math.clamp(wallMillis() - steadyMillis, -steps, steps);
+      provenMillis += steps * SLEW;
+      provenMillis += Math.clamp(wallMillis() - provenMillis, -steps, 0);
     }
-    return steadyMillis;
   }
 
   private long wallMillis() {

@@ -28,6 +28,7 @@ import org.lattice.trust.pki.Authority.Holder;
 import org.lattice.trust.pki.Authority.Terms;
 import org.lattice.trust.pki.Credential;
 import org.lattice.trust.pki.KeyPairs;
+import org.lattice.trust.pki.Serials;
 import org.lattice.trust.pki.Subject;
 import org.lattice.trust.pki.Subject.Role;
 
@@ -38,8 +39,6 @@ public final class Issuer {
 
   /** Certificates start this much early, for machines whose clocks are behind. */
   private static final Duration BACKDATE = Duration.ofHours(1);
-
-  private static final int RANDOM_SERIAL_BITS = 20;
 
   private final KeysFolder folder;
   private final Authority authority;
@@ -194,9 +193,7 @@ public final class Issuer {
   /** Serial numbers rise, which orders keys that start in the same second. */
   private BigInteger nextSerial(List<X509Certificate> issued) {
     BigInteger serial =
-        BigInteger.valueOf(clock.millis())
-            .shiftLeft(RANDOM_SERIAL_BITS)
-            .add(new BigInteger(RANDOM_SERIAL_BITS, new SecureRandom()));
+        Serials.of(clock.millis(), new BigInteger(Serials.LOW_BITS, new SecureRandom()));
     for (X509Certificate earlier : issued) {
       serial = serial.max(earlier.getSerialNumber().add(BigInteger.ONE));
     }

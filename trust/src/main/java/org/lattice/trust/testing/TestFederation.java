@@ -29,6 +29,7 @@ import org.lattice.trust.pki.Authority.Holder;
 import org.lattice.trust.pki.Authority.Terms;
 import org.lattice.trust.pki.KeyPairs;
 import org.lattice.trust.pki.Roots;
+import org.lattice.trust.pki.Serials;
 import org.lattice.trust.pki.Subject;
 
 /**
@@ -40,12 +41,19 @@ public final class TestFederation {
   private static final Instant FAR_FUTURE = Instant.parse("9999-01-01T00:00:00Z");
 
   private final long seed;
+  private final long issuedMillis;
   private final Map<String, Member> members = new TreeMap<>();
   private final Map<Roots.Issued, Long> revokedMillis = new HashMap<>();
   private RootTrust trust = new RootTrust(new Roots(ImmutableSetMultimap.of(), Map.of()));
 
   public TestFederation(long seed) {
+    this(seed, 0);
+  }
+
+  /** All its keys say that they were issued at this time. */
+  public TestFederation(long seed, long issuedMillis) {
     this.seed = seed;
+    this.issuedMillis = issuedMillis;
   }
 
   /** The domain's keyring, which follows later changes. A new domain joins the federation. */
@@ -195,7 +203,8 @@ public final class TestFederation {
     Signer addKey(Instant notAfter) {
       int serial = keys.size() + 2; // The root is number 1.
       var holder = new Holder(new Subject(Subject.Role.SIGNER, domain), "signer", List.of());
-      var terms = new Terms(BigInteger.valueOf(serial), Instant.EPOCH, notAfter);
+      var terms =
+          new Terms(Serials.of(issuedMillis, BigInteger.valueOf(serial)), Instant.EPOCH, notAfter);
       try {
         keys.add(new OwnKey(authority.issue(holder, keyPair(serial + " " + label), terms)));
       } catch (GeneralSecurityException e) {
