@@ -4,11 +4,14 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Configured addresses stay unresolved until they are used. */
 public final class Addresses {
+  private static final int IPV6_NETWORK_BYTES = 8;
+
   private Addresses() {}
 
   /** As written in a configuration file. */
@@ -36,5 +39,11 @@ public final class Addresses {
   static boolean needsLookup(InetSocketAddress address) {
     return address.isUnresolved()
         && NetUtil.createByteArrayFromIpAddressString(address.getHostString()) == null;
+  }
+
+  /** What one sender is taken to control: an IPv4 address, or the whole /64 of an IPv6 one. */
+  public static String network(InetAddress source) {
+    byte[] address = source.getAddress();
+    return HexFormat.of().formatHex(address, 0, Math.min(address.length, IPV6_NETWORK_BYTES));
   }
 }

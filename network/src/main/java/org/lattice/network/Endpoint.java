@@ -3,7 +3,6 @@ package org.lattice.network;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,10 +15,6 @@ import java.util.function.Supplier;
  */
 public record Endpoint(NettyLoop loop, Security security, Protocol protocol, String greeting) {
   private static final int UNSENT_BYTES_IN_KERNEL = 256 << 10;
-  private static final int READ_BYTES = 64 << 10;
-
-  /** A turn takes a backlog in bulk, but one peer cannot keep the loop to itself. */
-  private static final int READS_PER_TURN = 16;
 
   /**
    * Accepts connections until the loop closes, and returns the address taken. Called from outside
@@ -42,16 +37,14 @@ public record Endpoint(NettyLoop loop, Security security, Protocol protocol, Str
   }
 
   ChannelHandler pipeline(boolean dialing, Supplier<Connection.Listener> listeners) {
+    Porch porch = new Porch(loop);
     return new ChannelInitializer<SocketChannel>() {
       @Override
       protected void initChannel(SocketChannel channel) {
         Transport.limitUnsentBytes(channel, UNSENT_BYTES_IN_KERNEL);
-        channel
-            .config()
-            .setRecvByteBufAllocator(
-                new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_TURN));
+        Porch.Place place = porch.enter(channel);
         security.protect(channel, dialing);
-        channel.pipeline().addLast(new FrameReader(Endpoint.this, channel, listeners.get()));
+        channel.pipeline().addLast(new FrameReader(Endpoint.this, channel, place, listeners.get()));
       }
     };
   }

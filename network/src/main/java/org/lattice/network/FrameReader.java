@@ -39,6 +39,7 @@ final class FrameReader extends ByteToMessageDecoder {
 
   private final Endpoint endpoint;
   private final Channel channel;
+  private final Porch.Place place;
   private final Connection connection;
   private final Connection.Listener listener;
   private Loop.@Nullable Timer heartbeat;
@@ -46,7 +47,8 @@ final class FrameReader extends ByteToMessageDecoder {
   private long beats;
   private boolean open;
 
-  FrameReader(Endpoint endpoint, Channel channel, Connection.Listener listener) {
+  FrameReader(Endpoint endpoint, Channel channel, Porch.Place place, Connection.Listener listener) {
+    this.place = place;
     this.endpoint = endpoint;
     this.channel = channel;
     this.listener = listener;
@@ -141,6 +143,7 @@ final class FrameReader extends ByteToMessageDecoder {
     }
     connection.peer = endpoint.security().identify(channel);
     listener.opened(connection, hello.substring(prefix.length()));
+    place.admit();
     open = true;
     silentBeats = 0;
   }

@@ -1,5 +1,6 @@
 package org.lattice.network;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -22,6 +23,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 
 /** The one place that chooses Netty's transport: epoll on Linux, NIO elsewhere. */
@@ -85,5 +87,12 @@ public final class Transport {
     if (LINUX) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, bytes);
     }
+  }
+
+  /** The process's limit on open files, which sockets count against. */
+  public static long mostOpenFiles() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? system.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
   }
 }

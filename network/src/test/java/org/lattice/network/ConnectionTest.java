@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
@@ -141,6 +143,26 @@ class ConnectionTest {
       }
       assertThat(taken).isBetween(4, 50);
       assertThat(loop.call(connection::queuedBytes)).isLessThan(6 << 20);
+    }
+  }
+
+  @Test
+  void onlySoManyMayStayWithoutAHelloAndAPeerStillGetsIn() throws Exception {
+    InetSocketAddress address = endpoint.listen(ANY_PORT, Recorder::new);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int i = 0; i < 1100; i++) {
+        sockets.add(new Socket(address.getAddress(), address.getPort()));
+        sockets.getLast().getOutputStream().write(0);
+        assertThat(sockets.getLast().getInputStream().read()).isZero();
+      }
+      assertThat(next(events)).isEqualTo("failed: closed by the peer");
+      endpoint.dial(address, new Recorder());
+      assertThat(next(opened)).isNotNull();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 

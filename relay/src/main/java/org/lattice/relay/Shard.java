@@ -2,6 +2,7 @@ package org.lattice.relay;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -40,6 +41,9 @@ import org.slf4j.LoggerFactory;
 final class Shard {
   private static final Logger log = LoggerFactory.getLogger(Shard.class);
 
+  /** Anyone can be turned away, and must not be able to fill the disk. */
+  private static final long LOG_GAP_NANOS = MILLISECONDS.toNanos(100);
+
   private final RelayConfig config;
   private final int number;
   private final Endpoint endpoint;
@@ -51,6 +55,7 @@ final class Shard {
   private final FaultSwitch faults;
   private final Map<Integer, Dialer> otherShards = new ConcurrentSkipListMap<>();
   private String lastFailure = "";
+  private long nextLogNanos;
   private int nodes;
 
   /** One shard's state at some moment. */
@@ -60,6 +65,7 @@ final class Shard {
   Shard(RelayConfig config, int number, NettyLoop loop, long maxBytes) {
     this.config = config;
     this.number = number;
+    nextLogNanos = loop.nanos();
     endpoint = new Endpoint(loop, config.security(), Wire.PROTOCOL, Wire.SHARD_GREETING + number);
     mailboxes = new Mailboxes(loop, counters, maxBytes / 8);
     downlink = new Downlink(loop, counters, maxBytes / 2, mailboxes::deliver);
@@ -165,7 +171,9 @@ final class Shard {
 
     @Override
     public void failed(String reason) {
-      if (!reason.equals(lastFailure)) {
+      long now = endpoint.loop().nanos();
+      if (!reason.equals(lastFailure) && now - nextLogNanos >= 0) {
+        nextLogNanos = now + LOG_GAP_NANOS;
         lastFailure = reason;
         log.info("Shard {} turned a connection away: {}", number, reason);
       }

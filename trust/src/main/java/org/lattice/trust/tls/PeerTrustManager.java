@@ -14,6 +14,9 @@ public final class PeerTrustManager extends X509ExtendedTrustManager {
     void check(List<X509Certificate> chain) throws CertificateException;
   }
 
+  private static final int MOST_CERTIFICATES = 4;
+  private static final int MOST_CERTIFICATE_BYTES = 8 << 10;
+
   private final Rule rule;
 
   public PeerTrustManager(Rule rule) {
@@ -23,6 +26,16 @@ public final class PeerTrustManager extends X509ExtendedTrustManager {
   private void check(X509Certificate[] chain) throws CertificateException {
     if (chain.length == 0) {
       throw new CertificateException("the peer sent no certificate");
+    }
+    // Before anything looks at names: the JDK compares them in time that is quadratic in their
+    // length.
+    if (chain.length > MOST_CERTIFICATES) {
+      throw new CertificateException("the peer's chain is too long");
+    }
+    for (X509Certificate certificate : chain) {
+      if (certificate.getEncoded().length > MOST_CERTIFICATE_BYTES) {
+        throw new CertificateException("the peer's certificate is too large");
+      }
     }
     rule.check(List.of(chain));
   }

@@ -1,0 +1,164 @@
+package org.lattice.network;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import java.net.ProtocolException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Where a port's connections are until their hello has been accepted. Anyone can get this far, so
+ * it bounds their number, what each may send, and the part of the loop that their handshakes take.
+ * Used only on the loop.
+ */
+final class Porch {
+  /** Several times a handshake with the largest chain that is accepted, and a hello. */
+  static final int MOST_BYTES = 48 << 10;
+
+  private static final int FILES_PER_PLACE = 64;
+  private static final int LEAST_PLACES = 64;
+  static final int MOST_PLACES = 1024;
+
+  /** A decoder keeps the whole buffer that an unfinished record was read into. */
+  private static final int STRANGER_READ_BYTES = 2 << 10;
+
+  private static final int READ_BYTES = 64 << 10;
+
+  /** A turn takes a backlog in bulk, but one peer cannot keep the loop to itself. */
+  private static final int READS_PER_TURN = 16;
+
+  /** After so much work for strangers, the loop has as long again for everything else. */
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
+
+  private final NettyLoop loop;
+  private final int places =
+      Math.clamp(Transport.mostOpenFiles() / FILES_PER_PLACE, LEAST_PLACES, MOST_PLACES);
+  private final Strangers strangers = new Strangers();
+  private final FairQueue<Place> waiting = new FairQueue<>();
+  private long spentNanos;
+
+  Porch(NettyLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Becomes the first handler of a new channel. */
+  Place enter(Channel channel) {
+    Place place = new Place(channel);
+    channel.config().setRecvByteBufAllocator(place.buffers.maxMessagesPerRead(READS_PER_TURN));
+    channel.pipeline().addFirst(place);
+    return place;
+  }
+
+  private void serve() {
+    while (spentNanos < SLICE_NANOS) {
+      Place next = waiting.poll();
+      if (next == null) {
+        return;
+      }
+      long start = loop.nanos();
+      next.passOn();
+      spentNanos += loop.nanos() - start;
+      if (spentNanos >= SLICE_NANOS) {
+        loop.schedule(SLICE_NANOS, this::resume);
+      }
+    }
+  }
+
+  private void resume() {
+    spentNanos = 0;
+    serve();
+  }
+
+  /** Holds one connection's input until it is its turn, and reads no more meanwhile. */
+  final class Place extends ChannelDuplexHandler {
+    private final Channel channel;
+    private final Queue<ByteBuf> held = new ArrayDeque<>(2);
+    private String network = "";
+    private long bytes;
+    private boolean admitted;
+
+    private final DefaultMaxMessagesRecvByteBufAllocator buffers =
+        new DefaultMaxMessagesRecvByteBufAllocator() {
+          @Override
+          public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+              @Override
+              public int guess() {
+                return admitted ? READ_BYTES : STRANGER_READ_BYTES;
+              }
+            };
+          }
+        };
+
+    private Place(Channel channel) {
+      this.channel = channel;
+    }
+
+    /** The peer has shown who it is. */
+    void admit() {
+      admitted = true;
+      strangers.remove(channel);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      network = Strangers.networkOf(channel);
+      if (strangers.count() >= places) {
+        strangers.dropOne();
+      }
+      strangers.add(channel);
+      context.fireChannelActive();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (admitted) {
+        context.fireChannelRead(message);
+        return;
+      }
+      ByteBuf input = (ByteBuf) message;
+      bytes += input.readableBytes();
+      if (bytes > MOST_BYTES) {
+        input.release();
+        context.fireExceptionCaught(new ProtocolException("its handshake is too long"));
+        return;
+      }
+      held.add(input);
+      if (held.size() == 1) {
+        waiting.add(network, this);
+        serve();
+        channel.config().setAutoRead(held.isEmpty());
+      }
+    }
+
+    /** A decoder that is in the middle of a message asks for more by itself. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (held.isEmpty()) {
+        context.read();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      waiting.remove(network, this);
+      held.forEach(ByteBuf::release);
+      held.clear();
+      context.fireChannelInactive();
+    }
+
+    private void passOn() {
+      ChannelHandlerContext context = channel.pipeline().context(this);
+      for (ByteBuf input = held.poll(); input != null; input = held.poll()) {
+        context.fireChannelRead(input);
+      }
+      context.fireChannelReadComplete();
+      channel.config().setAutoRead(true);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.lattice.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.DefaultChannelId;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class StrangersTest {
+  private final Strangers strangers = new Strangers();
+
+  private Channel from(String network) {
+    Channel channel = new EmbeddedChannel(DefaultChannelId.newInstance());
+    strangers.add(channel, network);
+    return channel;
+  }
+
+  @Test
+  void theOldestOfTheNetworkWithMostGivesWay() {
+    List<Channel> all = Stream.of("real", "flood", "flood", "flood").map(this::from).toList();
+    strangers.dropOne();
+    strangers.dropOne();
+    assertThat(all).extracting(Channel::isOpen).containsExactly(true, false, false, true);
+    strangers.dropOne();
+    assertThat(all).extracting(Channel::isOpen).containsExactly(false, false, false, true);
+  }
+
+  @Test
+  void networksTakeTurns() {
+    FairQueue<String> queue = new FairQueue<>();
+    List.of("a1", "a2", "a3", "b1", "c1").forEach(item -> queue.add(item.substring(0, 1), item));
+    queue.remove("c", "c1");
+    assertThat(Stream.generate(queue::poll).limit(5)).containsExactly("a1", "b1", "a2", "a3", null);
+  }
+}
