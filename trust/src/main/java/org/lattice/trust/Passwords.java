@@ -28,9 +28,29 @@ public final class Passwords {
           "\\$argon2id\\$v=19\\$m=([1-9]\\d{1,5}),t=([1-9]),p=([1-8])"
               + "\\$([A-Za-z0-9+/]{22})\\$([A-Za-z0-9+/]{43})");
 
+  /** Normalising takes time that is quadratic in such a run. No script needs more than 30. */
+  private static final int MOST_MARKS_IN_A_ROW = 256;
+
   private Passwords() {}
 
+  /** Whether it can be hashed. No other text is anyone's password. */
+  public static boolean isUsable(String password) {
+    int marks = 0;
+    for (int at = 0; at < password.length(); at = password.offsetByCodePoints(at, 1)) {
+      int type = Character.getType(password.codePointAt(at));
+      boolean mark = type == Character.NON_SPACING_MARK || type == Character.COMBINING_SPACING_MARK;
+      marks = mark ? marks + 1 : 0;
+      if (marks > MOST_MARKS_IN_A_ROW) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public static String hash(String password) {
+    if (!isUsable(password)) {
+      throw new IllegalArgumentException("the password has too many combining marks in a row");
+    }
     byte[] salt = new byte[SALT_BYTES];
     new SecureRandom().nextBytes(salt);
     Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
@@ -45,6 +65,9 @@ public final class Passwords {
 
   /** A missing or malformed hash takes as long to fail, so timing does not reveal accounts. */
   public static boolean matches(String password, @Nullable String hash) {
+    if (!isUsable(password)) {
+      return false;
+    }
     Matcher parts = FORMAT.matcher(hash == null ? "" : hash);
     if (!parts.matches() || Integer.parseInt(parts.group(1)) > MAX_MEMORY_KIB) {
       derive(password, new byte[SALT_BYTES], COST);

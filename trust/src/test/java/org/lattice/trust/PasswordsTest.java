@@ -1,6 +1,7 @@
 package org.lattice.trust;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +34,14 @@ class PasswordsTest {
     assertThat(Passwords.matches("", null)).isFalse();
     assertThat(Passwords.matches("x", "x")).isFalse();
     assertThat(Passwords.matches("x", Passwords.hash("x").replace("19456", "999999"))).isFalse();
+  }
+
+  @Test
+  void anEnormousRunOfMarksIsNoPasswordAndAnyRealOneIs() {
+    String marks = "a" + "\u0301".repeat(2000) + "\u0316".repeat(2000);
+    assertThatIllegalArgumentException().isThrownBy(() -> Passwords.hash(marks));
+    assertThat(Passwords.matches(marks, Passwords.hash("a"))).isFalse();
+    String real = ("a" + "\u0301\u0316".repeat(15)).repeat(100);
+    assertThat(Passwords.matches(real, Passwords.hash(real))).isTrue();
   }
 }

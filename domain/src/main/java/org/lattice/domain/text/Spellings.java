@@ -3,6 +3,7 @@ package org.lattice.domain.text;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.ibm.icu.text.IDNA;
+import com.ibm.icu.util.ICUInputTooLongException;
 
 /**
  * Turns names as people write them into the one form that {@link org.lattice.document.Names} takes.
@@ -16,12 +17,23 @@ public final class Spellings {
               | IDNA.CHECK_BIDI
               | IDNA.CHECK_CONTEXTJ);
 
+  /** Four times the longest domain. ICU's time is quadratic in a run of combining marks. */
+  private static final int LONGEST_SPELLING = 1024;
+
   private Spellings() {}
 
   /** In any case, in Unicode or Punycode, with or without a final dot. */
   public static String domain(String text) {
+    if (text.length() > LONGEST_SPELLING) {
+      return text;
+    }
     IDNA.Info info = new IDNA.Info();
-    String ascii = UTS_46.nameToASCII(text, new StringBuilder(), info).toString();
+    String ascii;
+    try {
+      ascii = UTS_46.nameToASCII(text, new StringBuilder(), info).toString();
+    } catch (ICUInputTooLongException _) {
+      return text; // One character can stand for many, so even a short text can be too long.
+    }
     if (info.hasErrors() && !CharMatcher.ascii().matchesAllOf(text)) {
       return text;
     }
