@@ -50,7 +50,7 @@ public final class FederationFolders {
         names,
         name ->
             new TrustEditor(new KeysFolder(dir.resolve(name)))
-                .trust(roots.stream().filter(root -> !root.name().equals(name)).toList()));
+                .trustUnlisted(roots.stream().filter(root -> !root.name().equals(name)).toList()));
   }
 
   private static TrustedRoot prepare(Path dir, String name, List<String> hosts)

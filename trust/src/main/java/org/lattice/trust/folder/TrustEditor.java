@@ -63,6 +63,17 @@ public record TrustEditor(KeysFolder folder) {
     }
   }
 
+  /** As {@link #trust}, but a root that was removed stays removed. */
+  boolean trustUnlisted(List<TrustedRoot> roots) throws KeysException {
+    try (var _ = new FolderLock(folder)) {
+      Set<TrustedRoot> listed = new LinkedHashSet<>(folder.listed());
+      boolean changed =
+          listed.addAll(roots.stream().filter(root -> !listed.contains(root.removed())).toList());
+      writeTrusted(listed);
+      return changed;
+    }
+  }
+
   /** Removes the roots that are listed; their revocation lists stay, in case they come back. */
   public void distrust(Collection<TrustedRoot> roots) throws KeysException {
     try (var _ = new FolderLock(folder)) {
