@@ -3,8 +3,11 @@ package org.lattice.cli.operate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.CharConversionException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -35,6 +38,24 @@ import picocli.CommandLine.Parameters;
 public final class AccountsCommand {
   private static final int GENERATED_PASSWORD_LENGTH = 16;
 
+  /** The first line, in UTF-8, which some editors start with a byte-order mark. */
+  static String readPassword(InputStream input) throws IOException {
+    String notUtf8 = "standard input is not UTF-8 text";
+    String line;
+    try {
+      line = new BufferedReader(new InputStreamReader(input, UTF_8.newDecoder())).readLine();
+    } catch (CharacterCodingException _) {
+      throw new CharConversionException(notUtf8);
+    }
+    if (line == null) {
+      throw new IOException("standard input is empty");
+    }
+    if (line.indexOf('\0') >= 0) {
+      throw new CharConversionException(notUtf8); // UTF-16 without a byte-order mark.
+    }
+    return line.replaceFirst("^\uFEFF", "");
+  }
+
   abstract static class AboutOne extends DomainCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The part before the @.")
     private String typed;
@@ -54,12 +75,7 @@ public final class AccountsCommand {
     final void setPassword(AdminClient node, String name, boolean fromInput, boolean keepTokens)
         throws IOException {
       String password =
-          fromInput
-              ? new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine()
-              : Secrets.generate(GENERATED_PASSWORD_LENGTH);
-      if (password == null) {
-        throw new IOException("standard input is empty");
-      }
+          fromInput ? readPassword(System.in) : Secrets.generate(GENERATED_PASSWORD_LENGTH);
       node.putAccounts(List.of(new Admin.NewAccount(name, password, null)), keepTokens);
       if (!fromInput) {
         out().println("Password: " + password);
