@@ -3,7 +3,7 @@ package org.lattice.domain.session;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +19,6 @@ import org.lattice.document.Names;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.protocol.Protocols;
-import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Cursors;
@@ -33,6 +32,7 @@ import org.lattice.protocol.proto.ClientProto.Submit;
 final class Session implements ClientInput, Inboxes.Watcher {
   private static final int MOST_OPEN = 2000;
   private static final int STARTS_PER_SECOND = 10_000;
+  private static final int MOST_GREETING_BYTES = 32 << 10;
   private static final int MOST_EARLY_BYTES = 1 << 20;
   private static final long MOST_UNREAD_BYTES = 8 << 20;
   private static final long INBOX_DELAY_NANOS = 400 * MILLI;
@@ -74,10 +74,11 @@ final class Session implements ClientInput, Inboxes.Watcher {
   private AccountUse account = new AccountUse();
   private ByteString tokenKey = ByteString.EMPTY;
 
-  /** Messages that followed Hello while its token was being looked up. */
-  private @Nullable List<ClientMessage> early;
+  /** Frames that followed Hello while its token was being looked up. */
+  private @Nullable List<ByteString> early;
 
   private int earlyBytes;
+  private int greetingBytesLeft = MOST_GREETING_BYTES;
   private ByteString unsent = ByteString.EMPTY;
   private long snapshotBytes;
   private @Nullable Allowance starts;
@@ -113,13 +114,39 @@ final class Session implements ClientInput, Inboxes.Watcher {
 
   @Override
   public void receive(ByteString frame) {
-    try {
-      for (ClientMessage message : ClientFrame.parseFrom(frame).getMessagesList()) {
-        receive(message);
-      }
-    } catch (InvalidProtocolBufferException e) {
-      goodbye(Goodbye.Cause.BAD_REQUEST, "the frame is not a ClientFrame");
+    if (closed) {
+      return;
     }
+    try {
+      ByteString rest = greeted ? frame : takeGreeting(frame);
+      if (early == null) {
+        ClientFrames.parse(rest).forEach(this::receive);
+      } else if (!rest.isEmpty()) {
+        early.add(rest);
+        earlyBytes += rest.size() + 64;
+        if (earlyBytes > MOST_EARLY_BYTES) {
+          goodbye(Goodbye.Cause.UNAVAILABLE, "the token is still being checked");
+        }
+      }
+    } catch (IOException e) {
+      goodbye(
+          Goodbye.Cause.BAD_REQUEST,
+          greeted
+              ? "the frame is not a ClientFrame"
+              : "the frame is not a ClientFrame, or its Hello is too long");
+    }
+  }
+
+  /** Nothing but a greeting is parsed for a stranger. Returns what follows Hello. */
+  private ByteString takeGreeting(ByteString frame) throws IOException {
+    ByteString rest = frame;
+    while (!greeted && !closed && !rest.isEmpty()) {
+      int bytes = ClientFrames.firstFieldBytes(rest, greetingBytesLeft);
+      greetingBytesLeft -= bytes;
+      ClientFrames.parse(rest.substring(0, bytes)).forEach(this::receive);
+      rest = rest.substring(bytes);
+    }
+    return closed ? ByteString.EMPTY : rest;
   }
 
   @Override
@@ -142,7 +169,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
     account = use;
     link.signedIn(address);
     tokenKey = key;
-    List<ClientMessage> waiting = early;
+    List<ByteString> waiting = early;
     early = null;
     if (waiting != null) {
       welcoming = true;
@@ -243,14 +270,6 @@ final class Session implements ClientInput, Inboxes.Watcher {
     if (closed) {
       return;
     }
-    if (early != null) {
-      early.add(message);
-      earlyBytes += message.getSerializedSize() + 64;
-      if (earlyBytes > MOST_EARLY_BYTES) {
-        goodbye(Goodbye.Cause.UNAVAILABLE, "the token is still being checked");
-      }
-      return;
-    }
     if (greeted == (message.hasHello() || message.hasStandby())
         || (stoodBy && message.hasStandby())) {
       goodbye(Goodbye.Cause.BAD_REQUEST, "Hello must come first, and once");
@@ -262,7 +281,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
         stoodBy = true;
         sessions.standBy(this, message.getStandby());
       }
-      case OPEN -> open(message.getOpen());
+      case OPEN -> open(ClientFrames.toKeep(message.getOpen()));
       case CLOSE -> close(message.getClose());
       case SUBMIT -> submit(message.getSubmit());
       case CURSORS -> cursors(message.getCursors());
