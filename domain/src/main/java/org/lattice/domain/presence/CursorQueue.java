@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.lattice.document.WriterId;
 import org.lattice.domain.schedule.Batcher;
@@ -24,10 +25,20 @@ public final class CursorQueue {
   private static final int MOST_CONVERSATIONS = 1024;
 
   private final Batcher batcher;
+  private final Executor gate;
   private final Consumer<List<Cursors>> sink;
   private final Map<String, LinkedHashMap<WriterId, Cursor>> waiting = new LinkedHashMap<>();
 
+  /** Whether a batch waits at the gate. */
+  private boolean gated;
+
   public CursorQueue(Loop loop, long gapNanos, Consumer<List<Cursors>> sink) {
+    this(loop, gapNanos, Runnable::run, sink);
+  }
+
+  /** Each batch waits for the gate, and then leaves out the writers who have gone meanwhile. */
+  public CursorQueue(Loop loop, long gapNanos, Executor gate, Consumer<List<Cursors>> sink) {
+    this.gate = gate;
     this.batcher = new Batcher(loop, gapNanos, this::flush);
     this.sink = sink;
   }
@@ -48,6 +59,9 @@ public final class CursorQueue {
   }
 
   private void flush() {
+    if (gated) {
+      return;
+    }
     List<Cursors> batch = new ArrayList<>();
     waiting.forEach(
         (conversation, cursors) -> {
@@ -58,9 +72,26 @@ public final class CursorQueue {
           batch.add(some.build());
         });
     waiting.values().removeIf(Map::isEmpty);
-    if (!waiting.isEmpty()) {
-      batcher.request();
+    gated = true;
+    gate.execute(
+        () -> {
+          gated = false;
+          if (!waiting.isEmpty()) {
+            batcher.request();
+          }
+          batch.replaceAll(this::withoutGone);
+          sink.accept(batch);
+        });
+  }
+
+  private Cursors withoutGone(Cursors cursors) {
+    Map<WriterId, Cursor> newer = waiting.get(cursors.getConversation());
+    if (newer == null) {
+      return cursors;
     }
-    sink.accept(batch);
+    List<Cursor> present = new ArrayList<>(cursors.getCursorsList());
+    present.removeIf(
+        cursor -> newer.getOrDefault(writer(cursor), Cursor.getDefaultInstance()).getGone());
+    return cursors.toBuilder().clearCursors().addAllCursors(present).build();
   }
 }

@@ -82,7 +82,13 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     this.targets = new Targets(loop, leadership, hosts);
     this.targetCheck = new Alarm(loop, this::checkTargets);
     this.checkedNanos = loop.nanos() - TARGET_GAP_NANOS;
-    this.cursors = new CursorQueue(loop, CURSOR_GAP_NANOS, leadership::share);
+    // By the turn after a barrier, the viewers whose tokens had ended have left.
+    this.cursors =
+        new CursorQueue(
+            loop,
+            CURSOR_GAP_NANOS,
+            task -> parts.barrier(() -> loop.execute(task)),
+            leadership::share);
   }
 
   public int count() {
