@@ -125,6 +125,28 @@ class EndedTokenTest extends Story {
   }
 
   @Test
+  void aNodeThatIsBehindPassesOnNoCursorOverIt() {
+    SimulatedNode leader = federation.domain(B).leader();
+    SimulatedNode behind = sibling(B, leader, 1);
+    RawClient client = writingThrough(behind, BOB);
+    client.request(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(PAD)));
+    federation.await("it is in", () -> !client.received(ServerMessage::hasSnapshot).isEmpty());
+    federation.runFor(ofSeconds(2));
+    federation.domain(B).network().clog(leader.number(), behind.number(), ofMillis(300));
+    end(BOB, Ending.REVOKED, leader);
+
+    Cursors.Builder cursors =
+        Cursors.newBuilder().setConversation(PAD).addCursors(Cursor.newBuilder().setWriter(1));
+    client.request(ClientMessage.newBuilder().setCursors(cursors));
+
+    for (int i = 0; i < 200; i++) {
+      federation.runFor(ofMillis(10));
+      assertThat(alice.cursors()).isEmpty();
+    }
+    assertTurnedAway(client);
+  }
+
+  @Test
   void theAccountsOtherConnectionsDoNotWait() {
     SimulatedNode leader = federation.domain(A).leader();
     RawClient client = writingThrough(leader, AMY);
@@ -195,6 +217,26 @@ class EndedTokenTest extends Story {
     await(CompletableFuture.allOf(revoked, posted));
 
     assertThat(await(accounts.authenticate(token))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void itNeitherIssuesNorRevokesOnceItsEndIsLogged(int through) {
+    String token = federation.account(AMY).token();
+    SimulatedNode leader = federation.domain(A).leader();
+    Accounts accounts = leader.domain().accounts();
+    Accounts.Account amy = await(accounts.find("amy")).orElseThrow();
+    String own = await(accounts.issueToken(amy, "own"));
+    Accounts thief = sibling(A, leader, through).domain().accounts().bearing(token);
+
+    var revoked = accounts.revokeToken("amy", Accounts.tokenId(token));
+    var issued = thief.issueToken(amy, "spare");
+    var spiteful = thief.revokeToken("amy", Accounts.tokenId(own));
+    federation.await("all return", CompletableFuture.allOf(revoked, issued, spiteful)::isDone);
+
+    assertThat(await(accounts.tokens("amy")))
+        .extracting(Accounts.Token::label)
+        .containsExactly("own");
   }
 
   @Test

@@ -62,6 +62,10 @@ final class AccountChange {
     command.getRowsBuilder().addRows(row);
   }
 
+  void endsTokens() {
+    endsTokens = true;
+  }
+
   /** Says whether the writes took effect. By then no node takes a delta over an ended token. */
   CompletableFuture<Boolean> commit(Services services) {
     for (String name : disabledOrEnabled) {

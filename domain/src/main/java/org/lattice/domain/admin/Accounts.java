@@ -1,6 +1,7 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
@@ -17,10 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.call.EndedTokenException;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -29,12 +33,18 @@ import org.lattice.domain.service.Services;
 public final class Accounts {
   public static final int MOST_PER_CALL = 10_000;
 
+  /** An account with so many can make no more for itself. */
+  private static final int MOST_TOKENS = 1000;
+
   private static final int ACCOUNTS_PER_STEP = 64;
   private static final int SECRET_BYTES = 24;
   private static final int LEAST_SECRET_LENGTH = 16;
   private static final int MOST_LABEL_LENGTH = 200;
 
   private final DomainAccess domain;
+
+  /** The token for which it acts, or null for the operator. */
+  private final @Nullable String bearer;
 
   /** A token, if given, is {@code name.secret}, with no dot in the secret. */
   public record NewAccount(String name, @Nullable String passwordHash, @Nullable String token) {}
@@ -44,9 +54,14 @@ public final class Accounts {
    *
    * @param passwordHash null for an account that signs in only by token
    * @param generation rises when its password changes or it is disabled, which ends every token
+   * @param passwordSetBy the id of the token with which its user set the password, or empty
    */
   public record Account(
-      String name, @Nullable String passwordHash, boolean disabled, long generation) {}
+      String name,
+      @Nullable String passwordHash,
+      boolean disabled,
+      long generation,
+      String passwordSetBy) {}
 
   /** What can be told about a token without giving it away. */
   public record Token(String id, String label, long createdMillis) {}
@@ -56,27 +71,59 @@ public final class Accounts {
    *
    * @param disabled those that got nothing
    * @param endedTokens those that did not get their token, because it has ended before
+   * @param unknownTokens those that did not get it, because release 0.1.0 may have revoked it
    */
-  public record LeftAlone(List<String> disabled, List<String> endedTokens) {}
+  public record LeftAlone(
+      List<String> disabled, List<String> endedTokens, List<String> unknownTokens) {}
+
+  /** Nothing has changed. */
+  public static final class TooManyTokensException extends RuntimeException {
+    TooManyTokensException() {
+      super("An account has at most " + MOST_TOKENS + " tokens. Revoke one first.");
+    }
+  }
 
   public Accounts(DomainAccess domain) {
+    this(domain, null);
+  }
+
+  private Accounts(DomainAccess domain, @Nullable String bearer) {
     this.domain = domain;
+    this.bearer = bearer;
   }
 
   /**
-   * Creates accounts, or gives them the passwords and tokens that are named. A new password ends
-   * the account's earlier tokens. A token that has ended stays ended.
+   * Accounts that issue and revoke tokens only while this one is valid, as the leader finds when it
+   * logs the change. Otherwise they fail with {@link EndedTokenException}.
+   */
+  public Accounts bearing(String token) {
+    return new Accounts(domain, token);
+  }
+
+  /**
+   * Creates accounts, or gives them the passwords and tokens that are named. A new hash ends the
+   * account's earlier tokens. A token that has ended stays ended.
    */
   public CompletableFuture<LeftAlone> put(List<NewAccount> accounts) {
     return put(accounts, false);
   }
 
   public CompletableFuture<LeftAlone> put(List<NewAccount> accounts, boolean keepTokens) {
-    LeftAlone leftAlone = new LeftAlone(new ArrayList<>(), new ArrayList<>());
+    return put(accounts, keepTokens, false);
+  }
+
+  /**
+   * With {@code newTokens}, the operator says that no token in the list was revoked under 0.1.0.
+   */
+  public CompletableFuture<LeftAlone> put(
+      List<NewAccount> accounts, boolean keepTokens, boolean newTokens) {
+    LeftAlone leftAlone = new LeftAlone(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     return changeEach(
             accounts,
-            (services, account, change) -> put(services, account, keepTokens, change, leftAlone))
-        .thenCompose(done -> done ? completedFuture(leftAlone) : put(accounts, keepTokens));
+            (services, account, change) ->
+                put(services, account, keepTokens, newTokens, change, leftAlone))
+        .thenCompose(
+            done -> done ? completedFuture(leftAlone) : put(accounts, keepTokens, newTokens));
   }
 
   /**
@@ -162,7 +209,11 @@ public final class Accounts {
                       change.write(
                           name,
                           old,
-                          old.toBuilder().setPasswordHash(hash).setGeneration(generation).build());
+                          old.toBuilder()
+                              .setPasswordHash(hash)
+                              .setPasswordSetBy(TokenRows.id(key))
+                              .setGeneration(generation)
+                              .build());
                       TokenRow row = Stored.parse(TokenRow.parser(), kept);
                       change.write(
                           Stored.put(
@@ -215,6 +266,7 @@ public final class Accounts {
         label.length() <= MOST_LABEL_LENGTH,
         "a label has at most %s characters",
         MOST_LABEL_LENGTH);
+    checkArgument(UTF_8.newEncoder().canEncode(label), "a label has no lone surrogates");
     return domain.call(
         services -> {
           byte[] secret = new byte[SECRET_BYTES];
@@ -227,16 +279,21 @@ public final class Accounts {
         });
   }
 
-  private static CompletableFuture<String> grant(
+  private CompletableFuture<String> grant(
       Services services, Account account, String token, String label) {
     return services
         .calls()
         .read(AccountChange::new)
         .thenCompose(
             change -> {
+              requireBearer(services, change);
               checkArgument(
                   !change.hasEnded(services, token),
                   "that secret's token has ended: choose another");
+              if (bearer != null
+                  && change.read(services, Tokens.key(token).toByteArray()) == null) {
+                takePlace(services, account.name(), change);
+              }
               TokenRows.sweep(services, account.name()).forEach(change::write);
               change.write(TokenRows.grant(services, token, label, account.generation()));
               return change.commit(services);
@@ -245,21 +302,30 @@ public final class Accounts {
             done -> done ? completedFuture(token) : grant(services, account, token, label));
   }
 
+  private static void takePlace(Services services, String name, AccountChange change) {
+    if (tokens(services, name).size() >= MOST_TOKENS) {
+      throw new TooManyTokensException();
+    }
+    AccountRow old = change.readAccount(services, name);
+    change.write(name, old, old.toBuilder().setTokensMade(old.getTokensMade() + 1).build());
+  }
+
   public CompletableFuture<List<Token>> tokens(String name) {
-    return domain.read(
-        services -> {
-          List<Token> tokens = new ArrayList<>();
-          AccountRow account = Tokens.account(services.ledger().store(), name);
-          TokenRows.forEach(
-              services,
-              name,
-              (key, row) -> {
-                if (Tokens.isValid(row, account)) {
-                  tokens.add(new Token(TokenRows.id(key), row.getLabel(), row.getCreatedMs()));
-                }
-              });
-          return tokens;
+    return domain.read(services -> tokens(services, name));
+  }
+
+  private static List<Token> tokens(Services services, String name) {
+    List<Token> tokens = new ArrayList<>();
+    AccountRow account = Tokens.account(services.ledger().store(), name);
+    TokenRows.forEach(
+        services,
+        name,
+        (key, row) -> {
+          if (Tokens.isValid(row, account)) {
+            tokens.add(new Token(TokenRows.id(key), row.getLabel(), row.getCreatedMs()));
+          }
         });
+    return tokens;
   }
 
   /** The id that {@link #tokens} gives this token. */
@@ -273,17 +339,21 @@ public final class Accounts {
         services ->
             services
                 .calls()
-                .read(
-                    () ->
-                        TokenRows.deletions(
-                            services, name, (key, _) -> id.equals(TokenRows.id(key))))
+                .read(AccountChange::new)
                 .thenCompose(
-                    rows ->
-                        services
-                            .leadership()
-                            .request(Stored.write(rows))
-                            .thenCompose(_ -> services.outlastEarlierLeaders())
-                            .thenApply(_ -> !rows.isEmpty())));
+                    change -> {
+                      requireBearer(services, change);
+                      List<Row> rows =
+                          TokenRows.deletions(
+                              services, name, (key, _) -> id.equals(TokenRows.id(key)));
+                      rows.forEach(change::write);
+                      change.endsTokens();
+                      return change
+                          .commit(services)
+                          .thenCompose(
+                              done ->
+                                  done ? completedFuture(!rows.isEmpty()) : revokeToken(name, id));
+                    }));
   }
 
   /** The account that a valid token belongs to. */
@@ -293,6 +363,24 @@ public final class Accounts {
         services ->
             Optional.ofNullable(Tokens.owner(services.ledger().store(), key))
                 .flatMap(name -> account(services, name)));
+  }
+
+  /**
+   * By this node's store as it is now, which may be behind. Null if the token is not valid there.
+   */
+  public @Nullable String knownOwner(String token) {
+    Services services = domain.services();
+    if (services == null || !domain.logStatus().serving()) {
+      throw new UnavailableException("this node is not serving: " + domain.logStatus().state());
+    }
+    return Tokens.owner(services.ledger().store(), Tokens.key(token));
+  }
+
+  private void requireBearer(Services services, AccountChange change) {
+    if (bearer != null
+        && Tokens.owner(row -> change.read(services, row), Tokens.key(bearer)) == null) {
+      throw new EndedTokenException();
+    }
   }
 
   /** Takes away the password and every token. */
@@ -352,6 +440,7 @@ public final class Accounts {
       Services services,
       NewAccount account,
       boolean keepTokens,
+      boolean newTokens,
       AccountChange change,
       LeftAlone leftAlone) {
     AccountRow old = change.readAccount(services, account.name());
@@ -360,8 +449,8 @@ public final class Accounts {
       return;
     }
     AccountRow.Builder row = old.toBuilder();
-    if (account.passwordHash() != null) {
-      row.setPasswordHash(account.passwordHash());
+    if (account.passwordHash() != null && !account.passwordHash().equals(old.getPasswordHash())) {
+      row.setPasswordHash(account.passwordHash()).clearPasswordSetBy();
       if (!keepTokens) {
         endTokens(row);
       }
@@ -370,6 +459,10 @@ public final class Accounts {
     String token = account.token();
     if (token != null && change.hasEnded(services, token)) {
       leftAlone.endedTokens().add(account.name());
+    } else if (token != null
+        && !newTokens
+        && Tokens.mayHaveEnded(services.ledger().store()::get, Tokens.key(token).toByteArray())) {
+      leftAlone.unknownTokens().add(account.name());
     } else if (token != null) {
       change.write(TokenRows.grant(services, token, "", row.getGeneration()));
     }
@@ -386,6 +479,10 @@ public final class Accounts {
 
   private static Account account(String name, AccountRow row) {
     return new Account(
-        name, Strings.emptyToNull(row.getPasswordHash()), row.getDisabled(), row.getGeneration());
+        name,
+        Strings.emptyToNull(row.getPasswordHash()),
+        row.getDisabled(),
+        row.getGeneration(),
+        row.getPasswordSetBy());
   }
 }

@@ -45,9 +45,8 @@ public final class Restore {
       Store.Batch batch = new Store.Batch();
       for (byte[] key : keys) {
         batch.delete(key);
-        if (Tokens.hasEnded(store::get, key)) {
-          batch.put(Tokens.endedKey(key), Keys.NOTHING);
-        }
+        boolean ended = Tokens.hasEnded(store::get, key);
+        batch.put(Tokens.endedKey(key), ended ? Keys.NOTHING : Tokens.suspended());
       }
       store.write(batch);
     } while (keys.size() == ROWS_PER_BATCH);

@@ -36,9 +36,28 @@ public final class Tokens {
 
   /** Whether the token with this key was once valid, and is no longer. */
   public static boolean hasEnded(Rows rows, byte[] key) {
+    if (rows.get(key) != null) {
+      return owner(rows, Stored.wrap(key)) == null;
+    }
+    byte[] trace = rows.get(endedKey(key));
+    return trace != null && trace.length == 0;
+  }
+
+  /** The value at {@link #endedKey} of a token that only a restore took away. It may come back. */
+  public static byte[] suspended() {
+    return new byte[] {1};
+  }
+
+  /**
+   * Whether the token may be one that release 0.1.0 revoked, which kept no trace of those: nothing
+   * is known of it, and its account is that old.
+   */
+  public static boolean mayHaveEnded(Rows rows, byte[] key) {
+    String name = Keys.name(key, 1);
     return rows.get(key) == null
-        ? rows.get(endedKey(key)) != null
-        : owner(rows, Stored.wrap(key)) == null;
+        && rows.get(endedKey(key)) == null
+        && rows.get(Keys.ACCOUNT.of(name)) != null
+        && rows.get(Keys.CREATED.of(name)) == null;
   }
 
   /** Reads one row. */

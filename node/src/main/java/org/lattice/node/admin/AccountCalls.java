@@ -3,6 +3,7 @@ package org.lattice.node.admin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,9 @@ import org.lattice.node.session.PasswordHasher;
 final class AccountCalls {
   private static final int NAMES_A_LINE = 200;
 
+  /** Without {@code keep_tokens}, tokens end only with a password that differs. */
+  private static final long UNLESS_CHANGED = -1;
+
   private final Accounts accounts;
   private final PasswordHasher passwords;
   private final Worker worker;
@@ -32,25 +36,31 @@ final class AccountCalls {
   }
 
   CompletableFuture<Response> put(Request request) {
-    boolean keepTokens = request.number("keep_tokens", 0, 1, 0) == 1;
+    long keepTokens = request.number("keep_tokens", 0, 1, UNLESS_CHANGED);
+    boolean newTokens = request.number("new_tokens", 0, 1, 0) == 1;
     return worker
         .run(() -> Batches.read(request, Admin.NewAccount[].class))
         .thenCompose(
             given ->
-                put(given, keepTokens)
+                put(given, keepTokens, newTokens)
                     .thenApply(
                         left -> {
                           log(request, given, left);
-                          return left.disabled().isEmpty() && left.endedTokens().isEmpty()
-                              ? Response.empty(204)
-                              : Response.json(
-                                  new Admin.LeftAlone(left.disabled(), left.endedTokens()));
+                          return answer(left);
                         }));
+  }
+
+  private static Response answer(Accounts.LeftAlone left) {
+    List<String> unknown = left.unknownTokens().isEmpty() ? null : left.unknownTokens();
+    return left.disabled().isEmpty() && left.endedTokens().isEmpty() && unknown == null
+        ? Response.empty(204)
+        : Response.json(new Admin.LeftAlone(left.disabled(), left.endedTokens(), unknown));
   }
 
   private static void log(Request request, List<Admin.NewAccount> given, Accounts.LeftAlone left) {
     Set<String> disabled = Set.copyOf(left.disabled());
-    Set<String> ended = Set.copyOf(left.endedTokens());
+    Set<String> ended =
+        Sets.union(Set.copyOf(left.endedTokens()), Set.copyOf(left.unknownTokens()));
     List<String> names =
         given.stream()
             .filter(account -> !disabled.contains(account.name()))
@@ -68,11 +78,11 @@ final class AccountCalls {
   }
 
   private CompletableFuture<Accounts.LeftAlone> put(
-      List<Admin.NewAccount> given, boolean keepTokens) {
+      List<Admin.NewAccount> given, long keepTokens, boolean newTokens) {
     List<Accounts.NewAccount> hashed = new ArrayList<>();
     for (Admin.NewAccount account : given) {
       if (account.password() != null) {
-        PasswordHasher.checkLength(account.password(), "The password of " + account.name());
+        PasswordHasher.checkNew(account.password(), "The password of " + account.name());
       }
     }
     accounts.check(withoutPasswords(given));
@@ -81,12 +91,28 @@ final class AccountCalls {
     for (Admin.NewAccount account : given) {
       String password = account.password();
       done =
-          done.thenCompose(_ -> password == null ? completedFuture(null) : passwords.hash(password))
+          done.thenCompose(
+                  _ ->
+                      password == null
+                          ? completedFuture(null)
+                          : hash(account.name(), password, keepTokens))
               .thenAccept(
                   hash ->
                       hashed.add(new Accounts.NewAccount(account.name(), hash, account.token())));
     }
-    return done.thenCompose(_ -> accounts.put(hashed, keepTokens));
+    return done.thenCompose(_ -> accounts.put(hashed, keepTokens == 1, newTokens));
+  }
+
+  /** Tokens end when the hash changes, so a list that comes again must not get new salts. */
+  private CompletableFuture<String> hash(String name, String password, long keepTokens) {
+    return keepTokens != UNLESS_CHANGED
+        ? passwords.hash(password)
+        : accounts
+            .find(name)
+            .thenCompose(
+                account ->
+                    passwords.hashUnlessSame(
+                        password, account.map(Accounts.Account::passwordHash).orElse(null)));
   }
 
   CompletableFuture<Response> endInvalidTokens(Request request) {

@@ -17,7 +17,10 @@ public final class Admin {
   /**
    * The accounts of a posted list that got nothing from it, and those that did not get their token.
    */
-  public record LeftAlone(List<String> stillDisabled, List<String> tokensStillEnded) {}
+  public record LeftAlone(
+      List<String> stillDisabled,
+      List<String> tokensStillEnded,
+      @Nullable List<String> tokensNotAdded) {}
 
   /** An account without its secrets. */
   public record Account(String name, boolean hasPassword, boolean disabled) {}

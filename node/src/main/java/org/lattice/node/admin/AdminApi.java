@@ -35,7 +35,7 @@ public final class AdminApi {
     new AdminApi(router, new Guard(node.loop(), List.of(secret)))
         .add("GET", "/admin/status", _ -> Response.json(NodeStatus.of(node, problems)).now())
         .add("GET", "/admin/accounts", accounts::list, "after", "limit")
-        .add("POST", "/admin/accounts", accounts::put, "keep_tokens")
+        .add("POST", "/admin/accounts", accounts::put, "keep_tokens", "new_tokens")
         .add("POST", "/admin/ended-tokens", accounts::endInvalidTokens)
         .add("GET", "/admin/accounts/{name}", accounts::get)
         .add("POST", "/admin/accounts/{name}/disable", accounts::disable)

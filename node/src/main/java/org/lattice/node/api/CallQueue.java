@@ -26,6 +26,7 @@ final class CallQueue {
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(10);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
   private static final int REQUEST_BYTES = 8 << 10;
+  private static final Cost NOTHING = new Cost(0, 0);
   private static final String LOADING = "you are reading or writing large conversations too fast";
 
   /**
@@ -35,6 +36,11 @@ final class CallQueue {
    * @param loadBytes the weight of the document that it would bring into memory
    */
   record Cost(long bytes, long loadBytes) {}
+
+  /** Begins a call, which either has waited or is still in the turn in which it came. */
+  interface Start {
+    CompletableFuture<Response> start(boolean waited);
+  }
 
   private record Waiting(
       Supplier<Cost> cost, long sinceNanos, CompletableFuture<Pool.Claim> turn) {}
@@ -54,11 +60,7 @@ final class CallQueue {
     this.retry = new Alarm(loop, () -> List.copyOf(queues.keySet()).forEach(this::advance));
   }
 
-  CompletableFuture<Response> run(
-      String account,
-      int bodyBytes,
-      Supplier<Cost> cost,
-      Supplier<CompletableFuture<Response>> call) {
+  CompletableFuture<Response> run(String account, int bodyBytes, Supplier<Cost> cost, Start call) {
     String refusal = waiting.refusal(account, REQUEST_BYTES + bodyBytes);
     if (refusal != null) {
       throw HttpException.unavailable(refusal);
@@ -71,11 +73,12 @@ final class CallQueue {
     place.set(REQUEST_BYTES + bodyBytes);
     queues.computeIfAbsent(account, _ -> new ArrayDeque<>(2)).add(entry);
     advance(account);
+    boolean waited = !turn.isDone();
     return turn.whenComplete((_, _) -> place.set(0))
         .thenCompose(
             claim ->
-                CompletableFuture.completedFuture(call)
-                    .thenCompose(Supplier::get)
+                CompletableFuture.completedFuture(waited)
+                    .thenCompose(call::start)
                     .whenComplete((_, _) -> finished(account, claim)));
   }
 
@@ -89,8 +92,14 @@ final class CallQueue {
   private void advance(String account) {
     for (var queue = queues.get(account); queue != null; queue = queues.get(account)) {
       Waiting first = queue.getFirst();
-      Cost cost = first.cost().get();
-      String refusal = first.turn().isDone() ? null : refusal(account, cost);
+      Cost cost = NOTHING;
+      RuntimeException failure = null;
+      try {
+        cost = first.cost().get();
+      } catch (RuntimeException e) {
+        failure = e; // It may read the store. That fails this call, and the queue moves on.
+      }
+      String refusal = failure != null || first.turn().isDone() ? null : refusal(account, cost);
       if (refusal != null && loop.nanos() - first.sinceNanos() < LONGEST_WAIT_NANOS) {
         retry.within(RETRY_NANOS);
         return;
@@ -99,7 +108,9 @@ final class CallQueue {
       if (queue.isEmpty()) {
         queues.remove(account);
       }
-      if (refusal != null) {
+      if (failure != null) {
+        first.turn().completeExceptionally(failure);
+      } else if (refusal != null) {
         first.turn().completeExceptionally(HttpException.unavailable(refusal));
       } else if (!first.turn().isDone()) {
         // A call that has begun cannot be taken back, and soon ends.

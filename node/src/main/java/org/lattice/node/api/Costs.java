@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.service.Services;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.Request;
 
 /** Estimates the memory that a call will take, before it begins. */
@@ -18,17 +19,23 @@ final class Costs {
   /** A page of an inbox may go through any number of documents. */
   private static final int LISTING_BYTES = 8 << 20;
 
+  /** So an account makes few tokens at once: of those that cross, all but one start again. */
+  private static final int TOKEN_BYTES = 8 << 20;
+
   private Costs() {}
 
   static CallQueue.Cost of(Call call, UserApi.Route route) {
     Request request = call.request();
     boolean reads = route.method().equals("GET");
     long bytes = reads ? READ_BYTES : WRITE_BYTES + (long) COPIES_OF_BODY * request.bodyBytes();
+    if (route.path().equals("/v1/tokens") && !reads) {
+      return new CallQueue.Cost(Math.max(bytes, TOKEN_BYTES), 0);
+    }
     Services services = call.domain().services();
     if (services == null || !route.path().startsWith(UserApi.CONVERSATION)) {
       return new CallQueue.Cost(reads && route.query().contains("q") ? LISTING_BYTES : bytes, 0);
     }
-    String id = request.parameter("host") + "/" + request.parameter("name");
+    String id = Spellings.domain(request.parameter("host")) + "/" + request.parameter("name");
     if (!Names.isConversation(id)) {
       return new CallQueue.Cost(bytes, 0);
     }

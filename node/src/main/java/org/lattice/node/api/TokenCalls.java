@@ -13,8 +13,6 @@ import org.lattice.node.session.SignIn;
 
 /** An account's own tokens. */
 final class TokenCalls {
-  private static final int MOST_TOKENS = 1000;
-
   /** {@code current} marks the token that made the call. */
   private record Token(String id, String label, long createdMs, boolean current) {}
 
@@ -46,17 +44,9 @@ final class TokenCalls {
     if (label.isBlank() || label.equals(SignIn.LABEL)) {
       throw HttpException.badRequest("Give the token a label that says what it is for.");
     }
-    Accounts accounts = call.domain().accounts();
+    Accounts accounts = call.domain().accounts().bearing(call.request().bearer());
     return accounts
-        .tokens(call.account().name())
-        .thenCompose(
-            tokens -> {
-              if (tokens.size() >= MOST_TOKENS) {
-                throw HttpException.conflict(
-                    "An account has at most " + MOST_TOKENS + " tokens. Revoke one first.");
-              }
-              return accounts.issueToken(call.account(), label, wanted.secret());
-            })
+        .issueToken(call.account(), label, wanted.secret())
         .thenApply(
             token -> {
               String id = Accounts.tokenId(token);
@@ -69,6 +59,7 @@ final class TokenCalls {
     String id = call.request().parameter("id");
     return call.domain()
         .accounts()
+        .bearing(call.request().bearer())
         .revokeToken(call.account().name(), id)
         .thenApply(
             found -> {

@@ -1,5 +1,7 @@
 package org.lattice.node.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,8 +120,7 @@ public final class UserApi {
         .thenCompose(account -> inTurn(new Call(server, request, account), route))
         .exceptionally(
             failure -> {
-              Throwable cause =
-                  failure instanceof CompletionException ? failure.getCause() : failure;
+              Throwable cause = unwrap(failure);
               throw cause instanceof DeniedException denied
                   ? new HttpException(
                       Bodies.status(denied.code()), denied.code(), denied.getMessage())
@@ -134,8 +135,42 @@ public final class UserApi {
             call.address(),
             call.request().bodyBytes(),
             () -> Costs.of(call, route),
-            () -> route.handler().handle(call))
+            waited ->
+                waited
+                    ? call.server()
+                        .signIn()
+                        .authenticate(call.request())
+                        .thenCompose(
+                            now -> act(new Call(call.server(), call.request(), now), route))
+                    : act(call, route))
         .thenApply(response -> response.forAccount(call.address()));
+  }
+
+  /**
+   * A call may wait for a version, or take many steps. Whatever it has read by then is shown only
+   * if the same store still has the token. A write that may have happened is never answered 401,
+   * and a stream checks the token for itself.
+   */
+  private static CompletableFuture<Response> act(Call call, Route route) {
+    return CompletableFuture.completedFuture(call)
+        .thenCompose(route.handler()::handle)
+        .handle(
+            (response, failure) -> {
+              Throwable cause = failure == null ? null : unwrap(failure);
+              if (cause == null
+                  ? route.method().equals("GET") && !response.isStreamed()
+                  : cause instanceof DeniedException || cause instanceof IllegalArgumentException) {
+                call.server().signIn().requireStillValid(call.request());
+              }
+              if (cause != null) {
+                throw new CompletionException(cause);
+              }
+              return response;
+            });
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    return failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
   }
 
   private static Response description() {

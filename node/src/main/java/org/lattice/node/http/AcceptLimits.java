@@ -1,10 +1,9 @@
 package org.lattice.node.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
-import java.lang.management.ManagementFactory;
+import org.lattice.network.Transport;
 
 /** Which connections are closed as they are accepted, before any handshake has been paid for. */
 final class AcceptLimits {
@@ -24,9 +23,7 @@ final class AcceptLimits {
   private AcceptLimits() {}
 
   static int mostConnections() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? mostConnections(system.getMaxFileDescriptorCount())
-        : MOST_CONNECTIONS;
+    return mostConnections(Transport.mostOpenFiles());
   }
 
   static int mostConnections(long files) {

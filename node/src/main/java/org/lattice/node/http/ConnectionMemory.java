@@ -1,8 +1,10 @@
 package org.lattice.node.http;
 
+import io.netty.channel.Channel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.budget.Pool;
+import org.lattice.network.Strangers;
 import org.lattice.platform.Loop;
 
 /**
@@ -17,19 +19,23 @@ final class ConnectionMemory {
   private record Shedder(Loop loop, Consumer<String> action) {}
 
   private final Traffic traffic;
+  private final Channel channel;
   private final Pool pool;
   private final String source;
   private final Pool.Claim claim;
   private @Nullable Shedder shedder;
   private long inputBytes;
+  private long tlsBytes;
+  private long earlyBytes;
   private long outputBytes;
   private boolean shedding;
   private boolean closed;
 
-  ConnectionMemory(Traffic traffic, String source) {
+  ConnectionMemory(Traffic traffic, Channel channel) {
+    this.channel = channel;
     this.traffic = traffic;
     this.pool = traffic.memory;
-    this.source = source;
+    this.source = Strangers.networkOf(channel);
     this.claim = pool.claim(source, this::shed);
   }
 
@@ -41,14 +47,41 @@ final class ConnectionMemory {
   }
 
   void chargeTo(String account) {
+    traffic.strangers.remove(channel);
     synchronized (pool) {
+      earlyBytes = 0;
+      count();
       claim.moveTo(account);
     }
   }
 
   /** A proxy may send the next request over this connection for someone else. */
   void chargeToSource() {
-    chargeTo(source);
+    synchronized (pool) {
+      claim.moveTo(source);
+    }
+  }
+
+  /** Counts messages that the node keeps until it knows whose they are. */
+  void setEarlyInput(long bytes) {
+    synchronized (pool) {
+      earlyBytes = bytes;
+      count();
+    }
+  }
+
+  void setTlsInput(long bytes) {
+    synchronized (pool) {
+      tlsBytes = bytes;
+      count();
+    }
+  }
+
+  /** Whether it holds input that only closing the connection would free. */
+  boolean holdsInput() {
+    synchronized (pool) {
+      return inputBytes + tlsBytes > 0;
+    }
   }
 
   void setInput(long bytes) {
@@ -85,7 +118,7 @@ final class ConnectionMemory {
 
   private void count() {
     if (!closed && !shedding) {
-      claim.set(inputBytes + outputBytes);
+      claim.set(inputBytes + tlsBytes + earlyBytes + outputBytes);
     }
   }
 

@@ -16,9 +16,6 @@ final class FrameQueue {
   static final int CLOSE = 8;
   static final int PONG = 10;
 
-  /** Of a client's control frame, mask included. */
-  static final int CLIENT_HEADER_BYTES = 6;
-
   private static final int FINAL = 0x80;
 
   private record Frame(int opcode, ByteString payload) {}

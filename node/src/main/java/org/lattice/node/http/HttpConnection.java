@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -20,11 +19,11 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.concurrent.Future;
@@ -32,9 +31,12 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.call.EndedTokenException;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.network.NettyLoop;
 import org.lattice.platform.Loop;
+import org.lattice.platform.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,13 +54,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   /** Closing while a client still sends would reset the connection, and lose it the answer. */
   private static final long REFUSED_INPUT_NANOS = SECONDS.toNanos(10);
 
-  private static final WebSocketDecoderConfig FRAMES =
-      WebSocketDecoderConfig.newBuilder()
-          .maxFramePayloadLength(WebSocket.MAX_MESSAGE_BYTES)
-          .closeOnProtocolViolation(false)
-          .withUTF8Validator(false)
-          .build();
-
   private final SocketThread thread;
   private final NettyLoop loop;
   private final Router router;
@@ -71,6 +66,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private @Nullable ResponseStream stream;
   private boolean answering;
   private boolean lastRequest;
+  private boolean headOnly;
+  private boolean upgraded;
 
   HttpConnection(
       SocketThread thread,
@@ -87,6 +84,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     this.traffic = traffic;
     this.meter = meter;
     this.memory = memory;
+  }
+
+  /** The answer to HEAD has the headers of the answer to GET, and no body. */
+  HttpResponseEncoder newEncoder() {
+    return new HttpResponseEncoder() {
+      @Override
+      protected boolean isContentAlwaysEmpty(HttpResponse response) {
+        return headOnly || super.isContentAlwaysEmpty(response);
+      }
+    };
   }
 
   @Override
@@ -131,8 +138,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       lastRequest = true; // A client that pipelines asks again for what a close left unanswered.
       return;
     }
+    if (message.decoderResult().isFailure()) {
+      refuseInput(
+          message,
+          HttpException.badRequest("The request is malformed, or its headers are too long."));
+      return;
+    }
     answering = true;
-    lastRequest = !HttpUtil.isKeepAlive(message) || message.decoderResult().isFailure();
+    lastRequest = !HttpUtil.isKeepAlive(message);
+    headOnly = message.method().equals(HttpMethod.HEAD);
     traffic.requests.increment();
     clearDeadline();
     // The message is released on return, and the answer may come later.
@@ -148,9 +162,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private void route(FullHttpRequest head, FullHttpRequest message) {
-    if (message.decoderResult().isFailure()) {
-      throw HttpException.badRequest("The request is malformed, or its headers are too long.");
-    }
     if (message.method().equals(HttpMethod.OPTIONS)) {
       respond(
           head,
@@ -162,7 +173,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     byte[] body = ByteBufUtil.getBytes(message.content());
     var source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-    Request request = new Request(head, body, source);
+    Request request = new Request(head, body, source, channel::isActive);
     meter.toNode(
         body.length,
         () -> {
@@ -177,7 +188,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private CompletableFuture<Response> answer(Request request) {
     try {
       return router.route(request);
-    } catch (HttpException | IllegalArgumentException e) {
+    } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
@@ -193,6 +204,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         switch (cause) {
           case HttpException e -> e;
           case UnavailableException e -> HttpException.unavailable(String.valueOf(e.getMessage()));
+          case EndedTokenException e -> HttpException.unauthorized(String.valueOf(e.getMessage()));
+          case Accounts.TooManyTokensException e ->
+              HttpException.conflict(String.valueOf(e.getMessage()));
+          case StorageException _ -> HttpException.unavailable("the node is repairing itself");
           case IllegalArgumentException e ->
               HttpException.badRequest(String.valueOf(e.getMessage()));
           case null, default -> {
@@ -204,8 +219,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private void shed(String reason) {
-    if (meter.isMidMessage()) {
-      channel.pipeline().remove(RequestAggregator.class); // Frees what it had gathered.
+    if (upgraded) {
+      return; // If it still holds too much, the WebSocket is told next.
+    }
+    if (meter.isMidMessage() && !answering) {
       var unknown = new DefaultFullHttpRequest(HTTP_1_1, HttpMethod.POST, "/v1/");
       refuseInput(unknown, HttpException.unavailable(reason));
     } else {
@@ -215,7 +232,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   /** Answers a request that has not all arrived, and takes no other. */
   private void refuseInput(HttpRequest request, HttpException problem) {
-    meter.discardTheRest();
+    meter.replaceDecoder(null);
     lastRequest = true;
     if (answering) {
       return;
@@ -300,18 +317,30 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private void upgrade(FullHttpRequest request, Response.Upgrade upgrade) {
+    if (meter.isDiscarding()) {
+      close();
+      return;
+    }
+    FrameDecoder frames = new FrameDecoder();
     try {
       if (!"13".equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
         throw new WebSocketHandshakeException("wrong version");
       }
-      var _ = new WebSocketServerHandshaker13(null, null, FRAMES).handshake(channel, request);
+      var _ =
+          new WebSocketServerHandshaker13(null, null, FrameDecoder.CONFIG) {
+            @Override
+            protected WebSocketFrameDecoder newWebsocketDecoder() {
+              return frames;
+            }
+          }.handshake(channel, request);
     } catch (WebSocketHandshakeException e) {
       var refusal = new HttpException(426, "upgrade_required", "This path takes a WebSocket.");
       respond(request, refusal.toResponse().header(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13"));
       return;
     }
-    ChannelPipeline pipeline = channel.pipeline();
-    pipeline.replace(this, null, new WebSocketFrameAggregator(WebSocket.MAX_MESSAGE_BYTES));
+    upgraded = true;
+    channel.pipeline().remove(this);
+    meter.replaceDecoder(frames);
     new WebSocketConnection(thread, channel, traffic, meter, memory).start(upgrade.accept());
   }
 
@@ -324,7 +353,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       close();
     } else if (channel.isOpen()) {
       answering = false;
-      deadline = loop.schedule(NEXT_REQUEST_NANOS, this::close);
+      headOnly = false;
+      deadline = loop.schedule(NEXT_REQUEST_NANOS, this::closeIfIdle);
+    }
+  }
+
+  /** A request that has begun is the meter's to time. */
+  private void closeIfIdle() {
+    if (meter.isMidMessage()) {
+      deadline = loop.schedule(NEXT_REQUEST_NANOS, this::closeIfIdle);
+    } else {
+      close();
     }
   }
 

@@ -1,7 +1,12 @@
 package org.lattice.node.http;
 
+import com.google.common.base.Ascii;
+
 /** An answer other than success, sent as {@code {"error": code, "message": message}}. */
 public final class HttpException extends RuntimeException {
+  /** A message may quote what the client sent. */
+  private static final int LONGEST_MESSAGE = 1000;
+
   private final int status;
   private final String code;
   private final long retryAfterSeconds;
@@ -11,7 +16,7 @@ public final class HttpException extends RuntimeException {
   }
 
   private HttpException(int status, String code, String message, long retryAfterSeconds) {
-    super(message, null, false, false);
+    super(Ascii.truncate(message, LONGEST_MESSAGE, "..."), null, false, false);
     this.status = status;
     this.code = code;
     this.retryAfterSeconds = retryAfterSeconds;

@@ -12,8 +12,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -52,11 +52,19 @@ public final class HttpServer {
    * @param sockets the loops of one group, or the node's alone
    */
   public HttpServer(NettyLoop node, List<NettyLoop> sockets, Router router, Budget budget) {
+    this(
+        node,
+        sockets,
+        router,
+        new Traffic(sockets.getFirst(), budget, AcceptLimits.mostConnections()));
+  }
+
+  HttpServer(NettyLoop node, List<NettyLoop> sockets, Router router, Traffic traffic) {
     this.threads =
         sockets.stream().collect(toMap(NettyLoop::eventLoop, loop -> new SocketThread(loop, node)));
     this.group = sockets.getFirst().eventLoop().parent();
     this.router = router;
-    this.traffic = new Traffic(sockets.getFirst(), budget);
+    this.traffic = traffic;
   }
 
   public Traffic traffic() {
@@ -122,30 +130,31 @@ public final class HttpServer {
   }
 
   private void accept(Channel channel, @Nullable Supplier<SslContext> tls, Handshakes handshakes) {
-    channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
-    if (traffic.connections.incrementAndGet() > traffic.mostConnections
-        || (tls != null && AcceptLimits.isAbandoned(channel))) {
+    if (tls != null && AcceptLimits.isAbandoned(channel)) {
       traffic.connectionsShed.increment();
       var _ = channel.close();
       return;
     }
-    if (tls != null) {
-      channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), handshakes));
-    }
-    var memory = new ConnectionMemory(traffic, sourceOf(channel));
+    var memory = new ConnectionMemory(traffic, channel);
     channel.closeFuture().addListener(_ -> memory.close());
+    if (tls != null) {
+      SslHandler handler = tls.get().newHandler(channel.alloc(), handshakes);
+      channel
+          .pipeline()
+          .addLast(new TlsMeter(memory, () -> handler.handshakeFuture().isDone()), handler);
+    }
     SocketThread thread = requireNonNull(threads.get(channel.eventLoop()));
-    InputMeter meter = new InputMeter(thread, channel, memory);
+    RequestDecoder decoder = new RequestDecoder();
+    InputMeter meter = new InputMeter(thread, channel, memory, decoder);
+    HttpConnection connection = new HttpConnection(thread, router, channel, traffic, meter, memory);
     channel
         .pipeline()
-        .addLast(
-            meter,
-            new HttpServerCodec(),
-            new RequestAggregator(),
-            new HttpConnection(thread, router, channel, traffic, meter, memory));
-  }
-
-  private static String sourceOf(Channel channel) {
-    return ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress();
+        .addLast(meter, decoder, connection.newEncoder(), new RequestAggregator(), connection);
+    traffic.strangers.add(channel);
+    channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
+    if (traffic.connections.incrementAndGet() > traffic.mostConnections) {
+      traffic.connectionsShed.increment();
+      traffic.strangers.dropOne();
+    }
   }
 }

@@ -12,14 +12,18 @@ import org.lattice.platform.Loop;
 
 /**
  * Bounds the memory and time that unfinished requests and frames take. Each is limited in size, but
- * anyone may open thousands of connections and leave one unfinished on each. It also stops reading
- * a client that is ahead of the node, so that a flood delays only its sender.
+ * anyone may open thousands of connections and leave one unfinished on each. A message that arrives
+ * whole, as keystrokes do, is never counted. It also stops reading a client that is ahead of the
+ * node, so that a flood delays only its sender.
  */
 final class InputMeter extends ChannelDuplexHandler {
-  /** Keystrokes are not counted, so they always pass. */
-  private static final long ALWAYS_ALLOWED_BYTES = 4 << 10;
+  /** So much may wait for the node before reading stops. */
+  private static final long AHEAD_BYTES = 4 << 10;
 
-  private static final long LARGE_MESSAGE_NANOS = SECONDS.toNanos(120);
+  /** An unfinished message must grow by so much in each such time, which any real link allows. */
+  private static final long LEAST_PROGRESS_BYTES = 32 << 10;
+
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(120);
 
   /** What a waiting message counts for besides its bytes. */
   private static final int MESSAGE_BYTES = 64;
@@ -28,13 +32,16 @@ final class InputMeter extends ChannelDuplexHandler {
   private final Channel channel;
   private final ConnectionMemory memory;
   private final AtomicLong waitingBytes = new AtomicLong();
-  private long unfinishedBytes;
+  private @Nullable UnfinishedInput decoder;
+  private long countedBytes;
+  private long arrivedBytes;
   private boolean nodeBehind;
   private boolean outputBehind;
-  private boolean discarding;
   private Loop.@Nullable Timer deadline;
 
-  InputMeter(SocketThread thread, Channel channel, ConnectionMemory memory) {
+  InputMeter(
+      SocketThread thread, Channel channel, ConnectionMemory memory, UnfinishedInput decoder) {
+    this.decoder = decoder;
     this.thread = thread;
     this.channel = channel;
     this.memory = memory;
@@ -50,7 +57,7 @@ final class InputMeter extends ChannelDuplexHandler {
           task.run();
         },
         bytes);
-    if (!nodeBehind && waitingBytes.get() > ALWAYS_ALLOWED_BYTES) {
+    if (!nodeBehind && waitingBytes.get() > AHEAD_BYTES) {
       setNodeBehind(true);
       thread.toNode(() -> thread.fromNode(() -> setNodeBehind(false)));
     }
@@ -64,45 +71,46 @@ final class InputMeter extends ChannelDuplexHandler {
     }
   }
 
-  /** A whole request or frame has been taken out of the decoders. */
+  /** A whole request or frame has been taken out of the decoder. */
   void finished() {
-    unfinishedBytes = 0;
     if (deadline != null) {
-      memory.setInput(0);
       deadline.cancel();
       deadline = null;
     }
   }
 
-  /** A control frame has been taken out, perhaps from between the parts of a message. */
-  void discount(int bytes) {
-    unfinishedBytes -= Math.min(bytes, unfinishedBytes);
+  /** Takes the present decoder out, with all that it holds. Without another, input is dropped. */
+  void replaceDecoder(@Nullable UnfinishedInput next) {
+    UnfinishedInput old = decoder;
+    decoder = next;
+    if (old != null && channel.pipeline().context(old) != null) {
+      channel.pipeline().remove(old);
+    }
+    finished();
+    count(0);
   }
 
-  /** Nothing more reaches the decoders. */
-  void discardTheRest() {
-    discarding = true;
-    finished();
+  boolean isDiscarding() {
+    return decoder == null;
   }
 
   boolean isMidMessage() {
-    return unfinishedBytes > ALWAYS_ALLOWED_BYTES;
+    return countedBytes > 0;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf bytes = (ByteBuf) message;
-    if (discarding) {
-      bytes.release();
+    if (decoder == null) {
+      ((ByteBuf) message).release();
       return;
     }
-    unfinishedBytes += bytes.readableBytes();
+    arrivedBytes += ((ByteBuf) message).readableBytes();
     context.fireChannelRead(message);
-    if (isMidMessage()) {
-      memory.setInput(unfinishedBytes);
-      if (deadline == null) {
-        deadline = thread.loop.schedule(LARGE_MESSAGE_NANOS, () -> close(context));
-      }
+    count(decoder == null ? 0 : decoder.heldBytes());
+    if (countedBytes == 0) {
+      finished();
+    } else if (deadline == null) {
+      awaitProgress(context);
     }
   }
 
@@ -110,6 +118,27 @@ final class InputMeter extends ChannelDuplexHandler {
   public void channelInactive(ChannelHandlerContext context) {
     finished();
     context.fireChannelInactive();
+  }
+
+  private void awaitProgress(ChannelHandlerContext context) {
+    arrivedBytes = 0;
+    deadline =
+        thread.loop.schedule(
+            PATIENCE_NANOS,
+            () -> {
+              if (arrivedBytes < LEAST_PROGRESS_BYTES) {
+                close(context);
+              } else {
+                awaitProgress(context);
+              }
+            });
+  }
+
+  private void count(long bytes) {
+    if (bytes != countedBytes) {
+      countedBytes = bytes;
+      memory.setInput(bytes);
+    }
   }
 
   /** A decoder that is in the middle of a message asks for more by itself. */

@@ -7,6 +7,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
@@ -24,7 +25,11 @@ import tools.jackson.databind.type.LogicalType;
 /** JSON as the HTTP APIs speak it: snake_case names, bytes in base64, and no nulls. */
 public final class Json {
   public static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              // Its table of names would keep every key that anyone has sent.
+              JsonFactory.builder()
+                  .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .changeDefaultPropertyInclusion(
               all -> all.withValueInclusion(JsonInclude.Include.NON_NULL))
@@ -33,6 +38,13 @@ public final class Json {
           .withCoercionConfig(
               LogicalType.Textual,
               text -> text.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          // Otherwise "" and "null" would pass for a number that was left out.
+          .withCoercionConfig(
+              LogicalType.Integer,
+              number ->
+                  number
+                      .setCoercion(CoercionInputShape.String, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
           .addModule(
               new SimpleModule()
                   .addSerializer(ByteString.class, new BytesWriter())
@@ -51,7 +63,7 @@ public final class Json {
   /**
    * A parser for which 2.0 is an integer, and 1.9 is an error rather than 1. So is a repeated key.
    */
-  static JsonParser exactParser(byte[] json) {
+  static JsonParser exactParser(String json) {
     return new JsonParserDelegate(
         MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).createParser(json)) {
       @Override

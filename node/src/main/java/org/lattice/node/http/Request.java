@@ -3,6 +3,7 @@ package org.lattice.node.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -36,15 +38,18 @@ public final class Request {
       };
 
   private static final String BEARER = "Bearer ";
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final HttpRequest head;
   private final byte[] body;
+  private final BooleanSupplier connected;
   private InetAddress source;
   private final String path;
   private final Map<String, List<String>> query;
   private Map<String, String> parameters = Map.of();
 
-  Request(HttpRequest head, byte[] body, InetAddress source) {
+  Request(HttpRequest head, byte[] body, InetAddress source, BooleanSupplier connected) {
+    this.connected = connected;
     this.head = head;
     this.body = body;
     this.source = source;
@@ -62,6 +67,11 @@ public final class Request {
 
   public String method() {
     return head.method().name();
+  }
+
+  /** Whether its connection has closed, so that nobody will hear the answer. */
+  public boolean isAbandoned() {
+    return !connected.getAsBoolean();
   }
 
   public int bodyBytes() {
@@ -133,7 +143,7 @@ public final class Request {
 
   /** The body as a record or an array. Only components marked Nullable may be left out. */
   public <T> T json(Class<T> type) {
-    try (JsonParser parser = Json.exactParser(body)) {
+    try (JsonParser parser = Json.exactParser(text())) {
       T value =
           Json.MAPPER
               .readerFor(type)
@@ -144,6 +154,14 @@ public final class Request {
     } catch (JacksonException e) {
       throw HttpException.badRequest(faultIn(e) + placeOf(e) + ".");
     }
+  }
+
+  private String text() {
+    if (!Utf8.isWellFormed(body)) {
+      throw HttpException.badRequest("The body is not JSON: it is not UTF-8.");
+    }
+    String text = new String(body, UTF_8);
+    return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
   }
 
   private static String placeOf(JacksonException failure) {

@@ -67,6 +67,10 @@ public final class Response {
     return this;
   }
 
+  public boolean isStreamed() {
+    return body instanceof Streamed;
+  }
+
   /** For a handler that need not wait. */
   public CompletableFuture<Response> now() {
     return CompletableFuture.completedFuture(this);

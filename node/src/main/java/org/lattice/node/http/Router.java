@@ -24,8 +24,8 @@ public final class Router {
   /**
    * Runs on the loop, and its future completes there. It may throw, or fail with, an {@link
    * HttpException}, or an IllegalArgumentException (400), which the domain throws before it changes
-   * anything. A call that fails as unavailable answers 503. Anything else that it throws stops the
-   * node.
+   * anything. A call that fails as unavailable answers 503. Any other exception answers 500: the
+   * replicated state changes only when the log is applied, which is never within a handler.
    */
   public interface Handler {
     CompletableFuture<Response> handle(Request request);

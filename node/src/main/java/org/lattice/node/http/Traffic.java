@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Pool;
+import org.lattice.network.Strangers;
 import org.lattice.platform.Loop;
 
 /** What all of a server's connections together hold now, and have done so far. Thread safe. */
@@ -11,8 +12,9 @@ public final class Traffic {
   /** Its lock guards it, its claims and {@link #queuedOutputBytes}. */
   final Pool memory;
 
-  final int mostConnections = AcceptLimits.mostConnections();
+  final int mostConnections;
   final AtomicInteger connections = new AtomicInteger();
+  final Strangers strangers = new Strangers();
   final LongAdder requests = new LongAdder();
   final LongAdder framesReceived = new LongAdder();
   final LongAdder framesSent = new LongAdder();
@@ -20,7 +22,8 @@ public final class Traffic {
   long queuedOutputBytes;
 
   /** The loop decides whom to shed. It is one of the sockets', so a busy node delays nothing. */
-  Traffic(Loop loop, Budget budget) {
+  Traffic(Loop loop, Budget budget, int mostConnections) {
+    this.mostConnections = mostConnections;
     memory =
         new Pool(task -> loop.execute(() -> locked(task)), budget.connections(), "connections");
   }

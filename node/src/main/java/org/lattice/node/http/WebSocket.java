@@ -7,7 +7,19 @@ public final class WebSocket {
   /** The largest message that a client may send. */
   public static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-  /** Called on the node's loop, never from inside a call to the socket. What it throws is fatal. */
+  /** A greeting and some opens, so that a crowd behind one address can come back at once. */
+  private static final int UNCOUNTED_EARLY_BYTES = 8 << 10;
+
+  /** The most that the client protocol lets a node keep before Welcome. */
+  private static final int MOST_EARLY_BYTES = 1 << 20;
+
+  /** What a kept message takes besides its bytes. */
+  private static final int MESSAGE_BYTES = 64;
+
+  /**
+   * Called on the node's loop, never from inside a call to the socket. An exception from {@link
+   * #receive} closes that socket.
+   */
   public interface Listener {
     void receive(ByteString message);
 
@@ -19,6 +31,8 @@ public final class WebSocket {
   private final ConnectionMemory memory;
   private final Traffic traffic;
   private long sentBytes;
+  private long earlyBytes;
+  private boolean signedIn;
 
   WebSocket(
       SocketThread thread,
@@ -38,7 +52,18 @@ public final class WebSocket {
 
   /** From now on, what it holds counts against this account's share of memory. */
   public void chargeTo(String account) {
+    signedIn = true;
     memory.chargeTo(account);
+  }
+
+  /** Until someone has signed in, the listener may keep what it is given. */
+  void received(int bytes) {
+    if (!signedIn) {
+      earlyBytes += MESSAGE_BYTES + bytes;
+      if (earlyBytes > UNCOUNTED_EARLY_BYTES) {
+        memory.setEarlyInput(Math.min(earlyBytes, MOST_EARLY_BYTES));
+      }
+    }
   }
 
   /** Takes room for a message until the next is sent, unless that is over a share. */

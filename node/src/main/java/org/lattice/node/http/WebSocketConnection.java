@@ -24,12 +24,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.NettyLoop;
 import org.lattice.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The socket's end of a {@link WebSocket}. Whatever is sent in one turn of its loop leaves in one
  * buffer and one write.
  */
 final class WebSocketConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(WebSocketConnection.class);
   private static final long FIRST_MESSAGE_NANOS = SECONDS.toNanos(30);
   private static final long CLOSING_NANOS = SECONDS.toNanos(5);
 
@@ -48,6 +51,7 @@ final class WebSocketConnection {
   private final Traffic traffic;
   private final InputMeter meter;
   private final ConnectionMemory memory;
+  private final WebSocket socket;
   private final FrameQueue queue = new FrameQueue();
   private final Runnable flush = this::flush;
 
@@ -65,6 +69,9 @@ final class WebSocketConnection {
   /** The node's loop's. Set before anything is handed to it. */
   private WebSocket.@Nullable Listener listener;
 
+  /** The node's loop's. The listener has thrown, and gets no more messages. */
+  private boolean failed;
+
   WebSocketConnection(
       SocketThread thread,
       Channel channel,
@@ -78,13 +85,29 @@ final class WebSocketConnection {
     this.traffic = traffic;
     this.meter = meter;
     this.memory = memory;
+    this.socket = new WebSocket(thread, this, memory, traffic);
   }
 
   void start(Function<WebSocket, WebSocket.Listener> accept) {
     memory.onShed(loop, this::shed);
     setDeadline(FIRST_MESSAGE_NANOS);
-    thread.toNode(() -> listener = accept.apply(new WebSocket(thread, this, memory, traffic)));
+    thread.toNode(() -> listener = accept.apply(socket));
     channel.pipeline().addLast(new Reader());
+  }
+
+  /** On the node's loop. */
+  private void deliver(ByteString message) {
+    if (failed) {
+      return;
+    }
+    socket.received(message.size());
+    try {
+      requireNonNull(listener).receive(message);
+    } catch (RuntimeException e) {
+      LOG.error("A client's message failed", e);
+      failed = true;
+      thread.fromNode(() -> close(WebSocketCloseStatus.INTERNAL_SERVER_ERROR));
+    }
   }
 
   void send(ByteString message) {
@@ -111,7 +134,7 @@ final class WebSocketConnection {
     queue.dropWaiting();
     close(WebSocketCloseStatus.TRY_AGAIN_LATER, reason);
     flush();
-    if (meter.isMidMessage()) {
+    if (memory.holdsInput()) {
       abort();
     }
   }
@@ -203,15 +226,13 @@ final class WebSocketConnection {
         case BinaryWebSocketFrame _ -> {
           clearDeadline();
           traffic.framesReceived.increment();
-          meter.toNode(payload.size(), () -> requireNonNull(listener).receive(payload));
+          meter.toNode(payload.size(), () -> deliver(payload));
         }
         case PingWebSocketFrame _ -> {
-          meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
           unansweredPing = payload;
           scheduleFlush();
         }
-        case PongWebSocketFrame _ ->
-            meter.discount(payload.size() + FrameQueue.CLIENT_HEADER_BYTES);
+        case PongWebSocketFrame _ -> {}
         case CloseWebSocketFrame _ -> close();
         default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
       }

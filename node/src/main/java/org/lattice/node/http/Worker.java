@@ -42,7 +42,7 @@ public final class Worker {
             try {
               T value = work.call();
               loop.execute(() -> result.complete(value));
-            } catch (Exception e) {
+            } catch (Exception | StackOverflowError e) {
               loop.execute(() -> result.completeExceptionally(e));
             }
           });

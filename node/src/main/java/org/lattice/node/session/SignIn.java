@@ -1,6 +1,7 @@
 package org.lattice.node.session;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.net.InetAddress;
@@ -8,10 +9,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.budget.Pool;
+import org.lattice.domain.call.EndedTokenException;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -27,11 +31,26 @@ public final class SignIn {
   /** Past this many, signing in ends the account's oldest sign-in. */
   private static final int MOST_SIGN_INS = 200;
 
+  /** Of a request with a password, which is parsed and kept before anyone is known. */
+  private static final int MOST_BODY_BYTES = 64 << 10;
+
+  /** What a waiting request takes besides its body. */
+  private static final int REQUEST_BYTES = 8 << 10;
+
+  /** Owners of memory that are no account. Each has one share, so it never takes an account's. */
+  private static final String STRANGERS = "(unknown tokens)";
+
+  private static final String SIGNING_IN = "(sign-ins)";
+
   private final Accounts accounts;
   private final String suffix;
   private final PasswordHasher passwords;
   private final Attempts attempts;
+  private final PasswordChecks checks;
   private final AccessLog log;
+
+  /** Requests that wait for the latest commit, before which nothing else counts them. */
+  private final Pool unchecked;
 
   private record Credentials(String name, String password, @Nullable String secret) {}
 
@@ -44,6 +63,9 @@ public final class SignIn {
     this.suffix = "@" + domain.settings().domain();
     this.passwords = passwords;
     this.attempts = new Attempts(loop::nanos);
+    this.checks = new PasswordChecks(loop);
+    this.unchecked =
+        new Pool(loop::execute, domain.settings().budget().waitingCalls(), "waiting calls");
     this.log = new AccessLog(loop::nanos);
   }
 
@@ -56,18 +78,48 @@ public final class SignIn {
 
   /** The account whose token the request bears. Otherwise the answer is 401. */
   public CompletableFuture<Accounts.Account> authenticate(Request request) {
-    return accounts
-        .authenticate(request.bearer())
-        .thenApply(
-            account ->
-                account.orElseThrow(() -> HttpException.unauthorized("The token is not valid.")));
+    String token = request.bearer();
+    return counted(
+            request,
+            requireNonNullElse(accounts.knownOwner(token), STRANGERS),
+            () -> accounts.authenticate(token))
+        .thenApply(account -> account.orElseThrow(EndedTokenException::new));
+  }
+
+  /**
+   * Answers 401 if this node has learnt, since the request was authenticated, that its token ended.
+   */
+  public void requireStillValid(Request request) {
+    if (accounts.knownOwner(request.bearer()) == null) {
+      throw new EndedTokenException();
+    }
+  }
+
+  private <T> CompletableFuture<T> counted(
+      Request request, String owner, Supplier<CompletableFuture<T>> lookUp) {
+    Pool.Claim claim = unchecked.claim(owner, _ -> {});
+    if (!claim.tryAdd((long) REQUEST_BYTES + request.bodyBytes())) {
+      throw HttpException.unavailable("Too many calls wait for their tokens to be checked.");
+    }
+    return completedFuture(lookUp).thenCompose(Supplier::get).whenComplete((_, _) -> claim.set(0));
+  }
+
+  private static <T> T smallJson(Request request, Class<T> type) {
+    if (request.bodyBytes() > MOST_BODY_BYTES) {
+      throw new HttpException(413, "too_large", "This call's body is at most 64 KiB.");
+    }
+    return request.json(type);
   }
 
   private CompletableFuture<Response> signIn(Request request) {
-    Credentials credentials = request.json(Credentials.class);
+    Credentials credentials = smallJson(request, Credentials.class);
     String name = nameIn(credentials.name());
-    return check(name, List.of(credentials.password()), request)
-        .thenApply(account -> account.orElseThrow(SignIn::wrong))
+    limited(request, () -> attempts.require(name, request.source()));
+    return counted(request, SIGNING_IN, () -> accounts.find(name))
+        .thenCompose(
+            account ->
+                check(name, account, credentials.password(), request)
+                    .thenApply(right -> account.filter(_ -> right).orElseThrow(SignIn::wrong)))
         .thenCompose(
             account ->
                 makeRoom(name)
@@ -96,21 +148,49 @@ public final class SignIn {
     return authenticate(request)
         .thenCompose(
             account -> {
-              NewPassword given = request.json(NewPassword.class);
-              PasswordHasher.checkLength(given.replacement(), "The new password");
-              // A repeat of a change whose answer was lost finds the replacement in force.
-              return check(account.name(), List.of(given.current(), given.replacement()), request)
-                  .thenApply(checked -> checked.orElseThrow(SignIn::notTheOldPassword))
-                  .thenCompose(checked -> change(checked, given.replacement(), request));
+              NewPassword given = smallJson(request, NewPassword.class);
+              PasswordHasher.checkNew(given.replacement(), "The new password");
+              return check(account.name(), Optional.of(account), given.current(), request)
+                  .thenCompose(
+                      right ->
+                          right
+                              ? change(account, given.replacement(), request)
+                              : requireRepeat(account, given.replacement(), request));
             })
         .thenApply(_ -> Response.empty(204));
+  }
+
+  /**
+   * A repeat of a change whose answer was lost finds the replacement in force. It changes nothing,
+   * so the tokens that were made since stay valid.
+   */
+  private CompletableFuture<Void> requireRepeat(
+      Accounts.Account account, String replacement, Request request) {
+    if (!account.passwordSetBy().equals(Accounts.tokenId(request.bearer()))) {
+      throw notTheOldPassword();
+    }
+    return check(account.name(), Optional.of(account), replacement, request)
+        .thenAccept(
+            right -> {
+              if (!right) {
+                throw notTheOldPassword();
+              }
+            });
   }
 
   private CompletableFuture<Void> change(
       Accounts.Account checked, String password, Request request) {
     return passwords
         .hash(password)
-        .thenCompose(hash -> accounts.changePassword(checked, hash, request.bearer()))
+        .thenCompose(
+            hash -> {
+              // Its client has turned to another node, and may since have changed the password
+              // back.
+              if (request.isAbandoned()) {
+                throw HttpException.unavailable("The client has gone.");
+              }
+              return accounts.changePassword(checked, hash, request.bearer());
+            })
         .thenAccept(
             changed -> {
               if (!changed) {
@@ -134,49 +214,39 @@ public final class SignIn {
     return address.substring(0, address.length() - suffix.length());
   }
 
-  /** The account, if one of the passwords is right. A failure counts against the limits. */
-  private CompletableFuture<Optional<Accounts.Account>> check(
-      String name, List<String> candidates, Request request) {
+  /** Whether the password is right. A wrong one counts against the limits. */
+  private CompletableFuture<Boolean> check(
+      String name, Optional<Accounts.Account> account, String password, Request request) {
     InetAddress source = request.source();
+    return checks.inTurn(
+        source,
+        () -> {
+          limited(request, () -> attempts.charge(name, source));
+          return passwords
+              .matches(password, account.map(Accounts.Account::passwordHash).orElse(null))
+              .whenComplete(
+                  (right, failure) -> {
+                    if (failure != null) {
+                      attempts.refund(name, source);
+                    } else if (right) {
+                      attempts.refund(name, source);
+                      attempts.remember(name, source);
+                    } else {
+                      // An unknown name may be a password, typed into the wrong field.
+                      String whose = account.isPresent() ? name : "an unknown account";
+                      log.refused(request, "gave a wrong password for " + whose);
+                    }
+                  });
+        });
+  }
+
+  private void limited(Request request, Runnable attempt) {
     try {
-      attempts.charge(name, source);
+      attempt.run();
     } catch (HttpException tooMany) {
       log.refused(request, "was refused a try at a password, after too many wrong ones");
       throw tooMany;
     }
-    return accounts
-        .find(name)
-        .thenCompose(
-            account ->
-                matchesAny(candidates, account.map(Accounts.Account::passwordHash).orElse(null))
-                    .thenApply(
-                        right -> {
-                          if (!right) {
-                            // An unknown name may be a password, typed into the wrong field.
-                            String whose = account.isPresent() ? name : "an unknown account";
-                            log.refused(request, "gave a wrong password for " + whose);
-                          }
-                          return account.filter(_ -> right);
-                        }))
-        .whenComplete(
-            (account, failure) -> {
-              if (failure != null || account.isPresent()) {
-                attempts.refund(name, source);
-              }
-              if (failure == null && account.isPresent()) {
-                attempts.remember(name, source);
-              }
-            });
-  }
-
-  private CompletableFuture<Boolean> matchesAny(List<String> candidates, @Nullable String hash) {
-    CompletableFuture<Boolean> found = completedFuture(false);
-    for (String candidate : candidates) {
-      found =
-          found.thenCompose(
-              right -> right ? completedFuture(true) : passwords.matches(candidate, hash));
-    }
-    return found;
   }
 
   private CompletableFuture<Boolean> makeRoom(String name) {

@@ -119,6 +119,19 @@ class OldDataTest {
     assertThat(admin("/admin/ended-tokens", "[{\"name\":\"alice\"}]")).isEqualTo("[]");
   }
 
+  @Test
+  void aListGivesAnOldAccountAnUnknownTokenOnlyWhenAskedTo() throws Exception {
+    Program bearer = new Program(node.url(), "carol@a.test", "carol.perhaps-revoked-long-ago");
+    String json = "[{\"name\":\"carol\",\"token\":\"" + bearer.token() + "\"}]";
+
+    assertThat(admin("/admin/accounts", json)).contains("\"tokens_not_added\":[\"carol\"]");
+    assertThat(bearer.call("GET tokens").status()).isEqualTo(401);
+
+    assertThat(admin("/admin/accounts?new_tokens=1", json)).isEmpty();
+    bearer.call("GET tokens").ok();
+    assertThat(admin("/admin/accounts", json)).isEmpty();
+  }
+
   private static String admin(String path, String json) throws Exception {
     String secret = Files.readString(node.config().paths().adminSecret()).strip();
     HttpRequest request =

@@ -1,14 +1,24 @@
 package org.lattice.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.api.Program.Answer;
 import org.lattice.node.api.Program.Events;
+import org.lattice.node.launch.LocalNode;
+import org.lattice.node.launch.ManagedProcess;
 
 /** Passwords and tokens, through the HTTP API. */
 class TokenApiTest extends ApiFixture {
@@ -101,6 +111,141 @@ class TokenApiTest extends ApiFixture {
     assertThat(fay.call("POST password", guess).status()).isEqualTo(429);
     assertThat(fay.call("POST sign-in", "{'name':'fay','password':'a guess'}").status())
         .isEqualTo(429);
+  }
+
+  @Test
+  void aCallThatWaitedActsOnlyIfItsTokenStillCounts() throws Exception {
+    Answer issued = bob.call("POST tokens", "{'label':'leaked'}");
+    Program thief = bob.bearing(issued.at("/token"));
+    List<CompletableFuture<HttpResponse<String>>> calls = new ArrayList<>();
+    ManagedProcess relay = federation.relay().getFirst();
+    relay.pause();
+    try {
+      // Each keeps a little less of the account's share than a read needs, until the host answers.
+      String padded = "{'text':'x'}" + " ".repeat(340_000);
+      do {
+        for (int i = 0; i < 10; i++) {
+          var _ = send(bob, "POST " + pad + "/messages?wait=60", padded);
+        }
+      } while (thief.call("GET tokens").status() == 200);
+      calls.add(send(thief, "GET tokens", ""));
+      calls.add(send(thief, "POST tokens", "{'label':'spare'}"));
+      Thread.sleep(
+          500); // For them to be let in. If they come later, they are refused all the same.
+      b.admin().revokeToken(bob.address().replace("@b.test", ""), issued.at("/id"));
+    } finally {
+      relay.resume();
+    }
+
+    assertThat(calls.stream().map(call -> call.join().statusCode())).isSubsetOf(401, 503);
+    assertThat(b.admin().tokens(bob.address().replace("@b.test", ""))).hasSize(1);
+  }
+
+  @Test
+  void aListThatComesAgainEndsNoTokenAndAChangedPasswordDoes() throws Exception {
+    Program gus = signIn("gus");
+    String list = "[{\"name\":\"gus\",\"password\":\"%s\"}]";
+
+    postAccounts(list.formatted(PASSWORD));
+    gus.call("GET tokens").ok();
+
+    postAccounts(list.formatted("another password"));
+    assertThat(gus.call("GET tokens").status()).isEqualTo(401);
+  }
+
+  @Test
+  void onlyTheTokenThatChangedAPasswordMayRepeatThatAndItEndsNothingMore() throws Exception {
+    Program hal = signIn("hal");
+    String change = "{'current':'%s','replacement':'%s'}";
+    assertThat(hal.call("POST password", change.formatted("a guess", PASSWORD)).status())
+        .as("a second guess in one attempt")
+        .isEqualTo(403);
+    hal.call("POST password", change.formatted(PASSWORD, "a new one")).ok();
+    Program bot = hal.bearing(hal.call("POST tokens", "{'label':'bot'}").at("/token"));
+
+    hal.call("POST password", change.formatted(PASSWORD, "a new one")).ok();
+
+    bot.call("GET tokens").ok();
+  }
+
+  @Test
+  void aChangeThatItsClientGaveUpOnDoesNotUndoALaterOne() throws Exception {
+    Program jon = signIn("jon").through(a.urls().get(1));
+    String change = "{\"current\":\"%s\",\"replacement\":\"%s\"}";
+    String late = change.formatted(PASSWORD, "a new one");
+    LocalNode paused = a.nodes().getFirst();
+    paused.process().pause();
+    try (Socket socket = new Socket(paused.url().getHost(), paused.url().getPort())) {
+      String request =
+          "POST /v1/password HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(jon.token(), late.length(), late);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      socket.shutdownOutput();
+      for (String body : List.of(late, change.formatted("a new one", PASSWORD))) {
+        while (jon.call("POST password", body).status() != 204) {
+          Thread.sleep(50);
+        }
+      }
+    } finally {
+      paused.process().resume();
+    }
+
+    // A node checks passwords in order, so these end after the late request has.
+    String credentials = "{'name':'jon','password':'%s'}".formatted(PASSWORD);
+    for (int answered = 0; answered < 5; ) {
+      int status = jon.through(paused.url()).call("POST sign-in", credentials).status();
+      assertThat(status).isIn(200, 503);
+      answered += status == 200 ? 1 : 0;
+    }
+  }
+
+  @Test
+  void rightPasswordsThatComeAtOnceAreNoGuesses() throws Exception {
+    Program ida = signIn("ida");
+    String body = "{'name':'ida','password':'%s'}".formatted(PASSWORD);
+    var calls = Stream.generate(() -> send(ida, "POST sign-in", body)).limit(20).toList();
+    assertThat(calls.stream().map(call -> call.join().statusCode())).containsOnly(200);
+  }
+
+  @Test
+  void theLastPlaceForATokenGoesToOneCallAndToItsRepeat() throws Exception {
+    for (int i = 1; i < 1000; i += 37) {
+      Stream.generate(() -> send(alice, "POST tokens", "{'label':'bot'}"))
+          .limit(Math.min(37, 999 - i))
+          .toList()
+          .forEach(call -> assertThat(call.join().statusCode()).isEqualTo(201));
+    }
+    List<String> bodies =
+        Stream.of("a", "b", "c", "d", "e", "f")
+            .map(letter -> "{'label':'last','secret':'" + letter.repeat(32) + "'}")
+            .toList();
+    var calls =
+        IntStream.range(0, bodies.size())
+            .mapToObj(i -> send(alice.through(a.urls().get(i % 3)), "POST tokens", bodies.get(i)))
+            .toList();
+
+    List<Integer> statuses = calls.stream().map(call -> call.join().statusCode()).toList();
+
+    assertThat(statuses).containsOnlyOnce(201).containsOnly(201, 409);
+    alice.call("POST tokens", bodies.get(statuses.indexOf(201))).ok();
+    assertThat(alice.call("GET tokens").all("id")).hasSize(1000);
+  }
+
+  private static void postAccounts(String json) throws Exception {
+    String secret = Files.readString(a.nodes().getFirst().config().paths().adminSecret()).strip();
+    HttpRequest request =
+        HttpRequest.newBuilder(a.urls().getFirst().resolve("/admin/accounts"))
+            .header("Authorization", "Bearer " + secret)
+            .POST(HttpRequest.BodyPublishers.ofString(json))
+            .build();
+    assertThat(Program.HTTP.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(204);
+  }
+
+  private static CompletableFuture<HttpResponse<String>> send(
+      Program caller, String request, String json) {
+    return Program.HTTP.sendAsync(
+        caller.request(request, json), HttpResponse.BodyHandlers.ofString());
   }
 
   private static Program signIn(String name) throws Exception {

@@ -1,5 +1,6 @@
 package org.lattice.node.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.budget.Budget;
 import org.lattice.network.NettyLoop;
+import org.lattice.platform.StorageException;
 
 @Timeout(60)
 @ParameterizedClass
@@ -202,16 +205,68 @@ class HttpServerTest {
   }
 
   @Test
-  void aHandlerThatThrowsIsFatal() throws Exception {
-    IllegalStateException bug = new IllegalStateException();
+  void aHandlerThatThrowsFailsOnlyItsRequest() throws Exception {
     router.add(
         "GET",
         "/bug",
         _ -> {
-          throw bug;
+          throw new IllegalStateException();
         });
-    var _ = http.sendAsync(to("/bug").build(), BodyHandlers.discarding());
-    assertThat(fatal.get()).isSameAs(bug);
+    assertThat(send(to("/bug")).statusCode()).isEqualTo(500);
+    assertThat(send(to("/other")).statusCode()).isEqualTo(404);
+    assertThat(fatal).isNotDone();
+  }
+
+  @Test
+  void aFailedReadOfTheStoreIsWorthARepeat() throws Exception {
+    var failure = StorageException.unreadable("a row", new IOException());
+    router.add("GET", "/read", _ -> CompletableFuture.failedFuture(failure));
+    assertThat(send(to("/read")).statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void headHasNoBodyAndTheNextAnswerDoes() throws Exception {
+    router.add("GET", "/note", _ -> Response.json("text").now());
+    assertThat(raw("HEAD /note HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .contains("content-length: 6")
+        .endsWith("\r\n\r\n");
+    assertThat(send(to("/note").HEAD()).body()).isEmpty();
+    assertThat(send(to("/note")).body()).isEqualTo("\"text\"");
+  }
+
+  @Test
+  void refusesThousandsOfTinyHeaders() throws Exception {
+    String request = "GET / HTTP/1.1\r\nConnection: close\r\n%s\r\n";
+    assertThat(raw(request.formatted("a:\r\n".repeat(2000)))).startsWith("HTTP/1.1 400");
+    assertThat(raw(request.formatted("a:\r\n".repeat(100)))).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void keepsNoKeyOfAnyBody() throws Exception {
+    var names = new ArrayList<String>();
+    record Attributes(Map<String, String> all) {}
+    router.add(
+        "POST",
+        "/keys",
+        r -> Response.json(names.addAll(r.json(Attributes.class).all().keySet())).now());
+    post("/keys", "{\"all\":{\"a key\":\"\"}}");
+    post("/keys", "{\"all\":{\"a key\":\"\"}}");
+    assertThat(loop.call(names::getFirst))
+        .isEqualTo("a key")
+        .isNotSameAs(loop.call(names::getLast));
+  }
+
+  @Test
+  void textIsUtf8AndANumberIsNoText() throws Exception {
+    record Reply(String text, @Nullable Long parent) {}
+    router.add("POST", "/echo", r -> Response.json(r.json(Reply.class)).now());
+    assertThat(post("/echo", "\uFEFF{\"text\":\"é\"}")).isEqualTo("200 {\"text\":\"é\"}");
+    byte[] latin = "{\"text\":\"é\"}".getBytes(ISO_8859_1);
+    assertThat(send(to("/echo").POST(BodyPublishers.ofByteArray(latin))).statusCode())
+        .isEqualTo(400);
+    for (String parent : List.of("", "null", "1")) {
+      assertThat(post("/echo", "{\"text\":\"\",\"parent\":\"" + parent + "\"}")).startsWith("400");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.lattice.node.http;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +81,7 @@ class WebSocketTest {
     return new WebSocket.Listener() {
       @Override
       public void receive(ByteString message) {
+        checkState(!message.equals(ByteString.copyFromUtf8("bug")));
         socket.send(message);
       }
 
@@ -176,6 +178,27 @@ class WebSocketTest {
   }
 
   @Test
+  void aMessageThatTheListenerFailsOnClosesOnlyItsSocket() throws Exception {
+    connect().sendBinary(US_ASCII.encode("bug"), true).join();
+    assertThat(heard.take()).isEqualTo(1011);
+    connect().sendBinary(bytes(5).asReadOnlyByteBuffer(), true).join();
+    assertThat(heard.take()).isEqualTo(bytes(5));
+  }
+
+  @Test
+  void joinsFragmentsAroundAPingAndUpToTheLimit() throws Exception {
+    var client = connect();
+    client.sendBinary(bytes(5).asReadOnlyByteBuffer(), false).join();
+    client.sendPing(ByteBuffer.allocate(3)).join();
+    assertThat(heard.take()).isEqualTo("pong");
+    client.sendBinary(bytes(70_000).asReadOnlyByteBuffer(), true).join();
+    assertThat(heard.take()).isEqualTo(bytes(5).concat(bytes(70_000)));
+    client.sendBinary(bytes(WebSocket.MAX_MESSAGE_BYTES).asReadOnlyByteBuffer(), false).join();
+    client.sendBinary(bytes(1).asReadOnlyByteBuffer(), true).join();
+    assertThat(heard.take()).isEqualTo(1009);
+  }
+
+  @Test
   void saysWhyItClosesOnText() throws Exception {
     connect().sendText("hello", true).join();
     assertThat(heard.take()).isEqualTo(1003);
@@ -209,7 +232,7 @@ class WebSocketTest {
   @Test
   void doesNotQueueAPongForEachOfManyPings() throws Exception {
     int pings = 200_000;
-    ByteBuffer frames = ByteBuffer.allocate((pings + 1) * FrameQueue.CLIENT_HEADER_BYTES);
+    ByteBuffer frames = ByteBuffer.allocate((pings + 1) * 6);
     for (int i = 0; i < pings; i++) {
       frames.put(new byte[] {(byte) 0x89, (byte) 0x80, 0, 0, 0, 0});
     }

@@ -54,4 +54,13 @@ class AttemptsTest {
       attempts.refund("alice", InetAddress.ofLiteral("192.0.2.1"));
     }
   }
+
+  @Test
+  void thoseWhoKeepGuessingCannotLockTheOwnerOutOfANewPlace() {
+    for (int second = 0; second < 3600; second++) {
+      nanos += SECONDS.toNanos(1);
+      IntStream.range(0, 100).forEach(i -> tries("alice", "192.0.2." + i % 20));
+    }
+    assertThat(tries("alice", "198.51.100.1")).isTrue();
+  }
 }
