@@ -215,7 +215,7 @@ public final class ConversationCache {
     }
     weight += now - copy.countedWeight;
     copy.countedWeight = now;
-    if (weight > settings.cacheBytes()) {
+    if (weight > settings.cacheBytes() && (large.size() > 1 || isCrowded())) {
       tidy.within(MILLI);
     }
   }
@@ -426,6 +426,12 @@ public final class ConversationCache {
     }
   }
 
+  /** The large document in use may outweigh the whole cache, so it counts for at most half. */
+  private boolean isCrowded() {
+    long inUse = large.isEmpty() ? 0 : large.getLast().countedWeight;
+    return weight - Math.max(0, inUse - settings.cacheBytes() / 2) > settings.cacheBytes();
+  }
+
   private void unload(ConversationCopy copy) {
     copy.lastDocumentWeight = copy.documentWeight();
     copy.document = null;
@@ -439,14 +445,15 @@ public final class ConversationCache {
     for (int i = 0; i < 8 * COPIES_PER_TIDY; i++) {
       ConversationCopy copy = rotation.peek();
       boolean due = copy != null && now - copy.consideredNanos >= IDLE_NANOS;
-      if (copy == null || !(due || weight > settings.cacheBytes())) {
+      if (copy == null || !(due || isCrowded())) {
         return false;
       }
       rotation.remove();
       if (!due && copy.dirty() && copy.ownWeight() >= Loads.LARGE_BYTES) {
         flush(List.of(copy));
       }
-      boolean needed = copy.pinned() || copy.dirty() || !copy.outbox.isEmpty();
+      boolean inUse = !due && !large.isEmpty() && copy.equals(large.getLast());
+      boolean needed = inUse || copy.pinned() || copy.dirty() || !copy.outbox.isEmpty();
       if (!needed && !copy.used) {
         keepDocument(copy);
       }
