@@ -16,7 +16,8 @@ import org.lattice.platform.local.Folders;
 /** A node's data folder, which says whose it is so that it is never run as another node's. */
 public final class NodeData {
   /**
-   * What a {@link DataFolder} holds. Without its log a store counts for nothing, so that is first.
+   * What a {@link DataFolder} holds. A store without its log is an old disk, but a log without its
+   * store is damage, so the log leaves first and comes last.
    */
   private static final List<String> PARTS = List.of("log", "store");
 
@@ -77,6 +78,8 @@ public final class NodeData {
     if (Files.exists(folder.resolve(OwnerFile.NAME))) {
       Files.move(folder.resolve(OwnerFile.NAME), aside.resolve(OwnerFile.NAME));
     }
+    Folders.sync(aside);
+    Folders.sync(folder);
     return Optional.of(aside);
   }
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Says a data folder's format and whose it is, in one line, and then that line's checksum. Format 1
- * has no checksum, and may have the digits of any language.
+ * has no checksum and no count of nodes, and may have the digits of any language.
  */
 final class OwnerFile {
   static final String NAME = "owner";
@@ -24,7 +24,8 @@ final class OwnerFile {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerFile.class);
   private static final int FORMAT = 2;
   private static final Pattern LINE =
-      Pattern.compile("lattice data ([0-9]{1,9}): node (\\p{Nd}) of ([a-z0-9.-]+)");
+      Pattern.compile(
+          "lattice data ([0-9]{1,9}): node (\\p{Nd}) of ([a-z0-9.-]+)(?:, one of ([13]))?");
 
   private OwnerFile() {}
 
@@ -32,11 +33,21 @@ final class OwnerFile {
    * Marks the folder as this node's, in this format. A file that is missing or damaged says nothing
    * against that.
    *
-   * @throws IOException if the folder is another node's, or a later release's
+   * @throws IOException if the folder is another node's, a later release's, or of a domain of
+   *     another size
    */
   static void claim(Path folder, NodeConfig config) throws IOException {
     Path file = folder.resolve(NAME);
-    String own = "lattice data " + FORMAT + ": node " + config.index() + " of " + config.domain();
+    int count = config.nodes().size();
+    String own =
+        "lattice data "
+            + FORMAT
+            + ": node "
+            + config.index()
+            + " of "
+            + config.domain()
+            + ", one of "
+            + count;
     List<String> found = read(file);
     if (found.equals(signed(own))) {
       return;
@@ -49,7 +60,8 @@ final class OwnerFile {
       } else if (!parts.matches()
           || Integer.parseInt(parts.group(1)) > FORMAT
           || Integer.parseInt(parts.group(2)) != config.index()
-          || !parts.group(3).equals(config.domain())) {
+          || !parts.group(3).equals(config.domain())
+          || (parts.group(4) != null && Integer.parseInt(parts.group(4)) != count)) {
         throw new IOException("%s says \"%s\", not \"%s\"".formatted(file, line, own));
       }
     }

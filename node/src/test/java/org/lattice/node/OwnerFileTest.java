@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnerFileTest {
-  private static final String OWN = "lattice data 2: node 0 of example.org\n";
+  private static final String OWN = "lattice data 2: node 0 of example.org, one of 1\n";
 
   private final NodeConfig config;
   private final Path owner;
@@ -66,6 +66,7 @@ class OwnerFileTest {
         "lattice data 1: node 1 of example.org",
         "lattice data 1: node \u0661 of example.org",
         "lattice data 1: node 0 of example.net",
+        "lattice data 2: node 0 of example.org, one of 3",
         "lattice data 3: node 0 of example.org"
       })
   void anotherNodesFolderOrALaterReleasesIsRefused(String line) throws Exception {

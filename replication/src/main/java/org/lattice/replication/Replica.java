@@ -45,7 +45,9 @@ public final class Replica implements ReplicatedLog {
   private static final String FAILED = "storage failed: ";
   private static final long REOPEN_NANOS = SECONDS.toNanos(1);
 
-  /** Long enough to have asked both siblings twice. */
+  private static final long SUPERSEDED_NANOS = SECONDS.toNanos(5);
+
+  /** Long enough to have asked both siblings. */
   private static final long REREAD_NANOS = SECONDS.toNanos(10);
 
   /**
@@ -247,6 +249,13 @@ public final class Replica implements ReplicatedLog {
     }
   }
 
+  private void giveWay() {
+    leave();
+    state = "another machine runs as node " + settings.node() + " too; stop one of them";
+    LOG.error("Starting over, because {}", state);
+    world.loop().schedule(SUPERSEDED_NANOS, this::open);
+  }
+
   private void reopenWithoutDonor() {
     if (rebuild == null || rebuild.hasDonor()) {
       scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
@@ -284,6 +293,10 @@ public final class Replica implements ReplicatedLog {
   }
 
   private final class Inbox implements Siblings.Receiver {
+    private final SiblingLives[] lives = {
+      new SiblingLives(), new SiblingLives(), new SiblingLives()
+    };
+
     @Override
     public void receive(int peer, byte[] bytes) {
       Envelope message = parse(bytes);
@@ -294,9 +307,18 @@ public final class Replica implements ReplicatedLog {
         }
         return;
       }
+      boolean counts = lives[peer].admit(message.getLife());
       scope.run(
           () -> {
-            if (running != null) {
+            if (message.hasSuperseded()) {
+              if (message.getSuperseded().getLife() == scope.life()) {
+                scope.end(Replica.this::giveWay);
+              }
+            } else if (!counts) {
+              if (running != null) {
+                running.member().tellSuperseded(peer, message.getLife());
+              }
+            } else if (running != null) {
               running.receive(peer, message);
             } else if (rebuild != null) {
               rebuild.receive(peer, message);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lattice.platform.simulated.SimulatedStorage;
 
 /** Restores and overrides, in orders that the guide does not intend. */
 class OperatorSlipTest {
@@ -96,6 +97,69 @@ class OperatorSlipTest {
     domain.disks.get(1).store().setReadsFail(false);
     domain.runFor(20_000);
     assertThat(domain.state(1)).contains("only node [0] was restored");
+  }
+
+  @Test
+  void aRestoredStoreWithoutItsLogDoesNotOverruleTheOthers() {
+    ALL.forEach(domain::kill);
+    SimulatedStorage disk = domain.restoredDisk(backup);
+    disk.disk().list().forEach(disk.disk()::delete);
+    domain.taps.set(0, new Tap());
+    domain.startStranger(0, disk, domain.history.copyUpTo(backedUp));
+    domain.restart(1);
+    domain.restart(2);
+    domain.runFor(10_000);
+    assertThat(ALL).allMatch(node -> domain.state(node).contains("only node [0] was restored"));
+
+    domain.restart(0, domain.emptyDisk());
+    expectAllOf(25);
+    assertThat(domain.node(1).log().status().era()).isZero();
+  }
+
+  @Test
+  void aFolderFromAnEarlierSetupTakesNoPart() {
+    SimulatedDomain trial = new SimulatedDomain(2, 3);
+    trial.commit(100, 100);
+    trial.converge();
+    trial.runFor(500);
+    domain.kill(0);
+    domain.taps.set(0, new Tap());
+    domain.startStranger(0, trial.disks.getFirst().copy(domain.scheduler), trial.history);
+    domain.runFor(10_000);
+    assertThat(domain.state(0)).contains("nodes [0] and [1, 2] hold different");
+
+    domain.restart(0, domain.emptyDisk());
+    expectAllOf(25);
+  }
+
+  @Test
+  void aReplacedMachineThatWakesDoesNotVoteWithoutWhatItsSuccessorHeld() {
+    int leader = domain.awaitLeader();
+    int replaced = (leader + 1) % 3;
+    int other = (leader + 2) % 3;
+    SimulatedDomain.Node old = domain.node(replaced);
+    old.process().pause();
+    Runnable reconnect = domain.network.unplug(replaced, 0);
+    domain.bootBeside(replaced, domain.emptyDisk());
+    commit(1);
+    domain.network.isolate(other);
+    domain.commit(5, 100);
+
+    domain.losePower(replaced);
+    domain.node(leader).process().pause();
+    domain.network.heal();
+    domain.network.isolate(leader);
+    reconnect.run();
+    domain.nodes.set(replaced, old);
+    old.process().resume();
+    domain.await("it gives way", () -> domain.state(replaced).startsWith("another machine runs"));
+    domain.runFor(10_000);
+    assertThat(domain.leader()).isEmpty();
+
+    domain.network.heal();
+    domain.node(leader).process().resume();
+    domain.runFor(3000);
+    expectAllOf(31);
   }
 
   @Test

@@ -89,6 +89,12 @@ final class SimulatedDomain {
     nodes.set(node, boot(node, own));
   }
 
+  /** Starts a second machine as a node, and leaves the first as it is. */
+  void bootBeside(int node, SimulatedStorage disk) {
+    taps.set(node, new Tap());
+    startStranger(node, disk, history);
+  }
+
   /** Tells the others that a node's connections closed, though it lives. */
   void fakeDeath(int node) {
     for (int other = 0; other < taps.size(); other++) {

@@ -58,10 +58,15 @@ abstract class DomainCommand implements Callable<Integer> {
   static List<Integer> servingSiblings(NodeConfig config) throws IOException {
     List<Integer> serving = new ArrayList<>();
     for (int node = 0; node < config.nodes().size(); node++) {
-      if (node != config.index() && AdminClient.of(config, node).ready()) {
+      if (node != config.index() && takesPart(AdminClient.of(config, node))) {
         serving.add(node);
       }
     }
     return serving;
+  }
+
+  /** A node whose history has split from the leader's serves no clients, but keeps the log. */
+  private static boolean takesPart(AdminClient node) throws IOException {
+    return node.ready() || (node.answers() && !node.status().split().isEmpty());
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -206,10 +207,19 @@ final class RocksStore implements DurableStore {
   private final class RocksView implements View {
     private final RocksDB rocks;
     private final Snapshot snapshot;
+    private final ReadOptions options;
+
+    /** Kept between scans, since each seek would read any huge row that lies ahead once more. */
+    private final RocksIterator rows;
+
+    /** Where a scan would begin that goes on from the iterator's row. */
+    private byte @Nullable [] sequel;
 
     RocksView(Database db) {
       rocks = db.rocks;
       snapshot = rocks.getSnapshot();
+      options = RocksOptions.bulkRead().setSnapshot(snapshot);
+      rows = rocks.newIterator(options);
     }
 
     @Override
@@ -220,11 +230,27 @@ final class RocksStore implements DurableStore {
               if (!views.contains(this)) {
                 throw StorageException.unavailable("the view of the store is closed", null);
               }
-              try (ReadOptions options = RocksOptions.bulkRead().setSnapshot(snapshot)) {
-                return visit(db, options, from, visitor);
-              }
+              return visitFrom(from, visitor);
             }
           });
+    }
+
+    private boolean visitFrom(byte[] from, Visitor visitor) throws RocksDBException {
+      if (Arrays.equals(from, sequel)) {
+        rows.next();
+      } else {
+        rows.seek(from);
+      }
+      sequel = null;
+      for (; rows.isValid(); rows.next()) {
+        byte[] key = rows.key();
+        if (!visitor.visit(key, rows.value())) {
+          sequel = Arrays.copyOf(key, key.length + 1);
+          return false;
+        }
+      }
+      rows.status();
+      return true;
     }
 
     @Override
@@ -243,6 +269,8 @@ final class RocksStore implements DurableStore {
       try {
         synchronized (this) {
           if (views.remove(this)) {
+            rows.close();
+            options.close();
             rocks.releaseSnapshot(snapshot);
           }
         }

@@ -1,5 +1,7 @@
 package org.lattice.platform.simulated;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,6 +48,13 @@ public final class SimulatedNetwork {
           }
         });
     return port;
+  }
+
+  /** Disconnects a node's process. Returns what connects it again, in place of any later one. */
+  public Runnable unplug(int node, int channel) {
+    Address address = new Address(node, channel);
+    Port port = requireNonNull(ports.remove(address));
+    return () -> ports.put(address, port);
   }
 
   public void setDelay(Duration min, Duration max) {

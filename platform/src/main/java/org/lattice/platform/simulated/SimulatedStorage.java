@@ -58,7 +58,12 @@ public final class SimulatedStorage {
 
   /** A copy, to be mounted later as an old disk. */
   public SimulatedStorage copy() {
-    return new SimulatedStorage(scheduler, disk.copy(), store.copy(scheduler.random()));
+    return copy(scheduler);
+  }
+
+  /** A copy for another simulation. */
+  public SimulatedStorage copy(Scheduler other) {
+    return new SimulatedStorage(other, disk.copy(), store.copy(scheduler.random()));
   }
 
   public MemoryDisk disk() {

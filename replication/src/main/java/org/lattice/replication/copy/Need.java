@@ -49,7 +49,8 @@ public record Need(
         return obsolete(reason, firstDonor, 0, 0);
       }
       terms.setMinEra(Integer.MAX_VALUE);
-      holding.setLastIndex(Long.MAX_VALUE);
+      // Not empty, but of unknown length.
+      holding.setLastIndex(2);
     }
     return new Need(reason, firstDonor, terms.build(), holding.build(), committed);
   }

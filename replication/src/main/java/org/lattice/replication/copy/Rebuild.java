@@ -35,7 +35,8 @@ import org.lattice.replication.scope.Scope;
  */
 public final class Rebuild {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
-  private static final long OFFER_PATIENCE_NANOS = SECONDS.toNanos(2);
+  private static final long LONGEST_RETRY_NANOS = SECONDS.toNanos(2);
+  private static final long OFFER_PATIENCE_NANOS = SECONDS.toNanos(3);
   private static final long LEAST_PATIENCE_NANOS = SECONDS.toNanos(10);
   private static final long MOST_PATIENCE_NANOS = HOURS.toNanos(1);
 
@@ -156,6 +157,7 @@ public final class Rebuild {
     final long id = scope.random().nextLong();
     final DumpLoader loader = new DumpLoader(store);
     long heardNanos = scope.nanos();
+    long askedNanos = heardNanos;
     long asked;
     int attempt;
     long next;
@@ -179,7 +181,8 @@ public final class Rebuild {
       SliceRequest.Builder request =
           terms.toBuilder().setTransfer(id).setNumber(asked).setAttempt(attempt);
       scope.send(donor, Envelope.newBuilder().setSliceRequest(request));
-      retry.after(RETRY_NANOS);
+      // Ever more rarely, since even the answers to repeats could fill a thin link.
+      retry.after(Math.clamp((scope.nanos() - askedNanos) / 2, RETRY_NANOS, LONGEST_RETRY_NANOS));
     }
 
     void onSlice(Slice slice) {
@@ -220,6 +223,7 @@ public final class Rebuild {
 
     private void requestNext() {
       heardNanos = scope.nanos();
+      askedNanos = heardNanos;
       asked = next;
       attempt = 0;
       request();
@@ -253,7 +257,7 @@ public final class Rebuild {
    * @param continued the store was given as one that this node's log continues
    */
   private void install(DumpBlock.Head head, boolean continued) {
-    boolean sameEra = head.getEra() == state.era() && head.getOrigin() == state.origin();
+    boolean sameEra = head.getEra() == state.era();
     if (!sameEra || (need.hasLog() && !continued)) {
       state.setLacking(true);
     }

@@ -1,23 +1,61 @@
 package org.lattice.replication.raft;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lattice.replication.log.Position;
 import org.lattice.replication.proto.ReplicationProto.Report;
 
 /**
- * Whether the nodes' data may be merged by an election. A restore changes the origin and an
- * override does not, so eras of one origin never conflict. A restore overrules data only if two
- * nodes were given it, and only the data of an earlier era.
+ * Whether the nodes' data may be merged by an election. A new domain and a restore each have a new
+ * origin and an override does not, so eras of one origin never conflict. A restore overrules data
+ * only if two nodes were given it, and only the data of an earlier era.
  */
 final class Lineages {
-  private final Map<Integer, Report> holders;
+  /** The origin of data from before origins were drawn, and of a node that has lost its state. */
+  static final long UNKNOWN = 0;
+
+  private final Map<Integer, Report> holders = new TreeMap<>();
 
   Lineages(Map<Integer, Report> reports) {
-    holders = new TreeMap<>(reports);
-    holders.values().removeIf(report -> report.getLastIndex() == 0);
+    reports.forEach(
+        (node, report) -> {
+          // The first entry only opens a term.
+          if (report.getLastIndex() > 1) {
+            holders.put(node, knowsOrigin(report) ? report : completed(report, reports.values()));
+          }
+        });
+  }
+
+  private static boolean knowsOrigin(Report report) {
+    return report.getOrigin() != UNKNOWN
+        && report.getLogEra() <= report.getEra()
+        && report.getLastIndex() > 1;
+  }
+
+  /** Its log still shows its era, and by its indexes how many restores it has been through. */
+  private static Report completed(Report report, Collection<Report> all) {
+    long last = report.getLastIndex();
+    return report.toBuilder()
+        .setEra(Math.max(report.getEra(), report.getLogEra()))
+        .setOrigin(originBeside(last, all).orElse(last / Position.RESTORE_GAP))
+        .build();
+  }
+
+  /** The origin of a node that has been through as many restores as a log with that index. */
+  static OptionalLong originBeside(long index, Collection<Report> reports) {
+    return reports.stream()
+        .filter(Lineages::knowsOrigin)
+        .filter(
+            other -> other.getLastIndex() / Position.RESTORE_GAP == index / Position.RESTORE_GAP)
+        .mapToLong(Report::getOrigin)
+        .findFirst();
   }
 
   /** What an operator must resolve, if anything. */
@@ -55,7 +93,12 @@ final class Lineages {
   }
 
   private String different() {
-    return "nodes " + holders.keySet() + " hold different restores; empty those that are wrong";
+    String groups =
+        holders.values().stream()
+            .map(one -> nodes(other -> other.getOrigin() == one.getOrigin()).toString())
+            .distinct()
+            .collect(joining(" and "));
+    return "nodes " + groups + " hold different restores or setups; empty those that are wrong";
   }
 
   private static String only(List<Integer> fresh) {

@@ -10,6 +10,7 @@ import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Refused;
 import org.lattice.replication.proto.ReplicationProto.Resigned;
+import org.lattice.replication.proto.ReplicationProto.Superseded;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -172,6 +173,10 @@ public final class Member {
     return standing.isUndisputedFor(peer);
   }
 
+  public void tellSuperseded(int peer, long life) {
+    parts.send(peer, Envelope.newBuilder().setSuperseded(Superseded.newBuilder().setLife(life)));
+  }
+
   public void disconnected(int peer) {
     if (leadership != null) {
       leadership.feed(peer).disconnected();
@@ -312,8 +317,8 @@ public final class Member {
       leadership = new Leading(parts, owner, this::resign);
       election.won();
       lag.observe(false, scope.nanos());
-      standing.aimAt(parts.log().position(parts.log().last()));
       standing.leadsIn(NodeState.eraOf(core.term()));
+      standing.aimAt(parts.log().position(parts.log().last()), parts.state().origin());
     }
   }
 

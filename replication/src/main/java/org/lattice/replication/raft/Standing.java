@@ -1,6 +1,5 @@
 package org.lattice.replication.raft;
 
-import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +40,14 @@ final class Standing {
   private final NodeState state;
   private final long nonce;
   private final Map<Integer, Report> reports = new TreeMap<>();
-  private int highestTerm;
+  private final Map<Integer, Integer> terms = new TreeMap<>();
   private boolean silent;
   private boolean proven;
 
   /** The last index of the latest leader to report, in its term. */
   private Position proof = Position.START;
 
+  private long leadersOrigin;
   private @Nullable Excuse excuse;
 
   /** The node that an operator has declared lost, until the remaining sibling has answered. */
@@ -62,6 +62,9 @@ final class Standing {
     nonce = scope.random().nextLong();
     probing = new Alarm(scope, this::keepProbing);
     silent = !scope.peers().isEmpty();
+    if (parts.log().last() == 0) {
+      state.setEra(state.era(), Lineages.UNKNOWN);
+    }
   }
 
   long nonce() {
@@ -114,12 +117,16 @@ final class Standing {
   private Report.Builder ownReport() {
     long last = parts.log().last();
     long committed = parts.core().commitIndex();
+    int logEra = NodeState.eraOf(parts.log().position(last).term());
+    // A node that was filled from a sibling is lacking, and knows its era.
+    boolean copied = state.isLacking() && logEra <= state.era();
     return Report.newBuilder()
+        .setLogEra(logEra)
         .setLeader(parts.core().isLeader())
         .setLastIndex(last)
         .setEra(state.era())
         .setOrigin(state.origin())
-        .setFresh(last > 0 && last % Position.RESTORE_GAP == 0 && !state.isLacking())
+        .setFresh(last > 0 && last % Position.RESTORE_GAP == 0 && !copied)
         .setRanOn(committed % Position.RESTORE_GAP > 0);
   }
 
@@ -128,9 +135,9 @@ final class Standing {
       return;
     }
     reports.put(peer, report);
-    highestTerm = Math.max(highestTerm, term);
+    terms.put(peer, term);
     if (report.getLeader()) {
-      aimAt(new Position(report.getLastIndex(), term));
+      aimAt(new Position(report.getLastIndex(), term), report.getOrigin());
     }
     if (report.hasExcuse()) {
       learn(report.getExcuse(), false);
@@ -140,7 +147,7 @@ final class Standing {
       toExcuse = NOBODY;
     } else if (toExcuse != NOBODY && conflict() == null) {
       int fromEra = Math.max(state.era(), report.getEra());
-      int era = 1 + Math.max(fromEra, NodeState.eraOf(Math.max(highestTerm, state.term())));
+      int era = 1 + Math.max(fromEra, NodeState.eraOf(highestTerm()));
       accept(Excuse.newBuilder().setNode(toExcuse).setEra(era).setFromEra(fromEra).build());
       probe(peer);
     }
@@ -148,20 +155,25 @@ final class Standing {
   }
 
   /** A leader's last index, which may be this node's own. */
-  void aimAt(Position last) {
+  void aimAt(Position last, long origin) {
     if (!proven && last.term() > proof.term()) {
       proof = last;
+      leadersOrigin = origin;
     }
   }
 
-  /** A leader whose state file had fallen back an era takes the origin from its siblings. */
+  /**
+   * A domain's first leader draws its origin. One whose state file has fallen back takes it from
+   * its siblings.
+   */
   void leadsIn(int era) {
-    long origin =
-        reports.values().stream()
-            .filter(report -> report.getEra() > state.era() && report.getEra() <= era)
-            .max(Comparator.comparingInt(Report::getEra))
-            .map(Report::getOrigin)
-            .orElse(state.origin());
+    long last = parts.log().last();
+    long origin = state.origin();
+    if (last == 1) {
+      origin = scope.random().nextLong();
+    } else if (origin == Lineages.UNKNOWN || era > state.era()) {
+      origin = Lineages.originBeside(last, reports.values()).orElse(origin);
+    }
     state.setEra(era, origin);
   }
 
@@ -177,6 +189,10 @@ final class Standing {
   /** This node's disk matches the log of that term's leader up to the index. */
   void holds(int term, long index) {
     if (!proven && term == proof.term() && index >= proof.index()) {
+      if (leadersOrigin != Lineages.UNKNOWN) {
+        state.setEra(state.era(), leadersOrigin);
+        state.save();
+      }
       state.setLacking(false);
       proven = true;
       reports.clear();
@@ -189,8 +205,13 @@ final class Standing {
       if (isNewDomain()) {
         state.setLacking(false);
       }
-      raiseTerm(highestTerm);
+      raiseTerm(highestTerm());
     }
+  }
+
+  /** By the latest reports, since a restored sibling may have been emptied meanwhile. */
+  private int highestTerm() {
+    return terms.values().stream().reduce(state.term(), Math::max);
   }
 
   private int unheardPeer() {

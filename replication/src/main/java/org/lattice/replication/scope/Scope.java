@@ -28,6 +28,7 @@ public final class Scope implements Timers {
   private final World world;
   private final List<Integer> peers;
   private final Consumer<StorageException> failed;
+  private final long life;
   private volatile boolean ended;
 
   /**
@@ -38,11 +39,17 @@ public final class Scope implements Timers {
   public Scope(World world, Consumer<StorageException> failed) {
     this.world = world;
     this.failed = failed;
+    life = world.loop.random().nextLong();
     peers = IntStream.range(0, world.nodeCount).filter(n -> n != world.node).boxed().toList();
   }
 
   public int node() {
     return world.node;
+  }
+
+  /** Marks this life's messages. */
+  public long life() {
+    return life;
   }
 
   /** None, or two. */
@@ -138,7 +145,7 @@ public final class Scope implements Timers {
 
   public void send(int node, Envelope.Builder message) {
     if (!ended) {
-      world.siblings.send(node, message.setFormat(FORMAT).build().toByteArray());
+      world.siblings.send(node, message.setFormat(FORMAT).setLife(life).build().toByteArray());
     }
   }
 }
