@@ -12,6 +12,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Outcome;
+import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
@@ -58,6 +59,36 @@ class AbsenceTest extends CallStory {
     var written = post(BEA, "k", "hello");
     var marked = new Inbox(nodeOf(BOB).domain(), BOB).markRead(PAD, 2);
     assertThat(List.of(answer(read), answer(written), answer(marked))).containsOnly("ok");
+  }
+
+  @Test
+  void aPrivateReplyMayIncludeSomeoneWhomOnlyTheParentsHostKnowsOfYet() {
+    federation.account(BEA);
+    setRelay(300, 1000);
+    save(new Op.SetParticipant(BEA, Role.EDITOR));
+    List<Op> ops =
+        List.of(new Op.SetAttribute("parent", PAD + "#1"), new Op.SetParticipant(BEA, Role.EDITOR));
+    assertThat(answer(write(BOB, "k").create("b.test/aside", ops))).isEqualTo("ok");
+  }
+
+  @Test
+  void anOpenOfAForkedCopyThatLacksTheInvitationIsAnswered() {
+    federation.account(BEA);
+    ByteString backup = backUp(A);
+    typeUpTo(3);
+    alice.close();
+    federation.runFor(ofSeconds(3));
+    federation.linkDown(B);
+    federation.domain(A).restore(backup, 3);
+    federation.domain(A).call(domain -> domain.operator().overrideRecovery());
+    save(new Op.SetParticipant(BEA, Role.EDITOR));
+    save(new Op.SetAttribute("title", "Another"));
+    federation.heal(B);
+    federation.runFor(ofSeconds(40));
+
+    RawClient bea = open(BEA, pad());
+    federation.runFor(ofSeconds(5));
+    assertThat(closings(bea)).containsExactly(Closed.Cause.NOT_FOUND);
   }
 
   @Test

@@ -69,6 +69,10 @@ abstract class CallStory {
         Change.post(write.messageId(), parent, List.of(new Span(text, Attributes.NONE))));
   }
 
+  static List<Op> say(long message, String text) {
+    return Change.post(message, 0, List.of(new Span(text, Attributes.NONE)));
+  }
+
   static Change insertAt(long version, int position) {
     return new Change.Edit(
         version, FIRST_MESSAGE, List.of(new VisibleEdit.Splice(position, 0, "?", Attributes.NONE)));

@@ -48,6 +48,16 @@ class CopyStateTest extends CallStory {
   }
 
   @Test
+  void aNodeThatMissedTheNewsDoesNotCallACopyLive() {
+    SimulatedNode node = nodeOf(BOB);
+    federation.domain(B).network().isolate(node.number());
+    federation.linkDown(B);
+    federation.runFor(ofSeconds(20));
+    federation.domain(B).network().heal();
+    assertThat(statesFor(3)).doesNotContain(Status.State.LIVE);
+  }
+
+  @Test
   void anOrdinaryChangeOfLeaderRaisesNoNotice() {
     RawClient bob = open(BOB, pad());
     for (String domain : List.of(A, B)) {

@@ -3,18 +3,24 @@ package org.lattice.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.WriterId;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** What a write is told stays true, and its key stays its own. */
 class FinalAnswersTest extends CallStory {
@@ -55,6 +61,30 @@ class FinalAnswersTest extends CallStory {
     await(new RefusedTexts(nodeOf(writer).domain(), writer).discard(kept.getFirst().id()));
     assertThat(answer(post(writer, "k", "FIRST"))).isEqualTo("forbidden");
     assertThat(kept(writer)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ANN, BOB})
+  void aRefusedWritersLaterTextIsKeptThoughTheLeaderIsLost(String author) {
+    save(new Op.SetParticipant(author, Role.READER));
+    RawClient client = open(author, pad());
+    WriterId writer = new WriterId(author, 7);
+    Delta first =
+        Delta.of(writer, 1, 1, Conversation.firstHash(PAD), ByteString.EMPTY, say(2, "one"));
+    client.submit(PAD, first);
+    federation.await("it is refused", () -> !client.received(ServerMessage::hasRefused).isEmpty());
+
+    SimulatedNode leader = federation.domain(Names.domainOf(author)).leader();
+    leader.losePower();
+    client.submit(PAD, Delta.of(writer, 2, 1, first.baseHash(), first.link(), say(3, "two")));
+    federation.await("that too", () -> client.received(ServerMessage::hasRefused).size() == 2);
+    leader.restart();
+    federation.runFor(ofSeconds(5));
+    assertThat(kept(author))
+        .singleElement()
+        .extracting(RefusedTexts.Text::text)
+        .asString()
+        .contains("one", "two");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.lattice.simulation;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.type;
@@ -68,10 +67,12 @@ class InboxTruthTest extends CallStory {
   void aCatchUpThatIsNotCheckedYetIsListedAndSearchedWhole() {
     typeUpTo(12_000);
     type(alice, " needle");
-    federation.runFor(ofMinutes(2));
+    federation.runFor(ofSeconds(10));
     // The node has stored the history, and stops before it has stored what it checked.
     SimulatedNode node = nodeOf(BOB);
+    await(node.domain().operator().flush());
     node.storage().store().write(new Store.Batch().delete(Keys.DOCUMENT.of(PAD)));
+    node.storage().store().flush();
     node.kill();
     node.restart();
     federation.await("it serves", node::isServing);

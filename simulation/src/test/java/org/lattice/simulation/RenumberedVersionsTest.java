@@ -9,14 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
-import org.lattice.document.Op;
-import org.lattice.document.Span;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Stored;
-import org.lattice.domain.program.Change;
 import org.lattice.domain.program.EventId;
 import org.lattice.domain.program.EventSubscription;
 import org.lattice.domain.program.LocalConnection;
@@ -119,10 +115,6 @@ class RenumberedVersionsTest extends CallStory {
     assertThat(await(new RefusedTexts(nodeOf(author).domain(), author).list()).texts())
         .extracting(RefusedTexts.Text::text)
         .containsExactly("second");
-  }
-
-  private static List<Op> say(long message, String text) {
-    return Change.post(message, 0, List.of(new Span(text, Attributes.NONE)));
   }
 
   private void postMany(int count) {

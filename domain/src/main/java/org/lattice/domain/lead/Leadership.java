@@ -106,7 +106,7 @@ public final class Leadership implements Ledger.Listener {
 
   /** Whether no leader has repeated {@link #health} for too long to go by it. */
   boolean isHealthStale() {
-    return loop.nanos() - healthHeardNanos > 3 * HEALTH_REPEAT_NANOS;
+    return loop.nanos() - healthHeardNanos > HEALTH_REPEAT_NANOS * 3 / 2;
   }
 
   public Watches watches() {

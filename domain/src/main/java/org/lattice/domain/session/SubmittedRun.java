@@ -77,6 +77,9 @@ final class SubmittedRun {
 
   private long timedNanos;
 
+  /** The last delta whose text must be kept before the refusal is passed on, or 0. */
+  private long refusedThrough;
+
   /** Null until the host is asked. */
   private HostHeads.@Nullable Question question;
 
@@ -210,7 +213,8 @@ final class SubmittedRun {
     if (pending.firstKey() > known + 1
         && idle > ORPHAN_NANOS
         && view.document() != null
-        && copy.unchecked() == 0) {
+        && copy.unchecked() == 0
+        && parts.ledger().refusals().covering(copy, pending.firstEntry().getValue()) == null) {
       answerOrphan(idle);
     } else if (sent > known && idle > Nanos.backoff(RESEND_NANOS, resends, LONGEST_RESEND_NANOS)) {
       resends++; // A leader that is only slow would be slowed further.
@@ -242,10 +246,7 @@ final class SubmittedRun {
   private void answerOrphan(long idleNanos) {
     Delta first = pending.firstEntry().getValue();
     Ledger ledger = parts.ledger();
-    if (ledger.refusals().of(copy, writer) != null) {
-      pump();
-      return;
-    }
+
     boolean lost =
         ledger.cache().restores().any()
             && (!session.hasDeferred
@@ -420,24 +421,39 @@ final class SubmittedRun {
     return true;
   }
 
+  /** Answers once the ledger has kept the text of the deltas that were here when it was refused. */
   private void refuse(Refusal refusal, Conversation document) {
-    Delta first = pending.firstEntry().getValue();
-    ByteString link = parts.ledger().refusals().refusedLink(copy, first);
-    if (link != null && !link.equals(first.link())) {
-      conflict(first);
-      return;
+    if (refusedThrough == 0) {
+      refusedThrough = pending.lastKey();
     }
-    // The ledger keeps the text of those that it has not seen.
+    while (!pending.isEmpty()) {
+      Delta first = pending.firstEntry().getValue();
+      ByteString link = parts.ledger().refusals().refusedLink(copy, first);
+      if (link == null) {
+        break;
+      }
+      if (!link.equals(first.link())) {
+        conflict(first);
+        return;
+      }
+      quotas.release(session, pending.pollFirstEntry().getValue());
+      progressNanos = parts.loop().nanos();
+    }
     pending.tailMap(sent, false).values().forEach(delta -> send(delta, document));
-    Refused.Builder refused =
-        Refused.newBuilder()
-            .setConversation(copy.id())
-            .setWriter(writer.id())
-            .setNumber(refusal.getNumber())
-            .setCode(refusal.getCode())
-            .setReason(refusal.getReason());
-    session.send(ServerMessage.newBuilder().setRefused(refused));
-    close();
+    if (pending.isEmpty() || pending.firstKey() > refusedThrough) {
+      refusedThrough = 0;
+      Refused.Builder refused =
+          Refused.newBuilder()
+              .setConversation(copy.id())
+              .setWriter(writer.id())
+              .setNumber(refusal.getNumber())
+              .setCode(refusal.getCode())
+              .setReason(refusal.getReason());
+      session.send(ServerMessage.newBuilder().setRefused(refused));
+    }
+    if (pending.isEmpty()) {
+      close();
+    }
   }
 
   private Stage stage(String name) {
