@@ -54,14 +54,22 @@ final class RevokeCommand extends IssuingCommand {
       throw new KeysException("--since must lie between 1970 and now");
     }
     Issuer issuer = issuer(folder);
-    List<Item> chosen = choose(Inventory.of(folder, now));
+    List<Item> items = Inventory.of(folder, now);
+    List<Item> chosen = choose(items);
     issuer.revoke(chosen.stream().map(Item::certificate).toList(), from);
     for (Item item : chosen) {
       say("Revoked %s certificate %s.".formatted(item.role().label(), serial(item)));
     }
+    // None is in use if an earlier run ended between revoking a key and replacing it.
+    if (chosen.stream().anyMatch(item -> item.role() == Role.SIGNER)
+        && items.stream().noneMatch(item -> isSigning(item) && !chosen.contains(item))) {
+      X509Certificate key = issuer.rotate(Duration.ZERO, Issuer.DEFAULT_LIFETIME);
+      say("Signing key " + Certificates.serial(key) + " takes over now.");
+      sayToCopy(folder.signingFile());
+    }
     for (Item item : chosen) {
-      if (item.state() == Inventory.State.IN_USE) {
-        replace(item, folder, issuer);
+      if (item.role() != Role.SIGNER && item.state() == Inventory.State.IN_USE) {
+        say(item.name() + " cannot connect until \"lattice keys issue\" gives it a new one.");
       }
     }
     sayToCopy(folder.revokedFile());
@@ -93,14 +101,8 @@ final class RevokeCommand extends IssuingCommand {
                 || item.state() == Inventory.State.WAITING));
   }
 
-  private void replace(Item item, KeysFolder folder, Issuer issuer) throws KeysException {
-    if (item.role() == Role.SIGNER) {
-      X509Certificate key = issuer.rotate(Duration.ZERO, Issuer.DEFAULT_LIFETIME);
-      say("Signing key " + Certificates.serial(key) + " takes over now.");
-      sayToCopy(folder.signingFile());
-    } else {
-      say(item.name() + " cannot connect until \"lattice keys issue\" gives it a new one.");
-    }
+  private static boolean isSigning(Item item) {
+    return item.role() == Role.SIGNER && item.state() == Inventory.State.IN_USE;
   }
 
   private static String serial(Item item) {

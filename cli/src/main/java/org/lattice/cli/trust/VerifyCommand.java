@@ -79,16 +79,13 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private Roots roots() throws KeysException {
     var byDomain = ImmutableSetMultimap.<String, X509Certificate>builder();
-    Roots folder =
-        keys != null || rootFiles.isEmpty()
-            ? new KeysFolder(keys == null ? Path.of("keys") : keys).roots()
-            : new Roots(ImmutableSetMultimap.of(), Map.of());
-    byDomain.putAll(folder.byDomain());
     for (var root : rootFiles.entrySet()) {
       String domain = Spellings.domain(root.getKey());
       byDomain.put(domain, TrustEditor.readRoot(root.getValue(), domain));
     }
-    return new Roots(byDomain.build(), folder.revokedMillis(), folder.removed(), folder.lists());
+    return keys != null || rootFiles.isEmpty()
+        ? new KeysFolder(keys == null ? Path.of("keys") : keys).rootsWith(byDomain.build())
+        : new Roots(byDomain.build(), Map.of());
   }
 
   private ByteString parseHash(String hex) {

@@ -94,7 +94,7 @@ public final class Inventory {
   static List<X509Certificate> issued(KeysFolder folder) throws KeysException {
     List<X509Certificate> issued = new ArrayList<>();
     if (Files.exists(folder.issuedFile())) {
-      for (Pem.Block block : Pem.read(folder.issuedFile())) {
+      for (Pem.Block block : Pem.readList(folder.issuedFile())) {
         issued.add(block.certificate());
       }
     }

@@ -3,6 +3,7 @@ package org.lattice.trust.folder;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Multimap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,7 +111,7 @@ public record KeysFolder(Path path) {
   List<TrustedRoot> listed() throws KeysException {
     requireFormat();
     List<TrustedRoot> trusted = new ArrayList<>();
-    for (Pem.Block block : Pem.read(trustedFile())) {
+    for (Pem.Block block : Pem.readList(trustedFile())) {
       trusted.add(TrustedRoot.of(block));
     }
     return trusted;
@@ -121,12 +122,22 @@ public record KeysFolder(Path path) {
     return roots(TrustedRoot.Kind.DOMAIN);
   }
 
+  /** As {@link #roots()}, as if these were trusted too. The folder's revocations apply to all. */
+  public Roots rootsWith(Multimap<String, X509Certificate> more) throws KeysException {
+    return roots(TrustedRoot.Kind.DOMAIN, more);
+  }
+
   Roots roots(TrustedRoot.Kind kind) throws KeysException {
+    return roots(kind, ImmutableSetMultimap.of());
+  }
+
+  private Roots roots(TrustedRoot.Kind kind, Multimap<String, X509Certificate> more)
+      throws KeysException {
     var byName = ImmutableSetMultimap.<String, X509Certificate>builder().put(domain(), root());
     trusted().stream()
         .filter(root -> root.kind() == kind)
         .forEach(root -> byName.put(root.name(), root.certificate()));
-    ImmutableSetMultimap<String, X509Certificate> roots = byName.build();
+    ImmutableSetMultimap<String, X509Certificate> roots = byName.putAll(more).build();
     Map<Roots.Issued, Long> revoked = new HashMap<>();
     for (RevocationList list : revocationLists(roots.values().asList())) {
       for (X509Certificate root : roots.values()) {
@@ -146,7 +157,7 @@ public record KeysFolder(Path path) {
             .map(root -> root.certificate().getPublicKey())
             .collect(toUnmodifiableSet());
     List<X509CRL> lists = new ArrayList<>();
-    for (Pem.Block block : Pem.read(revokedFile())) {
+    for (Pem.Block block : Pem.readList(revokedFile())) {
       lists.add(block.revocationList());
     }
     return new Roots(roots, Map.copyOf(revoked), removed, List.copyOf(lists));
@@ -159,7 +170,7 @@ public record KeysFolder(Path path) {
 
   List<RevocationList> revocationLists(List<X509Certificate> roots) throws KeysException {
     List<RevocationList> lists = new ArrayList<>();
-    for (Pem.Block block : Pem.read(revokedFile())) {
+    for (Pem.Block block : Pem.readList(revokedFile())) {
       RevocationList.check(block, roots).ifPresent(lists::add);
     }
     return lists;

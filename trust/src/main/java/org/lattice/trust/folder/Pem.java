@@ -15,6 +15,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.lattice.trust.pki.Certificates;
 import org.lattice.trust.pki.Credential;
 
@@ -26,6 +27,9 @@ final class Pem {
   private static final String CERTIFICATE = "CERTIFICATE";
   private static final String PRIVATE_KEY = "PRIVATE KEY";
   private static final String REVOCATION_LIST = "X509 CRL";
+
+  /** On one line, since its line breaks were lost. */
+  private static final Pattern WHOLE_BLOCK = Pattern.compile("-----BEGIN .*-----END ");
 
   private Pem() {}
 
@@ -81,17 +85,32 @@ final class Pem {
     }
   }
 
+  /** Skips the text around blocks, as other tools write it. */
   static List<Block> read(Path file) throws KeysException {
+    return read(file, false);
+  }
+
+  /** For a file whose every block counts. Text that heads none may be what is left of one. */
+  static List<Block> readList(Path file) throws KeysException {
+    return read(file, true);
+  }
+
+  private static List<Block> read(Path file, boolean strict) throws KeysException {
     List<String> lines = TextFiles.read(file).lines().map(String::strip).toList();
     List<Block> blocks = new ArrayList<>();
     int at = 0;
     while (at < lines.size()) {
       String line = lines.get(at);
+      String place = file + ":" + (at + 1);
       if (!line.startsWith("-----")) {
+        boolean heading = at + 1 < lines.size() && lines.get(at + 1).startsWith("-----BEGIN ");
+        boolean comment = line.isEmpty() || line.startsWith("#");
+        if (strict && (!(heading || comment) || WHOLE_BLOCK.matcher(line).find())) {
+          throw new KeysException(place + ": expected a PEM block, or a comment after \"#\"");
+        }
         at++;
         continue;
       }
-      String place = file + ":" + (at + 1);
       String label = line.replace("-----BEGIN ", "").replace("-----", "");
       int length = lines.subList(at + 1, lines.size()).indexOf("-----END " + label + "-----");
       if (length < 0) {

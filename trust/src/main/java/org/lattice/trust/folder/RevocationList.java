@@ -1,7 +1,9 @@
 package org.lattice.trust.folder;
 
+import com.google.common.primitives.Bytes;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
+import java.security.Signature;
 import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
@@ -11,9 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** An X.509 revocation list, and the root whose signature on it has been checked. */
 public record RevocationList(X509Certificate root, X509CRL list) {
+  /** Names that differ in more are not worth a signature check for every pair of list and root. */
+  private static final int NEAR_BYTES = 2;
 
   /** Empty if the list names none of the roots as its issuer. */
   static Optional<RevocationList> check(Pem.Block block, Collection<X509Certificate> roots)
@@ -28,12 +33,34 @@ public record RevocationList(X509Certificate root, X509CRL list) {
         } catch (GeneralSecurityException e) {
           failure = e;
         }
+      } else if (isSignedButForItsName(list, root)) {
+        throw new KeysException(block.place() + ": the name of the list's issuer is damaged");
       }
     }
     if (failure != null) {
       throw new KeysException(block.place() + ": the list was not signed by its root", failure);
     }
     return Optional.empty();
+  }
+
+  /** A list of an unknown issuer is passed over, which must not happen to a damaged one. */
+  private static boolean isSignedButForItsName(X509CRL list, X509Certificate root) {
+    byte[] found = list.getIssuerX500Principal().getEncoded();
+    byte[] name = root.getSubjectX500Principal().getEncoded();
+    if (found.length != name.length
+        || IntStream.range(0, name.length).filter(i -> found[i] != name[i]).count() > NEAR_BYTES) {
+      return false;
+    }
+    try {
+      byte[] signed = list.getTBSCertList();
+      System.arraycopy(name, 0, signed, Math.max(0, Bytes.indexOf(signed, found)), name.length);
+      Signature signature = Signature.getInstance(list.getSigAlgName());
+      signature.initVerify(root.getPublicKey());
+      signature.update(signed);
+      return signature.verify(list.getSignature());
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   /** From when each serial number is revoked. */

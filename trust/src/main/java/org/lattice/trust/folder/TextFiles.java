@@ -1,6 +1,7 @@
 package org.lattice.trust.folder;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -35,7 +36,16 @@ final class TextFiles {
     if (bytes.length == 0 || bytes.length > MAX_BYTES) {
       throw new KeysException(file + (bytes.length == 0 ? " is empty" : " is over 32 MiB"));
     }
-    return new String(bytes, ISO_8859_1);
+    // Windows' tools write UTF-16 or UTF-8, and say which with a mark.
+    boolean wide = bytes[0] == (byte) 0xFF || bytes[0] == (byte) 0xFE;
+    String text = new String(bytes, wide ? UTF_16 : UTF_8).replace("\uFEFF", "");
+    if (text.indexOf(0) >= 0) {
+      throw new KeysException(file + " holds zero bytes: it is damaged, or is not UTF-8 text");
+    }
+    if (text.isBlank()) {
+      throw new KeysException(file + " is empty");
+    }
+    return text;
   }
 
   /** A reader sees the old file or the new one, never a part. */
@@ -44,7 +54,7 @@ final class TextFiles {
       Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
       Path temporary = Files.createTempFile(folder, ".", ".tmp"); // Mode 0600.
       try {
-        Files.writeString(temporary, text, ISO_8859_1, WRITE, SYNC);
+        Files.writeString(temporary, text, UTF_8, WRITE, SYNC);
         if (access == Access.EVERYONE) {
           temporary.toFile().setReadable(true, false);
         }
