@@ -19,3 +19,5 @@ The cost: a conversation created after the restore is marked too, because its na
 builds `Last-Event-ID` from a version gets `diverged` there when nothing was lost. That is loud and has a cure, and the skip was silent.
 
 `after=` stays a plain version of today's history, or a program could never start again.
+
+Later: a second restore did need more, and so did followers and overrides. See [bug 1.12](bug-1.12-streams-skip-renumbered-versions.md).
