@@ -1,0 +1,16 @@
+# 1.6: Stored history kept a signature by an ended key
+
+**Found by** the federation and operator testers, which are models, in three ways: a key renewed five minutes late, a node that got its keys late, and one node's slow clock.
+Each time followers stopped at "signed with an expired or revoked key", for good.
+
+**Cause.** Every node signs the blocks that it stores with whatever key it has, and served them unchanged for ever.
+
+**Fix.** `Histories` signs a hosted block's head again as it is sent or exported, if the key in use replaces the one that signed it. The rule reads no clock, and it heals stores that are spoilt already.
+`verify` lets a later good head make up for an earlier one, which heals a follower that stored a bad head before it had the list, once a later version arrives.
+A leader whose key a sibling knows to have ended steps down (`Succession`), so that it does not sign its users' deltas with it. That rule has no test: a simulated domain's nodes share one keyring.
+
+**Tests.** `KeyLifetimeTest.whatAHostStoredWithoutAValidKeyVerifiesOnceItHasOne`, `ExportAuditTest.aLaterHeadMakesUpForOneWhoseKeyHadEnded`.
+
+**Not chosen.** Signing again only if the stored key has ended by the block's key time needs a right clock and the list on that node, and these were what failed.
+
+**Cost.** After a rotation, each older block is decoded and signed whenever it is served. That was not measured. No keystroke passes there.
