@@ -1,5 +1,6 @@
 package org.lattice.domain.host;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,10 +16,16 @@ import org.lattice.protocol.proto.FederationProto.Head;
  */
 final class ChangeListing {
   private static final int ROWS_PER_STEP = 256;
+  private static final int MOST_PER_PAGE = 1024;
 
   private final Ledger ledger;
   private final String peer;
   private long index;
+
+  /** What is left of the stretch that ends at {@link #index}. A burst may fill many pages. */
+  private final ArrayDeque<String> stretch = new ArrayDeque<>(0);
+
+  private long stretchAfter;
   private long listed;
   private boolean done;
 
@@ -39,26 +46,34 @@ final class ChangeListing {
 
   /** Up to this index of the log it has nothing more to name. */
   long through() {
-    return done ? Long.MAX_VALUE : index;
+    return done ? Long.MAX_VALUE : stretch.isEmpty() ? index : stretchAfter;
   }
 
   /** Changes after this index must be listed too. */
   void reopenAt(long afterIndex) {
-    index = Math.min(through(), afterIndex);
+    if (stretch.isEmpty() || afterIndex < index) {
+      index = Math.min(through(), afterIndex);
+      stretch.clear();
+    }
     done = false;
   }
 
   /** The heads of the next stretch of the log, as far as the peer may read. There may be none. */
   List<Head> next() {
     List<Head> heads = new ArrayList<>();
-    for (String conversation : nextChanged()) {
+    if (stretch.isEmpty()) {
+      stretchAfter = index;
+      stretch.addAll(nextChanged());
+    }
+    for (int i = 0; i < MOST_PER_PAGE && !stretch.isEmpty(); i++) {
+      String conversation = stretch.remove();
       long readable = HistoryFeed.readable(ledger.conversation(conversation), peer);
       if (readable > 0) {
         heads.add(Head.newBuilder().setConversation(conversation).setVersion(readable).build());
       }
     }
     listed += heads.size();
-    done = index >= ledger.appliedIndex();
+    done = stretch.isEmpty() && index >= ledger.appliedIndex();
     return heads;
   }
 

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
+import org.lattice.document.Role;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -37,6 +40,49 @@ class CreditTest extends HostileStory {
     assertThat(whileSlow).as("only what an offer grants").isLessThan(50);
     assertThat(segments).hasSize(whileSlow + 1);
     assertThat(segments.stream().mapToInt(Segment::size).sum()).isEqualTo(200);
+  }
+
+  @Test
+  void aBurstOfChangesIsListedInPagesOfBoundedSize() {
+    User alice = user(ALICE, 0);
+    for (int first = 0; first < 1200; first += 100) {
+      List<OpenConversation> batch =
+          IntStream.range(first, first + 100)
+              .mapToObj(
+                  i ->
+                      alice
+                          .client()
+                          .create(
+                              A + "/" + i,
+                              new ConversationListener() {},
+                              edit -> edit.setParticipant(EVE, Role.EDITOR)))
+              .toList();
+      federation.await("they are saved", () -> batch.getLast().version() > 0);
+      batch.forEach(OpenConversation::close);
+    }
+    evil.heard().clear();
+    evil.meetAgain(A);
+    pause(5);
+
+    List<Integer> pages =
+        evil.heard().stream().map(packet -> packet.getListing().getHeadsCount()).toList();
+    assertThat(pages).allMatch(heads -> heads <= 1024);
+    assertThat(pages.stream().mapToInt(heads -> heads).sum()).isGreaterThan(1200);
+  }
+
+  @Test
+  void aPeerThatWantsTooMuchAtOnceLosesTheConnection() {
+    evil.link(A).grant(0);
+    evil.meetAgain(A);
+    pause(1);
+    int before = evil.link(A).connections();
+    Packet.Builder packet = Packet.newBuilder();
+    for (int id = 1; id <= 5000; id++) {
+      packet.addWants(Want.newBuilder().setId(id).setConversation(A + "/" + id));
+    }
+    evil.send(A, packet);
+    pause(1);
+    assertThat(evil.link(A).connections()).isGreaterThan(before);
   }
 
   @Test
