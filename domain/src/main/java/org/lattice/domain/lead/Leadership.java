@@ -203,6 +203,7 @@ public final class Leadership implements Ledger.Listener {
   }
 
   public void changed(ReplicatedLog.Status status) {
+    succession.setServing(status.serving());
     boolean moved = status.term() != term || status.leader() != leaderNode;
     if (leader != null && (moved || !status.leading())) {
       leader.close();

@@ -24,6 +24,7 @@ final class Succession {
 
   private final Environment environment;
   private final Ledger ledger;
+  private boolean serving;
   private boolean fitter;
   private long fitterSinceNanos;
 
@@ -41,6 +42,10 @@ final class Succession {
         .build();
   }
 
+  void setServing(boolean serving) {
+    this.serving = serving;
+  }
+
   void newLeader() {
     fitter = false;
   }
@@ -52,7 +57,7 @@ final class Succession {
       fitterSinceNanos = now;
     }
     fitter =
-        environment.log().status().serving()
+        serving
             && environment.relay().isConnected()
             && (!leaders.getHasRelay() || hasBetterKey(leaders));
     return fitter && now - fitterSinceNanos >= FITTER_FOR_NANOS;
