@@ -83,6 +83,9 @@ public final class SignerGate {
     }
     for (Vouching vouching : Iterables.limit(packet.getVouchingsList(), MOST_PER_PACKET)) {
       try {
+        if (vouching.getRoot().size() > Signer.MAX_INFO_BYTES) {
+          throw new UntrustedException("the root that is vouched for is too large");
+        }
         take(peer, VouchedKey.parse(vouching, peer, signers.verifier));
       } catch (UntrustedException e) {
         turnDown(peer, vouching.getSignerInfo(), e);

@@ -2,6 +2,8 @@ package org.lattice.domain.link;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import java.io.IOException;
 import org.lattice.protocol.Packets;
 import org.lattice.protocol.proto.FederationProto.Header;
@@ -13,6 +15,9 @@ import org.lattice.protocol.proto.FederationProto.Traffic;
  * unless its connection has ended meanwhile.
  */
 final class IncomingPackets {
+  /** Unknown fields would take a hundred times their size in memory. */
+  private static final Parser<Packet> PACKETS = DiscardUnknownFieldsParser.wrap(Packet.parser());
+
   private final Link link;
   private final PacketQueue queue;
   private final PacketQueue.Sender sender;
@@ -45,7 +50,7 @@ final class IncomingPackets {
     try {
       CodedInputStream in = bytes.newCodedInput();
       in.enableAliasing(true);
-      Packet packet = Packet.parseFrom(in);
+      Packet packet = PACKETS.parseFrom(in);
       if (Packets.isOversized(packet)) {
         rest = () -> link.blame("sent an oversized packet");
       } else if (header.getNumber() == 0 && !Packets.holdsOnlyCursors(packet)) {

@@ -5,6 +5,8 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,6 +38,8 @@ public final class Links implements RelayPort.Receiver {
   /** A node that asks for this much gathering would rather have a repair than a second copy. */
   private static final int ONE_COPY_FROM_MILLIS = 300;
 
+  private static final Parser<Envelope> ENVELOPES =
+      DiscardUnknownFieldsParser.wrap(Envelope.parser());
   private static final int PROBES_PER_SECOND = 200;
   private static final int MOST_STRANGERS = 1024;
   private static final int MOST_WAITING_HELLOS = 4096;
@@ -265,7 +269,7 @@ public final class Links implements RelayPort.Receiver {
     try {
       CodedInputStream in = payload.bytes().newCodedInput();
       in.enableAliasing(true);
-      Envelope envelope = Envelope.parseFrom(in);
+      Envelope envelope = ENVELOPES.parseFrom(in);
       return () -> to(from).receive(session, sequence, envelope);
     } catch (IOException e) {
       return () -> to(from).blame("sent a frame that cannot be read");
