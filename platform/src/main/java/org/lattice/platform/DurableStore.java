@@ -21,6 +21,16 @@ public interface DurableStore extends Store {
   /** Blocks until every batch written before the call would survive a power loss. */
   void flush();
 
+  /** Whether so much awaits the disk that writers should pause. A write does not wait by itself. */
+  boolean isBackedUp();
+
+  /** For a writer that may block. */
+  default void awaitRoom() {
+    if (isBackedUp()) {
+      flush();
+    }
+  }
+
   /** The rows as they are now, whatever is written later. */
   View view();
 

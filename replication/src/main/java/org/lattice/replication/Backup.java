@@ -80,6 +80,7 @@ public final class Backup implements AutoCloseable {
       for (byte[] piece = in.readNBytes(PIECE_BYTES);
           piece.length > 0;
           piece = in.readNBytes(PIECE_BYTES)) {
+        store.awaitRoom();
         loader.load(ByteString.copyFrom(piece));
         bytes += piece.length;
       }

@@ -1,7 +1,10 @@
 package org.lattice.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Alarm;
 import org.lattice.replication.ReplicatedLog.StateMachine;
 import org.lattice.replication.ReplicatedLog.Status;
 import org.lattice.replication.copy.Donor;
@@ -20,6 +23,7 @@ import org.slf4j.helpers.NOPLogger;
 
 /** A replica whose store is open: it joins consensus to the state machine. */
 final class Running implements Member.Owner, Donor.Owner {
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(10);
 
   /** What was found on disk. */
   record Recovered(NodeState state, DiskLog log, Position settled) {}
@@ -36,6 +40,12 @@ final class Running implements Member.Owner, Donor.Owner {
   private @Nullable Status published;
   private boolean sliceScheduled;
 
+  /** Entries wait while the store's disk is behind, so that the loop never does. */
+  private boolean paused;
+
+  private long pausedNanos;
+  private final Alarm resume;
+
   /**
    * @param rebuild runs after the scope has ended
    */
@@ -49,6 +59,7 @@ final class Running implements Member.Owner, Donor.Owner {
     this.scope = scope;
     this.machine = machine;
     this.rebuild = rebuild;
+    resume = new Alarm(scope, this::advance);
     state = recovered.state;
     log = recovered.log;
     member = new Member(scope, state, log, this);
@@ -137,10 +148,20 @@ final class Running implements Member.Owner, Donor.Owner {
     // First, so that a deposed leader hears of it before it sees another's entries.
     publish();
 
-    applier.applySlice(machine);
+    boolean wasPaused = paused;
+    paused = applier.applied() < member.commitIndex() && scope.storage().store().isBackedUp();
+    if (!wasPaused && paused) {
+      pausedNanos = scope.nanos();
+    }
+    if (paused) {
+      member.cannotApply(scope.nanos() - pausedNanos);
+      resume.within(PAUSE_NANOS);
+    } else {
+      applier.applySlice(machine);
+    }
     publish();
     member.releaseBarriers();
-    if (applier.applied() < member.commitIndex() && !sliceScheduled) {
+    if (applier.applied() < member.commitIndex() && !paused && !sliceScheduled) {
       sliceScheduled = true;
       scope.execute(
           () -> {

@@ -77,6 +77,34 @@ class SlowNodeTest {
   }
 
   @Test
+  void storesThatAreBrieflyBackedUpDelayEntriesAndDeposeNobody() {
+    long term = domain.node(leader).log().status().term();
+    int applied = domain.history.size();
+    domain.disks.forEach(disk -> disk.store().setBackedUp(true));
+    domain.node(leader).machine().propose(100);
+    domain.runFor(4000);
+    assertThat(domain.history.size()).isEqualTo(applied);
+    assertThat(isServing(0) && isServing(1) && isServing(2)).isTrue();
+
+    domain.disks.forEach(disk -> disk.store().setBackedUp(false));
+    domain.runFor(20);
+    assertThat(domain.history.size()).isEqualTo(applied + 1);
+    assertThat(domain.node(leader).log().status().term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderWhoseStoreStaysBackedUpHandsOver() {
+    domain.disks.get(leader).store().setBackedUp(true);
+    domain.node(leader).machine().propose(100);
+    domain.runFor(6000);
+    assertThat(isServing(leader)).isFalse();
+    assertThat(domain.awaitLeader()).isNotEqualTo(leader);
+
+    domain.disks.get(leader).store().setBackedUp(false);
+    domain.converge();
+  }
+
+  @Test
   void threeSlowDisksAllServeOn() {
     domain.disks.forEach(disk -> disk.setLatency(Duration.ofMillis(700)));
     for (int i = 0; i < 300; i++) {

@@ -13,7 +13,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
 
 /**
- * How RocksDB is set up for a node with one core: at most 72 MB of write buffers, and a 72 MB cache
+ * How RocksDB is set up for a node with one core: about 72 MB of write buffers, and a 72 MB cache
  * that also holds the indexes and filters, so that memory does not grow with the data.
  */
 final class RocksOptions implements AutoCloseable {
@@ -21,6 +21,9 @@ final class RocksOptions implements AutoCloseable {
     RocksDB.loadLibrary();
     CompactionThread.start();
   }
+
+  /** Writers pause while so many full write buffers await the disk. */
+  static final int BACKED_UP_BUFFERS = 2;
 
   private final LRUCache cache = new LRUCache(72 << 20, 2, false, 0.5);
   private final BloomFilter filter = new BloomFilter(10);
@@ -37,7 +40,8 @@ final class RocksOptions implements AutoCloseable {
           .setLevel0SlowdownWritesTrigger(1000)
           .setLevel0StopWritesTrigger(1000)
           .setWriteBufferSize(24 << 20)
-          .setMaxWriteBufferNumber(3)
+          // So does one that waits for a buffer. Writers pause long before this.
+          .setMaxWriteBufferNumber(64)
           .setMemtablePrefixBloomSizeRatio(0.02)
           .setMemtableWholeKeyFiltering(true)
           .setAllowConcurrentMemtableWrite(false)

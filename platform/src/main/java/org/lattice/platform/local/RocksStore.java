@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -30,7 +31,11 @@ final class RocksStore implements DurableStore {
   /** RocksDB has one code for all I/O errors. Only its words tell a read from a write. */
   private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading) ");
 
+  /** Asking RocksDB takes its lock, so that is done once for so many bytes written. */
+  private static final long CHECK_BYTES = 1 << 20;
+
   private final Path folder;
+  private final AtomicLong uncheckedBytes = new AtomicLong();
 
   /** Closing frees native memory, so it waits for every call in progress. */
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
@@ -141,6 +146,7 @@ final class RocksStore implements DurableStore {
               }
             }
             db.rocks.write(db.options.write, changes);
+            uncheckedBytes.addAndGet(changes.getDataSize());
           }
           return true;
         });
@@ -155,6 +161,18 @@ final class RocksStore implements DurableStore {
           }
           return true;
         });
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    if (uncheckedBytes.get() < CHECK_BYTES) {
+      return false;
+    }
+    long full = call(db -> db.rocks.getLongProperty("rocksdb.num-immutable-mem-table"));
+    if (full < RocksOptions.BACKED_UP_BUFFERS) {
+      uncheckedBytes.set(0);
+    }
+    return full >= RocksOptions.BACKED_UP_BUFFERS;
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class MemoryStore implements DurableStore {
   private int openings;
   private boolean full;
   private boolean readsFail;
+  private boolean backedUp;
 
   /** An empty store that is ready for use without a log. */
   public static MemoryStore opened() {
@@ -137,6 +138,15 @@ public final class MemoryStore implements DurableStore {
       @Override
       public void close() {}
     };
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return backedUp;
+  }
+
+  public void setBackedUp(boolean backedUp) {
+    this.backedUp = backedUp;
   }
 
   public void setFull(boolean full) {

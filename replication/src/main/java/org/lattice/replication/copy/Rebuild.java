@@ -245,6 +245,7 @@ public final class Rebuild {
         store.erase();
         store.open();
       }
+      store.awaitRoom();
       loader.load(data);
       if (loader.isComplete()) {
         install(loader.head(), terms.hasOrigin());

@@ -164,6 +164,16 @@ public final class Member {
     }
   }
 
+  /** After long enough, the node leaves its work to the others until it has caught up. */
+  public void cannotApply(long forNanos) {
+    if (forNanos >= Timing.LAG) {
+      catchUpIndex = commitIndex();
+      if (!scope.peers().isEmpty()) {
+        resign();
+      }
+    }
+  }
+
   public void excuse(int lost) {
     standing.excuse(lost);
   }

@@ -34,7 +34,7 @@ final class Timing {
   /** The same, if the node was itself frozen meanwhile. */
   static final long LONGEST_FREEZE = MILLISECONDS.toNanos(5000);
 
-  /** For how long a follower serves without entries that it knows to be committed. */
+  /** For how long a node serves without applying entries that it knows to be committed. */
   static final long LAG = MILLISECONDS.toNanos(5000);
 
   /** The silence after which a leader keeps less log for a follower. */
