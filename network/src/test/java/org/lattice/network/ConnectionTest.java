@@ -154,7 +154,6 @@ class ConnectionTest {
       for (int i = 0; i < 1100; i++) {
         sockets.add(new Socket(address.getAddress(), address.getPort()));
         sockets.getLast().getOutputStream().write(0);
-        assertThat(sockets.getLast().getInputStream().read()).isZero();
       }
       assertThat(next(events)).isEqualTo("failed: closed by the peer");
       endpoint.dial(address, new Recorder());

@@ -68,6 +68,6 @@ record Call(Server server, Request request, Accounts.Account account) {
 
   /** Makes a response off the loop, from values that no longer change. */
   CompletableFuture<Response> render(Callable<Response> work) {
-    return server.renderer().run(work);
+    return server.renderer().runFor(address(), work);
   }
 }

@@ -46,7 +46,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-  private static final long NEXT_REQUEST_NANOS = SECONDS.toNanos(75);
 
   /** A larger answer is counted, and sent in pieces. */
   private static final int SMALL_BODY_BYTES = 4 << 10;
@@ -354,14 +353,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     } else if (channel.isOpen()) {
       answering = false;
       headOnly = false;
-      deadline = loop.schedule(NEXT_REQUEST_NANOS, this::closeIfIdle);
+      deadline = loop.schedule(traffic.idleNanos, this::closeIfIdle);
     }
   }
 
   /** A request that has begun is the meter's to time. */
   private void closeIfIdle() {
     if (meter.isMidMessage()) {
-      deadline = loop.schedule(NEXT_REQUEST_NANOS, this::closeIfIdle);
+      deadline = loop.schedule(traffic.idleNanos, this::closeIfIdle);
     } else {
       close();
     }

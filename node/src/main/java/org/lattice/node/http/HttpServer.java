@@ -1,6 +1,7 @@
 package org.lattice.node.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -40,6 +41,7 @@ public final class HttpServer {
   private static final int KEEPALIVE_SECONDS = 50;
 
   private static final int DEFER_ACCEPT_SECONDS = 3;
+  private static final long IDLE_NANOS = SECONDS.toNanos(75);
 
   private final Map<EventLoop, SocketThread> threads;
   private final EventLoopGroup group;
@@ -56,7 +58,7 @@ public final class HttpServer {
         node,
         sockets,
         router,
-        new Traffic(sockets.getFirst(), budget, AcceptLimits.mostConnections()));
+        new Traffic(sockets.getFirst(), budget, AcceptLimits.mostConnections(), IDLE_NANOS));
   }
 
   HttpServer(NettyLoop node, List<NettyLoop> sockets, Router router, Traffic traffic) {

@@ -13,6 +13,10 @@ public final class Traffic {
   final Pool memory;
 
   final int mostConnections;
+
+  /** How long a connection may wait for its next request to begin. */
+  final long idleNanos;
+
   final AtomicInteger connections = new AtomicInteger();
   final Strangers strangers = new Strangers();
   final LongAdder requests = new LongAdder();
@@ -22,7 +26,8 @@ public final class Traffic {
   long queuedOutputBytes;
 
   /** The loop decides whom to shed. It is one of the sockets', so a busy node delays nothing. */
-  Traffic(Loop loop, Budget budget, int mostConnections) {
+  Traffic(Loop loop, Budget budget, int mostConnections, long idleNanos) {
+    this.idleNanos = idleNanos;
     this.mostConnections = mostConnections;
     memory =
         new Pool(task -> loop.execute(() -> locked(task)), budget.connections(), "connections");

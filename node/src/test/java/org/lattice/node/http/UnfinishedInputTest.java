@@ -1,6 +1,8 @@
 package org.lattice.node.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -24,6 +26,7 @@ import org.lattice.network.NettyLoop;
 @Timeout(60)
 class UnfinishedInputTest {
   private static final int BUFFER_BYTES = 16 << 10;
+  private static final long NEVER = HOURS.toNanos(1);
 
   private static ByteBuf inLargeBuffer(String text) {
     return Unpooled.buffer(BUFFER_BYTES).writeBytes(text.getBytes(US_ASCII));
@@ -73,7 +76,7 @@ class UnfinishedInputTest {
   @Test
   void anUnfinishedTlsRecordCountsUntilItEnds() {
     try (var loop = new NettyLoop("test", NettyLoop::halt)) {
-      Traffic traffic = new Traffic(loop, Budget.USUAL, 1);
+      Traffic traffic = new Traffic(loop, Budget.USUAL, 1, NEVER);
       var channel =
           new EmbeddedChannel(
               new TlsMeter(new ConnectionMemory(traffic, new Remote()), () -> true));
@@ -101,7 +104,7 @@ class UnfinishedInputTest {
       Router router =
           new Router().add("GET", "/own", _ -> Response.empty(204).forAccount("amy").now());
       int port =
-          new HttpServer(loop, List.of(loop), router, new Traffic(loop, Budget.USUAL, 5))
+          new HttpServer(loop, List.of(loop), router, new Traffic(loop, Budget.USUAL, 5, NEVER))
               .listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
       for (int i = 0; i < 20; i++) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
@@ -114,6 +117,29 @@ class UnfinishedInputTest {
     } finally {
       for (Socket socket : sockets) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aRequestThatHasBegunOutlastsTheLimitForIdleConnections() throws IOException {
+    try (var loop = new NettyLoop("test", NettyLoop::halt)) {
+      int port =
+          new HttpServer(
+                  loop,
+                  List.of(loop),
+                  new Router(),
+                  new Traffic(loop, Budget.USUAL, 5, SECONDS.toNanos(1)))
+              .listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+      try (Socket slow = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        slow.getOutputStream()
+            .write("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nx".getBytes(US_ASCII));
+        try (Socket idle = new Socket(InetAddress.getLoopbackAddress(), port)) {
+          assertThat(answers(idle, "/")).isTrue();
+          assertThat(idle.getInputStream().read()).isEqualTo(-1);
+        }
+        slow.getOutputStream().write('y');
+        assertThat(slow.getInputStream().read()).isEqualTo('H');
       }
     }
   }
