@@ -454,7 +454,11 @@ final class Application {
 
   private void resume(boolean byOperator) {
     if (copy.stop != null && !copy.stop.getRootConflict() && (byOperator || !copy.forked())) {
-      setStop(null);
+      // An operator's word drops the evidence. Only the host's agreement makes the copy live.
+      setStop(
+          byOperator && format >= 3
+              ? Stop.newBuilder().setReason(copy.stop.getReason()).build()
+              : null);
     }
     if (byOperator && copy.exactFromMillis != 0) {
       touch();

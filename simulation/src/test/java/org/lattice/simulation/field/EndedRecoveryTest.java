@@ -68,6 +68,19 @@ class EndedRecoveryTest {
     awaitFork();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aResumedCopyStaysStoppedUntilItsHostAgrees(int newVersions) {
+    loseThreeVersions();
+    write(federation.user(ALICE).open(PAD), newVersions);
+    federation.heal(follower.name());
+    federation.runFor(Duration.ofMinutes(2));
+
+    follower.call(domain -> domain.operator().resume(PAD));
+    assertThat(federation.scheduler().runUntil(() -> stopped().isEmpty(), Duration.ofSeconds(5)))
+        .isFalse();
+  }
+
   @Test
   void conversationsThatTheHostNoLongerKnowsAreAllReportedDespiteARestart() {
     var alice = federation.user(ALICE);
