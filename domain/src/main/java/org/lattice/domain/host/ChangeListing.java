@@ -101,7 +101,7 @@ final class ChangeListing {
       if (copy.firstDirtyIndex() > index) {
         break;
       }
-      if (copy.changedIndex() > from && copy.changedIndex() <= index) {
+      if (copy.hosted() && copy.changedIndex() > from && copy.changedIndex() <= index) {
         changed.add(copy.id());
       }
     }
