@@ -3,9 +3,7 @@ package org.lattice.document;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -18,11 +16,12 @@ import java.util.stream.Stream;
  */
 public final class TypedText {
   private static final String TITLE = "title";
-  private static final int DELETED = -1;
   private static final int ANCHOR = 0xFFFC;
+  private static final int MESSAGE_BYTES = 320;
 
   private final Map<Long, Typing> messages = new LinkedHashMap<>();
   private String title = "";
+  private long typingBytes;
 
   /** Whether adding the delta could change the text. */
   public static boolean isChangedBy(Delta delta) {
@@ -37,11 +36,19 @@ public final class TypedText {
   public void add(Delta delta) {
     for (Op op : delta.ops()) {
       if (op instanceof Op.Edit edit) {
-        messages.computeIfAbsent(edit.message(), _ -> new Typing()).add(delta.baseVersion(), edit);
+        Typing typing = messages.computeIfAbsent(edit.message(), _ -> new Typing());
+        typingBytes -= typing.weight();
+        typing.add(delta.baseVersion(), edit);
+        typingBytes += typing.weight();
       } else if (op instanceof Op.SetAttribute set && set.key().equals(TITLE)) {
         title = set.value();
       }
     }
+  }
+
+  /** About the memory that it takes, which is at least four bytes for a character of its text. */
+  public long weight() {
+    return typingBytes + (long) MESSAGE_BYTES * messages.size();
   }
 
   public String text() {
@@ -51,33 +58,10 @@ public final class TypedText {
         .collect(joining("\n\n"));
   }
 
-  /** Code points that were inserted at consecutive positions. */
-  private static final class Passage {
-    final List<Integer> items = new ArrayList<>();
-    long position;
-
-    Passage(long position) {
-      this.position = position;
-    }
-
-    long end() {
-      return position + items.size();
-    }
-
-    String text() {
-      StringBuilder text = new StringBuilder();
-      items.stream().filter(i -> i != DELETED && i != ANCHOR).forEach(text::appendCodePoint);
-      return text.toString();
-    }
-  }
-
   /** The writer's part of one message. */
   private static final class Typing {
-    /** Each step visits them all, so past this many they are set aside as at a new base. */
-    private static final int MOST_PASSAGES = 1000;
-
     private final StringBuilder earlier = new StringBuilder();
-    private final List<Passage> passages = new ArrayList<>();
+    private TypedItems items = new TypedItems();
     private long base;
 
     void add(long baseVersion, Op.Edit edit) {
@@ -89,12 +73,16 @@ public final class TypedText {
       for (Step step : edit.steps()) {
         position += step.keep();
         if (step instanceof Step.Insert insert) {
-          insert(position, insert.text().codePoints().boxed().toList());
+          items.insert(position, insert.text());
         } else if (step instanceof Step.Delete) {
-          delete(position, position + step.count());
+          items.delete(position, position + step.count());
         }
         position += step.count();
       }
+    }
+
+    long weight() {
+      return (long) Integer.BYTES * earlier.length() + items.weight();
     }
 
     String text() {
@@ -103,31 +91,36 @@ public final class TypedText {
     }
 
     private void settle() {
-      earlier.append(
-          passages.stream().map(Passage::text).filter(t -> !t.isEmpty()).collect(joining(" … ")));
-      passages.clear();
+      items.read(new Passages(earlier));
+      items = new TypedItems();
+    }
+  }
+
+  /** Writes what was inserted, with an ellipsis for the text between two places. */
+  private static final class Passages implements TypedItems.Reader {
+    private final StringBuilder out;
+    private final int start;
+    private boolean apart;
+
+    Passages(StringBuilder out) {
+      this.out = out;
+      this.start = out.length();
     }
 
-    private void insert(long position, List<Integer> items) {
-      if (passages.size() > MOST_PASSAGES) {
-        settle();
-      }
-      int index = 0;
-      while (index < passages.size() && passages.get(index).end() < position) {
-        index++;
-      }
-      if (index == passages.size() || passages.get(index).position > position) {
-        passages.add(index, new Passage(position));
-      }
-      Passage around = passages.get(index);
-      around.items.addAll((int) (position - around.position), items);
-      passages.subList(index + 1, passages.size()).forEach(later -> later.position += items.size());
+    @Override
+    public void gap() {
+      apart = out.length() > start;
     }
 
-    private void delete(long from, long to) {
-      for (Passage passage : passages) {
-        for (long at = Math.max(from, passage.position); at < Math.min(to, passage.end()); at++) {
-          passage.items.set((int) (at - passage.position), DELETED);
+    @Override
+    public void text(int[] items, int from, int to) {
+      for (int i = from; i < to; i++) {
+        if (items[i] != ANCHOR) {
+          if (apart) {
+            out.append(" … ");
+            apart = false;
+          }
+          out.appendCodePoint(items[i]);
         }
       }
     }

@@ -2,8 +2,12 @@ package org.lattice.document;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TypedTextTest {
   private final Host host = new Host();
@@ -25,6 +29,47 @@ class TypedTextTest {
     add(6, new Op.Edit(1, List.of(new Step.Delete(0, 4))), insert(1, 8, " this"));
 
     assertThat(typed.text()).isEqualTo("keep this");
+  }
+
+  @Test
+  void anyEditsReadAsTheyWouldInTheMessage() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      TypedText text = new TypedText();
+      StringBuilder items = new StringBuilder("_".repeat(30)); // Others' items; # is deleted.
+      for (int i = 0; i < seed; i++) {
+        int at = random.nextInt(items.length());
+        int count = 1 + random.nextInt(Math.min(12, items.length() - at));
+        Step step = new Step.Delete(at, count);
+        if (random.nextInt(3) == 0) {
+          items.replace(at, at + count, items.substring(at, at + count).replaceAll("[a-z]", "#"));
+        } else {
+          String letters = new String(random.ints(count, 'a', 'z').toArray(), 0, count);
+          items.insert(at, letters);
+          step = new Step.Insert(at, letters, Attributes.NONE);
+        }
+        text.add(host.deltaAt(5, Host.BOB, new Op.Edit(1, List.of(step))));
+      }
+
+      String places = items.toString().replace("#", "").replaceAll("^_+|_+$", "");
+      assertThat(text.text()).as("seed %s", seed).isEqualTo(places.replaceAll("_+", " … "));
+    }
+  }
+
+  /** Walking the items that each step covers or moves would take an hour. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStepCostsLittleHoweverMuchItCoversOrMoves() {
+    for (int i = 0; i < 16; i++) {
+      add(5, insert(1, 0, "x".repeat(250_000)));
+    }
+    List<Op> ops = new ArrayList<>(Collections.nCopies(5_000, insert(1, 0, "y")));
+    ops.addAll(Collections.nCopies(5_000, new Op.Edit(1, List.of(new Step.Delete(1, 1 << 30)))));
+    for (int i = 0; i < 20; i++) {
+      add(5, ops.toArray(Op[]::new));
+    }
+
+    assertThat(typed.text()).isEqualTo("y");
   }
 
   private void add(long base, Op... ops) {

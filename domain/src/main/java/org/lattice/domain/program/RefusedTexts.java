@@ -22,13 +22,22 @@ import org.lattice.platform.Store;
 /** What one account typed and a host refused, kept until the account discards it. */
 public final class RefusedTexts {
   private static final int ROWS_PER_STEP = 512;
+  private static final int LISTED_BYTES_PER_STEP = 64 << 10;
+  private static final int DISCARDED_BYTES_PER_STEP = 2 << 20;
   private static final int MOST_TEXTS = 200;
-  private static final int MOST_CHARACTERS = 4 << 20;
+
+  /** The {@link TypedText#weight} of a page, which holds the longest message. */
+  private static final int PAGE_BYTES = 16 << 20;
+
+  private static final String NO_ID = "that is not a refused text's id";
 
   private final DomainAccess domain;
   private final String address;
 
-  /** All that one writer lost. The id is {@code host:name:writer}. */
+  /**
+   * All that one writer lost, with the id {@code host:name:writer}. If that is more than a page, it
+   * is the first part, and the id ends with the number of the part's last delta.
+   */
   public record Text(String id, String conversation, String reason, String text, long timeMillis) {}
 
   /** With {@code more}, the rest appear once these are discarded. */
@@ -44,25 +53,36 @@ public final class RefusedTexts {
         services -> services.calls().readInSteps(new Gathering(services.ledger().store())::step));
   }
 
+  /** Whether the account has so little that listing it takes one step, and hardly any memory. */
+  public static boolean isLittle(Store store, String address) {
+    Stride stride = new Stride(LISTED_BYTES_PER_STEP);
+    byte[] prefix = Keys.KEPT.of(address);
+    store.scan(prefix, Keys.end(prefix), (_, row) -> stride.goesOnAfter(row));
+    return !stride.isOver();
+  }
+
   /** Discarding what is not there changes nothing. */
   public CompletableFuture<Void> discard(String id) {
     List<String> parts = Splitter.on(':').splitToList(id);
-    String conversation = parts.size() == 3 ? parts.get(0) + "/" + parts.get(1) : "";
-    Long writer = Longs.tryParse(parts.getLast());
+    checkArgument(parts.size() == 3 || parts.size() == 4, NO_ID);
+    String conversation = parts.get(0) + "/" + parts.get(1);
+    Long writer = Longs.tryParse(parts.get(2));
+    Long last = parts.size() == 3 ? Long.valueOf(Long.MAX_VALUE) : Longs.tryParse(parts.get(3));
     checkArgument(
-        Names.isConversation(conversation) && writer != null, "that is not a refused text's id");
+        Names.isConversation(conversation) && writer != null && last != null && last >= 0, NO_ID);
     byte[] from = Keys.KEPT.of(address, conversation, writer);
-    byte[] to = Keys.KEPT.of(address, conversation, writer + 1);
+    byte[] to = Keys.next(Keys.KEPT.of(address, conversation, writer, last));
     return domain.call(
         services -> services.calls().read(() -> true).thenCompose(_ -> delete(services, from, to)));
   }
 
   private static CompletableFuture<Void> delete(Services services, byte[] from, byte[] to) {
     List<Row> rows = new ArrayList<>();
+    Stride stride = new Stride(DISCARDED_BYTES_PER_STEP);
     services
         .ledger()
         .store()
-        .scan(from, to, (key, _) -> rows.add(Stored.delete(key)) && rows.size() < ROWS_PER_STEP);
+        .scan(from, to, (key, row) -> rows.add(Stored.delete(key)) && stride.goesOnAfter(row));
     return rows.isEmpty()
         ? completedFuture(null)
         : services
@@ -71,7 +91,30 @@ public final class RefusedTexts {
             .thenCompose(_ -> delete(services, from, to));
   }
 
-  /** Joins the rows of each writer, which are one for each delta. A page ends between writers. */
+  /** How far one turn of the loop goes through the rows. */
+  private static final class Stride {
+    private int rowsLeft = ROWS_PER_STEP;
+    private long bytesLeft;
+
+    Stride(long bytes) {
+      bytesLeft = bytes;
+    }
+
+    boolean goesOnAfter(byte[] row) {
+      rowsLeft--;
+      bytesLeft -= row.length;
+      return !isOver();
+    }
+
+    boolean isOver() {
+      return rowsLeft <= 0 || bytesLeft <= 0;
+    }
+  }
+
+  /**
+   * Joins the rows of each writer, which are one for each delta. A page ends between writers,
+   * unless one has more than a page. That one's parts each get a page of their own.
+   */
   private final class Gathering {
     private final Store store;
     private final List<Text> texts = new ArrayList<>();
@@ -79,8 +122,8 @@ public final class RefusedTexts {
     private TypedText typed = new TypedText();
     private byte[] nextKey = Keys.KEPT.of(address);
     private @Nullable KeptRow first;
+    private long lastNumber;
     private long characters;
-    private int rows;
     private boolean full;
 
     Gathering(Store store) {
@@ -88,38 +131,56 @@ public final class RefusedTexts {
     }
 
     void step(CompletableFuture<Page> result) {
-      rows = 0;
-      store.scan(nextKey, Keys.end(Keys.KEPT.of(address)), this::visit);
-      if (rows < ROWS_PER_STEP) {
-        endText();
+      Stride stride = new Stride(LISTED_BYTES_PER_STEP);
+      store.scan(
+          nextKey,
+          Keys.end(Keys.KEPT.of(address)),
+          (key, row) -> take(key, row) && stride.goesOnAfter(row));
+      if (!stride.isOver()) {
+        if (!full) {
+          endText("");
+        }
         result.complete(new Page(texts, full));
       }
     }
 
-    private boolean visit(byte[] key, byte[] value) {
+    /** Returns false if the page has no room for the row. */
+    private boolean take(byte[] key, byte[] value) {
       KeptRow row = Stored.parse(KeptRow.parser(), value);
       if (first == null || !id(first).equals(id(row))) {
-        endText();
-        full = texts.size() == MOST_TEXTS || characters > MOST_CHARACTERS;
-        if (full) {
-          return false;
+        endText("");
+        full = texts.size() == MOST_TEXTS || weight() > PAGE_BYTES;
+      } else if (weight() > PAGE_BYTES) {
+        if (texts.isEmpty()) {
+          endText(":" + lastNumber);
         }
+        full = !texts.isEmpty();
+      }
+      if (full) {
+        return false;
+      }
+      if (first == null) {
         first = row;
       }
       storedAsText.append(row.getText());
       if (!row.getDelta().isEmpty()) {
         typed.add(Stored.delta(row.getDelta()));
       }
+      lastNumber = Keys.number(key, key.length - Long.BYTES);
       nextKey = Keys.next(key);
-      return ++rows < ROWS_PER_STEP;
+      return true;
     }
 
-    private void endText() {
+    private long weight() {
+      return Integer.BYTES * (characters + storedAsText.length()) + typed.weight();
+    }
+
+    private void endText(String part) {
       String text = storedAsText + typed.text();
       if (first != null && !text.isEmpty()) {
+        String id = id(first) + part;
         texts.add(
-            new Text(
-                id(first), first.getConversation(), first.getReason(), text, first.getTimeMs()));
+            new Text(id, first.getConversation(), first.getReason(), text, first.getTimeMs()));
         characters += text.length();
       }
       storedAsText.setLength(0);

@@ -1,0 +1,163 @@
+package org.lattice.document;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one writer inserted into a message, among items that are not at hand. No limit has checked
+ * these steps, so each must cost little whatever it covers: the stretches are an AVL tree's leaves.
+ */
+final class TypedItems {
+  /** Told of each stretch in order. */
+  interface Reader {
+    /** Items that the writer did not insert. */
+    void gap();
+
+    /** Code points that the writer inserted and did not delete. */
+    void text(int[] items, int from, int to);
+  }
+
+  private static final int PART_BYTES = 88;
+
+  /** Further than any delta's steps can reach. */
+  private static final long ENDLESS = Long.MAX_VALUE / 2;
+
+  /** A stretch of inserted items, a gap, or two parts in a row. */
+  private static final class Part {
+    long length;
+    int height;
+    boolean deleted;
+    @Nullable Part left;
+    @Nullable Part right;
+    int @Nullable [] items;
+    int from;
+
+    Part(int @Nullable [] items, int from, long length) {
+      this.items = items;
+      this.from = from;
+      this.length = length;
+    }
+
+    /** Hands a deletion down first, so that the parts may move or take in new ones. */
+    Part open() {
+      left().deleted |= deleted;
+      right().deleted |= deleted;
+      deleted = false;
+      return this;
+    }
+
+    Part left() {
+      return requireNonNull(left);
+    }
+
+    Part right() {
+      return requireNonNull(right);
+    }
+
+    Part hold(Part first, Part second) {
+      left = first;
+      right = second;
+      length = first.length + second.length;
+      height = 1 + Math.max(first.height, second.height);
+      return this;
+    }
+  }
+
+  private Part root = new Part(null, 0, ENDLESS);
+  private long bytes;
+
+  /** About the memory that it takes. */
+  long weight() {
+    return bytes;
+  }
+
+  void insert(long position, String text) {
+    int[] items = text.codePoints().toArray();
+    bytes += (long) Integer.BYTES * items.length;
+    root = insert(cut(root, position), position, new Part(items, 0, items.length));
+  }
+
+  void delete(long from, long to) {
+    root = cut(cut(root, from), to);
+    delete(root, from, to);
+  }
+
+  void read(Reader reader) {
+    read(root, reader);
+  }
+
+  /** Makes a stretch begin at the position. */
+  private Part cut(Part part, long position) {
+    if (position == 0) {
+      return part;
+    }
+    if (part.height == 0) {
+      int from = part.items == null ? 0 : part.from + (int) position;
+      Part rest = new Part(part.items, from, part.length - position);
+      rest.deleted = part.deleted;
+      part.length = position;
+      return pair(part, rest);
+    }
+    long middle = part.open().left().length;
+    return position < middle
+        ? balance(part, cut(part.left(), position), part.right())
+        : balance(part, part.left(), cut(part.right(), position - middle));
+  }
+
+  /** Puts a stretch before the one that begins at the position. */
+  private Part insert(Part part, long position, Part added) {
+    if (part.height == 0) {
+      return pair(added, part);
+    }
+    long middle = part.open().left().length;
+    return position < middle
+        ? balance(part, insert(part.left(), position, added), part.right())
+        : balance(part, part.left(), insert(part.right(), position - middle, added));
+  }
+
+  private Part pair(Part first, Part second) {
+    bytes += 2 * PART_BYTES;
+    return new Part(null, 0, 0).hold(first, second);
+  }
+
+  private static Part balance(Part part, Part left, Part right) {
+    if (left.height > right.height + 1) {
+      Part outer = left.open().left();
+      Part inner = left.right();
+      return outer.height >= inner.height
+          ? left.hold(outer, part.hold(inner, right))
+          : inner.open().hold(left.hold(outer, inner.left()), part.hold(inner.right(), right));
+    }
+    if (right.height > left.height + 1) {
+      Part outer = right.open().right();
+      Part inner = right.left();
+      return outer.height >= inner.height
+          ? right.hold(part.hold(left, inner), outer)
+          : inner.open().hold(part.hold(left, inner.left()), right.hold(inner.right(), outer));
+    }
+    return part.hold(left, right);
+  }
+
+  /** Stretches begin at both ends of the range. */
+  private static void delete(Part part, long from, long to) {
+    if (from <= 0 && to >= part.length) {
+      part.deleted = true;
+    } else if (from < part.length && to > 0) {
+      long middle = part.left().length;
+      delete(part.left(), from, to);
+      delete(part.right(), from - middle, to - middle);
+    }
+  }
+
+  private static void read(Part part, Reader reader) {
+    if (part.height > 0) {
+      read(part.open().left(), reader);
+      read(part.right(), reader);
+    } else if (part.items == null) {
+      reader.gap();
+    } else if (!part.deleted) {
+      reader.text(part.items, part.from, part.from + (int) part.length);
+    }
+  }
+}
