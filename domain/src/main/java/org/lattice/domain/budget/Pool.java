@@ -18,20 +18,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What can wait asks for a {@link #refusal} first. What grows by itself is counted afterwards:
  * an owner past its share loses its largest claims, and when the whole is past its size, so does
- * whoever holds most. A share may be passed by one claim, so the largest legal thing always fits.
+ * whoever holds most. A share may be passed by one claim, and the pool's largest claim counts
+ * towards the whole as a share at most. So the largest legal thing fits beside what others hold.
  */
 public final class Pool {
   /** An owner with less than this fraction of a share may take one claim of any size. */
   private static final int NEARLY_NOTHING = 8;
 
-  /** A claim that has the pool to itself may be this many times its size. */
-  private static final int LONE_CLAIM_TOTALS = 2;
+  /** With all of its largest claim, a pool may hold this many times its size. */
+  private static final int MOST_TOTALS = 2;
 
   private final Executor later;
   private final Budget.Part part;
   private final String overShare;
   private final String overTotal;
   private final Map<String, Owner> owners = new LinkedHashMap<>();
+  private final Set<Claim> largerThanShare = new LinkedHashSet<>();
   private long bytes;
   private boolean shedDue;
 
@@ -67,7 +69,7 @@ public final class Pool {
     if (held + more > part.shareBytes() && held > part.shareBytes() / NEARLY_NOTHING) {
       return overShare;
     }
-    if (bytes + more <= part.totalBytes() || bytes == held) {
+    if (fits(more) || bytes == held) {
       return null;
     }
     // Room is made at the cost of one who has much more, so that two never displace each other.
@@ -75,12 +77,26 @@ public final class Pool {
     return displaces ? null : overTotal;
   }
 
+  /** Whether the whole is within its size, with one more claim. */
+  private boolean fits(long more) {
+    long total = bytes + more;
+    if (total <= part.totalBytes()) {
+      return true;
+    }
+    long largest = Math.max(more, part.shareBytes());
+    for (Claim claim : largerThanShare) {
+      largest = Math.max(largest, claim.size);
+    }
+    return total - largest + part.shareBytes() <= part.totalBytes()
+        && total <= MOST_TOTALS * part.totalBytes();
+  }
+
   private void shed() {
     shedDue = false;
     List<Owner> over = new ArrayList<>(owners.values());
     over.removeIf(owner -> owner.bytes <= part.shareBytes());
     over.forEach(this::shedToShare);
-    if (bytes > part.totalBytes()) {
+    if (!fits(0)) {
       shedToTotal();
     }
   }
@@ -101,12 +117,9 @@ public final class Pool {
     owners
         .values()
         .forEach(owner -> queue.add(new Candidate(owner, owner.bytes, largestFirst(owner))));
-    while (bytes > part.totalBytes() && !queue.isEmpty()) {
+    while (!fits(0) && !queue.isEmpty()) {
       Candidate most = queue.remove();
       List<Claim> claims = most.claims();
-      if (claims.getFirst().size == bytes && bytes <= LONE_CLAIM_TOTALS * part.totalBytes()) {
-        return;
-      }
       claims.getFirst().shed.accept(overTotal);
       if (claims.size() > 1) {
         queue.add(
@@ -148,6 +161,11 @@ public final class Pool {
         return;
       }
       Owner holder = owners.computeIfAbsent(owner, _ -> new Owner());
+      if (now > part.shareBytes()) {
+        largerThanShare.add(this);
+      } else if (size > part.shareBytes()) {
+        largerThanShare.remove(this);
+      }
       size = now;
       holder.bytes += growth;
       bytes += growth;
@@ -156,9 +174,7 @@ public final class Pool {
       } else if (holder.claims.remove(this) && holder.claims.isEmpty()) {
         owners.remove(owner);
       }
-      if (growth > 0
-          && !shedDue
-          && (holder.bytes > part.shareBytes() || bytes > part.totalBytes())) {
+      if (growth > 0 && !shedDue && (holder.bytes > part.shareBytes() || !fits(0))) {
         shedDue = true;
         later.execute(Pool.this::shed);
       }

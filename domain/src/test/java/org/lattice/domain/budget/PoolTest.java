@@ -57,6 +57,20 @@ class PoolTest {
     assertThat(pool.bytes()).isZero();
   }
 
+  @Test
+  void oneThingLargerThanThePoolFitsBesideWhatOthersHold() {
+    hold("bob", "bob's", 10);
+    assertThat(pool.refusal("ann", 1500)).isNull();
+    hold("ann", "huge", 1500);
+    assertThat(pool.refusal("cat", 400)).isNull();
+    hold("cat", "cat's", 400);
+    assertThat(shed).isEmpty();
+
+    assertThat(pool.refusal("dan", 1500)).as("a second").contains("is full");
+    hold("dan", "dan's", 200);
+    assertThat(shed).containsExactly("huge: this node's memory for tests is full");
+  }
+
   private void hold(String owner, String name, long bytes) {
     Pool.Claim claim =
         pool.claim(
