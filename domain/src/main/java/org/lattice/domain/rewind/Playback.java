@@ -13,6 +13,9 @@ import org.lattice.protocol.Version;
 
 /** A document on its way through checked history. It shares nothing with the loop. */
 final class Playback {
+  /** In {@link Conversation#work}: about a tenth of a second, after which others have a turn. */
+  private static final long WORK_PER_STRETCH = 8_000_000;
+
   private final Conversation document;
   private long startVersion;
 
@@ -33,10 +36,14 @@ final class Playback {
     return document.freeze();
   }
 
-  /** Plays consecutive blocks, no further than a version. Returns a checkpoint, if one is due. */
+  /**
+   * Plays consecutive blocks, no further than a version, and less far if they are hard work.
+   * Returns a checkpoint, if one is due.
+   */
   Store.Batch play(List<ByteString> blocks, long through) {
-    for (ByteString block : blocks) {
-      play(Stored.segment(block), through);
+    long enough = document.work() + WORK_PER_STRETCH;
+    for (int i = 0; i < blocks.size() && document.work() < enough; i++) {
+      play(Stored.segment(blocks.get(i)), through, enough);
     }
     Store.Batch checkpoint = new Store.Batch();
     if (Checkpoints.isDue(document, startVersion)) {
@@ -47,13 +54,13 @@ final class Playback {
   }
 
   /** The history was checked, so it can fail only by having been replaced since. */
-  private void play(Segment segment, long through) {
+  private void play(Segment segment, long through, long enoughWork) {
     if (!segment.hashAt(document.version()).equals(document.hash())) {
       throw HeldVersions.historyCut();
     }
     try {
       for (Version version : segment.versionsAfter(document.version())) {
-        if (version.number() <= through) {
+        if (version.number() <= through && document.work() < enoughWork) {
           document.replay(version.entry(), () -> true);
         }
       }

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
+import org.lattice.domain.budget.Turns;
 import org.lattice.domain.call.PendingCalls;
-import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Checkpoints;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
@@ -37,8 +37,8 @@ public final class Rewinds {
   private final Ledger ledger;
   private final PendingCalls calls;
   private final Alarm forget;
+  private final Turns<Aside> turns = new Turns<>(MOST_AT_ONCE);
   private @Nullable Playback last;
-  private int running;
 
   public Rewinds(Loop loop, Ledger ledger, PendingCalls calls) {
     this.ledger = ledger;
@@ -46,18 +46,27 @@ public final class Rewinds {
     this.forget = new Alarm(loop, () -> last = null);
   }
 
-  /** The version must have been checked. */
+  /** The version must have been checked. Callers with equal asides wait behind each other. */
   public CompletableFuture<FrozenConversation> to(String conversation, long version, Aside aside) {
-    if (running == MOST_AT_ONCE) {
-      throw new UnavailableException("this node is rebuilding too many earlier versions");
-    }
     ByteString hash = HeldVersions.hashAt(ledger, conversation, version);
+    return turns.run(
+        aside,
+        () -> {
+          CompletableFuture<Void> sameStore = calls.start();
+          sameStore.complete(null);
+          return sameStore.thenCompose(_ -> rewind(conversation, version, hash, aside));
+        });
+  }
+
+  private CompletableFuture<FrozenConversation> rewind(
+      String conversation, long version, ByteString hash, Aside aside) {
+    if (ledger.conversation(conversation).version() < version) {
+      throw HeldVersions.historyCut();
+    }
     CompletableFuture<Playback> started = start(conversation, version, aside);
     last = null;
-    running++;
     return started
         .thenCompose(playback -> play(playback, version, new Store.Batch(), aside))
-        .whenComplete((_, _) -> running--)
         .thenApply(
             playback -> {
               FrozenConversation frozen = playback.freeze();
