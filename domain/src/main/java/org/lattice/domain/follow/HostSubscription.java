@@ -235,12 +235,12 @@ public final class HostSubscription {
 
   /** Whether the host has answered on this connection, so that it hears this domain. */
   public boolean isConfirmed() {
-    return link.isConnected() && hostHasListed;
+    return link.isConnected() && !link.isLost() && hostHasListed;
   }
 
   /** Whether the host would have named the conversation by now, if it had more of it. */
   public boolean isConfirmed(String conversation) {
-    return isAllListed() || compared.contains(conversation);
+    return isAllListed() || (!link.isLost() && compared.contains(conversation));
   }
 
   /** Whether nothing is known or suspected to be missing. */

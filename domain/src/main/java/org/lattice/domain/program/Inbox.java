@@ -1,5 +1,6 @@
 package org.lattice.domain.program;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +44,17 @@ public final class Inbox {
   /** Marking an earlier version than before changes nothing. */
   public CompletableFuture<Void> markRead(String conversation, long version) {
     return new Reads(domain, address)
-        .document(conversation, document -> Reads.checkVersion(version, document))
+        .document(conversation, document -> checkMark(version, document.version()))
         .thenCompose(_ -> domain.call(services -> raiseMark(services, conversation, version)));
+  }
+
+  private static long checkMark(long version, long head) {
+    String message = "version must be 0 to " + head;
+    checkArgument(version >= 0, "%s", message);
+    if (version > head) {
+      throw new NoSuchVersionException(version, message);
+    }
+    return version;
   }
 
   private CompletableFuture<Void> raiseMark(Services services, String conversation, long version) {
