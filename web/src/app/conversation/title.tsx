@@ -1,28 +1,37 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
 import type { Conversation } from "../../client";
 import { titleOf } from "../ui/names";
+import { toast } from "../ui/toasts";
+import { type Field, stored, withTitle, withTyping } from "./title-field";
 import { useLive } from "./use-changes";
 
 const MAX_TITLE_LENGTH = 200;
-
-const stored = (typed: string) => typed.trim().toWellFormed();
 
 /** As in a message, each keystroke is an edit, and other people's show as they come. */
 export function Title({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
   const field = useRef<HTMLInputElement>(null);
-  const composing = useRef(false);
+  /** Changing the field would end a composition, so others' changes are merged beside it. */
+  const composition = useRef<{ shown: Field; merged: Field } | undefined>(undefined);
   const current = () => conversation.document?.attributes.get("title") ?? "";
   const show = () => {
     const input = field.current;
-    if (input && !composing.current && stored(input.value) !== stored(current()))
-      replaceValue(input, current());
+    if (composition.current)
+      composition.current.merged = withTitle(composition.current.merged, current());
+    else if (input && input !== document.activeElement) input.value = current();
+    else if (input) write(input, withTitle(read(input), current()));
   };
   useLayoutEffect(show);
-  const save = (typed: string) => {
+  const save = (input: HTMLInputElement) => {
+    let typed = read(input);
+    if (composition.current) {
+      const { shown, merged } = composition.current;
+      composition.current = { shown: typed, merged: withTyping(merged, shown, typed) };
+      typed = composition.current.merged;
+    }
     if (!conversation.canEdit) show();
-    else if (stored(typed) !== current())
-      conversation.edit((edits) => edits.setAttribute("title", stored(typed)));
+    else if (stored(typed.value) !== current())
+      conversation.edit((edits) => edits.setAttribute("title", stored(typed.value)));
   };
   return (
     <h1 aria-label={titleOf(current())}>
@@ -33,13 +42,25 @@ export function Title({ conversation }: { conversation: Conversation }) {
         placeholder={titleOf(undefined)}
         maxLength={MAX_TITLE_LENGTH}
         readOnly={!conversation.canEdit}
-        // A change that has come but is not drawn yet would be overwritten.
-        onBeforeInput={show}
-        onInput={({ currentTarget }) => save(currentTarget.value)}
-        onCompositionStart={() => (composing.current = true)}
+        onBeforeInput={(event) => {
+          const input = event.currentTarget;
+          // The page has one undo stack, so Ctrl+Z in another field can reach this one.
+          if (event.inputType.startsWith("history") && input !== document.activeElement)
+            event.preventDefault();
+          // A change that has come but is not drawn yet would be overwritten.
+          show();
+          if (!event.isComposing && overflows(read(input), event.data))
+            toast(`A title holds at most ${MAX_TITLE_LENGTH} characters.`);
+        }}
+        onInput={({ currentTarget }) => save(currentTarget)}
+        onCompositionStart={({ currentTarget }) => {
+          composition.current = { shown: read(currentTarget), merged: read(currentTarget) };
+        }}
         onCompositionEnd={({ currentTarget }) => {
-          composing.current = false;
-          save(currentTarget.value);
+          show();
+          save(currentTarget);
+          if (composition.current) write(currentTarget, composition.current.merged);
+          composition.current = undefined;
         }}
         onKeyDown={({ key, isComposing, currentTarget }) => {
           if ((key === "Enter" || key === "Escape") && !isComposing) currentTarget.blur();
@@ -49,13 +70,17 @@ export function Title({ conversation }: { conversation: Conversation }) {
   );
 }
 
-/** Replaces only the part that differs, so that the caret stays with its characters. */
-function replaceValue(input: HTMLInputElement, value: string): void {
-  const old = input.value;
-  const most = Math.min(old.length, value.length);
-  let start = 0;
-  while (start < most && old[start] === value[start]) start++;
-  let end = 0;
-  while (start + end < most && old.at(-1 - end) === value.at(-1 - end)) end++;
-  input.setRangeText(value.slice(start, value.length - end), start, old.length - end, "preserve");
+function overflows({ value, from, to }: Field, typed: string | null): boolean {
+  return !!typed && value.length - (to - from) + typed.length > MAX_TITLE_LENGTH;
+}
+
+function read({ value, selectionStart, selectionEnd }: HTMLInputElement): Field {
+  return { value, from: selectionStart ?? 0, to: selectionEnd ?? 0 };
+}
+
+function write(input: HTMLInputElement, { value, from, to }: Field): void {
+  if (value === input.value) return;
+  const direction = input.selectionDirection ?? undefined;
+  input.value = value;
+  input.setSelectionRange(from, to, direction);
 }
