@@ -2,6 +2,10 @@
 import { type LineAttrs, MAX_INDENT, PLAIN_LINE, startFrom } from "./schema";
 
 const BOX = "input[type=checkbox], [role=checkbox]";
+const TICKED = "[checked], [aria-checked=true]";
+const PLAIN_NUMBER = /^\(?(\d{1,9})[.)]?$/;
+
+const boxText = (checked: boolean) => (checked ? "☑" : "☐");
 
 /** An item's attributes. Its `start` is the number that its source showed. */
 export function itemOf(
@@ -21,6 +25,25 @@ export function isItemMark(element: HTMLElement): boolean {
       "[data-lattice] > .tick-box, li[role=checkbox] > img:first-child, li [role=checkbox]:empty",
     )
   );
+}
+
+/** What a line with these attributes would show before its text. */
+export function markOf({ line, checked, start }: LineAttrs): string | undefined {
+  if (line === "check") return boxText(checked);
+  if (line === "number") return `${start ?? 1}.`;
+  return line === "bullet" ? "•" : undefined;
+}
+
+/** A box that belongs to no item, as text. */
+export function looseBoxOf(element: HTMLElement): string | undefined {
+  const isLoose = element.matches(BOX) && element.textContent === "" && !element.closest("li");
+  return isLoose ? boxText(element.matches(TICKED)) : undefined;
+}
+
+/** A number of Word's that a list here cannot show, such as `4.2` or `c)`. It stays as text. */
+export function labelOf(element: HTMLElement): string | undefined {
+  const mark = wordLevelOf(element) ? wordMarkOf(element) : "";
+  return /\d|^\(?\p{L}+[.)]$/u.test(mark) && !PLAIN_NUMBER.test(mark) ? mark : undefined;
 }
 
 /** The number of each item of a list, as a browser counts. */
@@ -50,7 +73,7 @@ function htmlItemOf(item: HTMLElement, depth: number, number: number): LineAttrs
   );
   if (box) {
     const picture = item.querySelector(":scope > img")?.getAttribute("alt");
-    const checked = box.matches("[checked], [aria-checked=true]") || picture === "checked";
+    const checked = box.matches(TICKED) || picture === "checked";
     return { ...PLAIN_LINE, line: "check", indent, checked };
   }
   return item.parentElement?.closest("ol, ul, menu")?.localName === "ol"
@@ -61,13 +84,21 @@ function htmlItemOf(item: HTMLElement, depth: number, number: number): LineAttrs
 const isWordMark = (element: Element) =>
   /mso-list:\s*ignore/i.test(element.getAttribute("style") ?? "");
 
+function wordLevelOf(element: HTMLElement): string | undefined {
+  const style = element.localName === "p" ? element.getAttribute("style") : "";
+  return /mso-list:\s*l\d+\s+level(\d+)/i.exec(style ?? "")?.[1];
+}
+
+function wordMarkOf(element: HTMLElement): string {
+  return [...element.querySelectorAll("span")].find(isWordMark)?.textContent.trim() ?? "";
+}
+
 /** Word writes an item as a paragraph, whose bullet or number is text in a span of its own. */
 function wordItemOf(element: HTMLElement): LineAttrs | undefined {
-  const level = /mso-list:\s*l\d+\s+level(\d+)/i.exec(element.getAttribute("style") ?? "")?.[1];
-  if (!level || element.localName !== "p") return undefined;
-  const mark = [...element.querySelectorAll("span")].find(isWordMark)?.textContent.trim() ?? "";
+  const level = wordLevelOf(element);
+  if (!level) return undefined;
   const item = { ...PLAIN_LINE, indent: Number(level) - 1 };
-  return /\d|^\(?\p{L}+[.)]$/u.test(mark)
-    ? { ...item, line: "number", start: startFrom(/(\d+)\D*$/.exec(mark)?.[1]) }
-    : { ...item, line: "bullet" };
+  if (labelOf(element)) return item;
+  const start = startFrom(PLAIN_NUMBER.exec(wordMarkOf(element))?.[1]);
+  return { ...item, line: start === null ? "bullet" : "number", start };
 }

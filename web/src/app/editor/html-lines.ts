@@ -1,8 +1,16 @@
 // Reads pasted HTML into flat lines. Only text, known styles and safe links get through.
 import type { Mark, Node as EditorNode } from "prosemirror-model";
-import { isItemMark, itemOf, numbersOf } from "./html-items";
+import { isItemMark, itemOf, labelOf, looseBoxOf, numbersOf, markOf } from "./html-items";
 import { formulaText, type Script, scriptText } from "./html-scripts";
-import { isHidden, marksOf, scriptOf, styleOf } from "./html-styles";
+import {
+  type ClassStyles,
+  classStylesIn,
+  isHidden,
+  marksOf,
+  scriptOf,
+  styleOf,
+} from "./html-styles";
+import { columnSpanOf, columnsMergedBefore } from "./html-tables";
 import { Numbering } from "./numbering";
 import {
   isList,
@@ -14,7 +22,8 @@ import {
   schema,
 } from "./schema";
 
-const MAX_COLUMN_SPAN = 50;
+/** Parts the lines of code in a cell, which would otherwise read as one command. */
+const CODE_BREAK = "⏎";
 const PICTURES = /^(img|video|audio|canvas|iframe|object|embed)$/;
 const OWN_LINE = "[data-lattice]";
 const FORMULAS = ".katex, .mwe-math-element, mjx-container";
@@ -58,8 +67,9 @@ export interface Pasted {
 export function readHtml(html: string): Pasted {
   // A template keeps a fragment's spaces and stray rows, and neither loads nor runs anything.
   const page = new DOMParser().parseFromString(`<template>${html}`, "text/html");
-  const reader = new Reader();
-  reader.children(page.querySelector("template")?.content ?? page.body, {
+  const root = page.querySelector("template")?.content ?? page.body;
+  const reader = new Reader(classStylesIn(root));
+  reader.children(root, {
     attrs: PLAIN_LINE,
     marks: [],
     lists: 0,
@@ -84,6 +94,10 @@ class Reader implements Pasted {
   /** An item that has begun, and has no line yet. */
   private item: LineAttrs | undefined;
   private readonly numbering = new Numbering();
+  /** In a cell's code: whether a line has begun, and whether it has ended. */
+  private cellCode: "none" | "open" | "ended" = "none";
+
+  constructor(private readonly classStyles: ClassStyles) {}
 
   children(parent: Node, context: Context): void {
     for (const child of parent.childNodes) {
@@ -120,13 +134,15 @@ class Reader implements Pasted {
 
   private element(element: HTMLElement, outer: Context): void {
     const tag = element.localName;
-    const style = styleOf(element);
+    const style = styleOf(element, this.classStyles);
     if (isHidden(element, style) || isItemMark(element)) return;
     const context = contextOf(element, style, outer);
     // Libraries draw a formula with spans or a picture, and hide its MathML beside them.
     const formula = element.matches(FORMULAS) ? element.querySelector("math") : null;
     const script = scriptOf(element, style);
-    if (formula) this.text(formulaText(formula), context);
+    const box = looseBoxOf(element);
+    if (box) this.label(box, context);
+    else if (formula) this.text(formulaText(formula), context);
     else if (script) this.script(element, context, script);
     else if (PICTURES.test(tag)) this.picture(element.getAttribute("alt") ?? "", context);
     else if (element.matches(`${OWN_LINE} .anchor`)) this.anchor(element, context);
@@ -139,15 +155,16 @@ class Reader implements Pasted {
   }
 
   private block(element: HTMLElement, context: Context, outer: Context): void {
+    const own = element.matches(OWN_LINE) ? ownAttrsOf(element) : undefined;
+    const item = own ?? itemOf(element, outer.lists - 1, outer.numbers?.get(element) ?? 1);
     if (context.inCell) {
-      this.gap(context);
+      this.breakInCell(context);
+      this.label(labelOf(element) ?? (item && markOf(item)), context);
       this.children(element, context);
-      this.gap(context);
+      this.breakInCell(context);
       return;
     }
     this.endLine();
-    const own = element.matches(OWN_LINE) ? ownAttrsOf(element) : undefined;
-    const item = own ?? itemOf(element, outer.lists - 1, outer.numbers?.get(element) ?? 1);
     // An item that holds nothing but a list is still a line, unless it only serves to nest that list.
     if (item && this.item && own) this.endLine(this.item);
     this.item = item ?? this.item;
@@ -157,35 +174,53 @@ class Reader implements Pasted {
         ? { ...PLAIN_LINE, indent: Math.min(item.indent + 1, MAX_INDENT) }
         : context.attrs;
     const keepSpaces = context.keepSpaces || own !== undefined;
+    this.label(labelOf(element), context);
     this.children(element, { ...context, attrs: rest, keepSpaces });
     this.endLine(item && this.item === item ? item : undefined);
   }
 
   private cell(cell: HTMLElement, context: Context, row: Context): void {
     // A table with one cell in a row, or with tables in it, only lays a page out.
-    if (cell.matches(":only-child, :has(table)")) {
+    const merged = columnsMergedBefore(cell);
+    if (cell.matches(":has(table)") || (cell.matches(":only-child") && merged === 0)) {
       this.block(cell, context, row);
       return;
     }
-    if (cell.previousElementSibling) this.text(" | ", { ...row, keepSpaces: false });
+    const bars = (count: number) => {
+      this.cellCode = "none";
+      this.text(" | ".repeat(count), { ...row, keepSpaces: false });
+    };
+    bars(merged + (cell.previousElementSibling ? 1 : 0));
     this.children(cell, { ...context, inCell: true });
-    const span = Math.min(Number(cell.getAttribute("colspan")) || 1, MAX_COLUMN_SPAN);
-    if (span > 1) this.text(" | ".repeat(span - 1), { ...row, keepSpaces: false });
+    bars(columnSpanOf(cell) - 1);
+  }
+
+  /** An item's number, bullet or box as text, where its line cannot show it. */
+  private label(text: string | undefined, context: Context): void {
+    if (text) this.text(`${text} `, { ...context, keepSpaces: false });
+  }
+
+  private breakInCell(context: Context): void {
+    this.gap(context);
+    if (this.cellCode === "open") this.cellCode = "ended";
   }
 
   private lineBreak(element: HTMLElement, context: Context): void {
-    if (context.inCell) this.gap(context);
+    if (context.inCell) this.breakInCell(context);
     // Browsers end a selection that takes in the end of a line with this one.
     else if (!element.matches(".Apple-interchange-newline")) this.endLine(context.attrs);
   }
 
   private script(element: HTMLElement, context: Context, script: Script): void {
-    const inner = new Reader();
+    const inner = new Reader(this.classStyles);
     inner.children(element, context);
     inner.finish();
     const pieces = inner.lines.flatMap((line) => line.children);
     const text = pieces.map((piece) => piece.textContent).join("");
-    this.text(scriptText(text, script), { ...context, marks: pieces[0]?.marks ?? context.marks });
+    this.text(scriptText(text, script, element), {
+      ...context,
+      marks: pieces[0]?.marks ?? context.marks,
+    });
   }
 
   private picture(description: string, context: Context): void {
@@ -205,6 +240,7 @@ class Reader implements Pasted {
     const parts = text.split(context.keepSpaces ? /\r\n?|\n/ : /[ \t\r\n\f]+/);
     parts.forEach((part, i) => {
       if (i > 0 && context.keepSpaces && !context.inCell) this.endLine(context.attrs);
+      else if (i > 0 && context.keepSpaces) this.breakInCell(context);
       else if (i > 0) this.gap(context, !/[\r\n]/.test(text));
       if (part) this.add(schema.text(part, marks), context);
     });
@@ -217,8 +253,11 @@ class Reader implements Pasted {
     this.edgeSpace ||= countsAtEdge && !this.hasBlocks;
   }
 
-  private add(node: EditorNode, { attrs }: Context): void {
+  private add(node: EditorNode, { attrs, inCell }: Context): void {
+    const isCellCode = inCell && attrs.line === "code";
     if (this.content.length === 0) this.beginLine(attrs);
+    else if (this.cellCode === "ended") this.content.push(schema.text(` ${CODE_BREAK}`));
+    this.cellCode = isCellCode ? "open" : "none";
     if (this.space && (this.content.length > 0 || this.edgeSpace)) this.content.push(this.space);
     this.space = undefined;
     this.edgeSpace = false;
@@ -228,7 +267,8 @@ class Reader implements Pasted {
 
 function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Context): Context {
   const tag = element.localName;
-  const line = TAG_LINES[tag];
+  // Word for the web writes a heading as a paragraph with a role.
+  const line = TAG_LINES[element.role === "heading" ? `h${element.ariaLevel ?? 2}` : tag];
   const spaces = style.getPropertyValue("white-space-collapse");
   const isListElement = /^(ul|ol|menu)$/.test(tag);
   return {

@@ -8,11 +8,21 @@ const UNAMBIGUOUS = /^(st|nd|rd|th|[®™©°†‡*′″]+|(\[[^\]]*\])+|)$/;
 export type Script = keyof typeof SCRIPTS;
 
 /** Unicode's small characters if it has them all, or else the notation `x^(a/b)`. */
-export function scriptText(text: string, script: Script): string {
+export function scriptText(text: string, script: Script, element: Element): string {
   const core = text.trim();
   if (UNAMBIGUOUS.test(core)) return text;
   const small = Array.from(core, (char) => SCRIPTS[script][PLAIN.indexOf(char)]);
-  return text.replace(core, () => (small.every(Boolean) ? small.join("") : script + grouped(core)));
+  // Without brackets, what follows would read as part of the script.
+  const runsOn = /^[\p{L}\p{N}]/u.test(text.slice(text.trimEnd().length) + textAfter(element));
+  const plain = script + (runsOn && !core.startsWith("(") ? `(${core})` : grouped(core));
+  return text.replace(core, () => (small.every(Boolean) ? small.join("") : plain));
+}
+
+function textAfter(node: Node): string {
+  if (node.nextSibling) return node.nextSibling.textContent ?? "";
+  return node.parentElement?.matches("span, b, i, em, strong, a, mrow")
+    ? textAfter(node.parentElement)
+    : "";
 }
 
 function grouped(text: string): string {
@@ -42,13 +52,13 @@ export function formulaText(element: Element): string {
       return `${grouped(a)}^(1/${grouped(b)})`;
     case "msup":
     case "mover":
-      return base + scriptText(b, "^");
+      return base + scriptText(b, "^", element);
     case "msub":
     case "munder":
-      return base + scriptText(b, "_");
+      return base + scriptText(b, "_", element);
     case "msubsup":
     case "munderover":
-      return base + scriptText(b, "_") + scriptText(c, "^");
+      return base + scriptText(b, "_", element) + scriptText(c, "^", element);
     case "mfenced":
       return `${element.getAttribute("open") ?? "("}${parts.join(", ")}${element.getAttribute("close") ?? ")"}`;
     case "mtr":

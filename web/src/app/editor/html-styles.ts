@@ -19,14 +19,35 @@ const TAG_STYLES: Readonly<Record<string, TextStyle>> = {
   tt: "code",
 };
 
+const CLASS_PROPERTIES = ["font-weight", "font-style", "text-decoration-line"];
+
 const UNSEEN =
-  "script, style, head, title, meta, template, noscript, input, select, rp, [hidden]," +
+  "script, style, head, title, meta, template, noscript, input:not([type=checkbox]), select, rp, [hidden]," +
   " dialog:not([open]), details:not([open]) > :not(summary)";
 
+/** The declarations that style text, by the name of their class. */
+export type ClassStyles = ReadonlyMap<string, string>;
+
+/** Excel styles its cells by class. */
+export function classStylesIn(root: ParentNode): ClassStyles {
+  const sheet = new CSSStyleSheet();
+  sheet.replaceSync([...root.querySelectorAll("style")].map((it) => it.textContent).join("\n"));
+  return new Map(
+    [...sheet.cssRules]
+      .filter((rule) => rule instanceof CSSStyleRule)
+      .filter(({ selectorText }) => /^\.[\w-]+$/.test(selectorText))
+      .map(({ selectorText, style }) => [
+        selectorText.slice(1),
+        CLASS_PROPERTIES.map((name) => `${name}:${style.getPropertyValue(name)};`).join(""),
+      ]),
+  );
+}
+
 /** The Content-Security-Policy keeps the parser from reading style attributes; this is allowed. */
-export function styleOf(element: HTMLElement): CSSStyleDeclaration {
+export function styleOf(element: HTMLElement, classStyles: ClassStyles): CSSStyleDeclaration {
   const { style } = document.createElement("span");
-  style.cssText = element.getAttribute("style") ?? "";
+  const byClass = Array.from(element.classList, (name) => classStyles.get(name) ?? "");
+  style.cssText = byClass.join("") + (element.getAttribute("style") ?? "");
   return style;
 }
 
