@@ -15,6 +15,9 @@ import {
   type TextStyle,
 } from "./schema";
 
+/** Marks a transaction that replaces lines by the same text in other styles. */
+export const RESTYLES = "restyles";
+
 function selectedLines({ doc, selection }: EditorState): { node: Node; position: number }[] {
   const lines: { node: Node; position: number }[] = [];
   doc.nodesBetween(selection.from, selection.to, (node, position) => {
@@ -40,7 +43,7 @@ function changeLines(change: (attrs: LineAttrs) => Partial<LineAttrs>): Command 
       ),
     );
     // One step, because each costs a pass over all the message's lines.
-    tr.replaceWith(from, from + changed.size, changed);
+    tr.replaceWith(from, from + changed.size, changed).setMeta(RESTYLES, true);
     dispatch?.(tr.setSelection(selection.getBookmark().resolve(tr.doc)).scrollIntoView());
     return true;
   };
@@ -136,7 +139,7 @@ export const splitLine: Command = (state, dispatch) => {
   const { $from } = tr.selection;
   const attrs = lineAttrs($from.parent);
   const atEnd = $from.parentOffset === $from.parent.content.size;
-  if (attrs.line && !attrs.continues && $from.parentOffset === 0 && !atEnd) {
+  if (!attrs.continues && $from.parentOffset === 0 && !atEnd) {
     // The text keeps its own marker, with its tick and whatever others are doing to it.
     setLine(tr, $from.before(), { start: null });
     tr.insert(
@@ -157,7 +160,9 @@ export const joinWithPrevious: Command = (state, dispatch) => {
   if (!empty || $from.parentOffset > 0) return false;
   const { line, indent, continues } = lineAttrs($from.parent);
   const previous = $from.index(0) > 0 ? state.doc.child($from.index(0) - 1) : undefined;
-  if (isHeading(line) && !continues && previous?.content.size === 0) {
+  const isPlain = (node: Node) => node.hasMarkup(schema.nodes.line, PLAIN_LINE);
+  const keepsStyle = isHeading(line) || (isPlain($from.parent) && previous && isPlain(previous));
+  if (keepsStyle && !continues && previous?.content.size === 0) {
     dispatch?.(state.tr.delete($from.before() - 2, $from.before()).scrollIntoView());
     return true;
   }

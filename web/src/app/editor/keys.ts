@@ -1,5 +1,4 @@
 import { chainCommands, deleteSelection, selectAll } from "prosemirror-commands";
-import { undoInputRule } from "prosemirror-inputrules";
 import { keydownHandler, keymap } from "prosemirror-keymap";
 import { type Command, Plugin, TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
@@ -8,7 +7,7 @@ import { type Action, ACTIONS, FORMATS } from "./formats";
 import { endFence } from "./markdown-rules";
 
 const enter = chainCommands(endFence, splitLine);
-const backspace = chainCommands(undoInputRule, deleteSelection, joinWithPrevious);
+const backspace = chainCommands(deleteSelection, joinWithPrevious);
 const forwardDelete = chainCommands(deleteSelection, joinWithNext);
 
 /** For 200 ms after a focus, ProseMirror undoes the browser's own moves to the very start. */

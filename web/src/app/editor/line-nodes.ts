@@ -1,21 +1,25 @@
 import type { Node } from "prosemirror-model";
-import { ANCHOR_MARKER, type Item, LINE_MARKER } from "../../client";
+import { ANCHOR_MARKER, attributesOf, type Item, LINE_MARKER, patched } from "../../client";
+import { splitLinks } from "./address-links";
 import { type LineAttrs, marksFrom, schema } from "./schema";
 
 /** One line's items as a ProseMirror node. */
 export function lineNode(line: readonly Item[], attrs: LineAttrs, showAuthors: boolean): Node {
   const content: Node[] = [];
+  const addresses = splitLinks(line);
   let first: Item | undefined;
   let text = "";
   const endSpan = () => {
-    if (first) content.push(inlineNode(first, text, showAuthors));
+    if (first) content.push(inlineNode(first, text, showAuthors, addresses.get(first)));
     first = undefined;
     text = "";
   };
   for (const item of line) {
     if (item.char === LINE_MARKER) continue;
     const differs =
-      item.attributes !== first?.attributes || (showAuthors && item.author !== first.author);
+      item.attributes !== first?.attributes ||
+      addresses.get(item) !== addresses.get(first) ||
+      (showAuthors && item.author !== first.author);
     if (differs || item.char === ANCHOR_MARKER) endSpan();
     first ??= item;
     // ProseMirror would read it back as a space, and so take all the text up to it for new.
@@ -26,8 +30,13 @@ export function lineNode(line: readonly Item[], attrs: LineAttrs, showAuthors: b
   return schema.nodes.line.create(attrs, content);
 }
 
-function inlineNode({ attributes, author }: Item, text: string, showAuthors: boolean): Node {
-  const marks = marksFrom(attributes);
+function inlineNode(
+  { attributes, author }: Item,
+  text: string,
+  showAuthors: boolean,
+  link?: string,
+): Node {
+  const marks = marksFrom(link ? patched(attributes, attributesOf({ link })) : attributes);
   if (showAuthors && author) marks.unshift(schema.marks.author.create({ address: author }));
   return text === ANCHOR_MARKER
     ? schema.nodes.anchor.create({ reply: attributes.get("reply") ?? "" }, null, marks)

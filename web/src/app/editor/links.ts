@@ -1,7 +1,7 @@
 import { find } from "linkifyjs";
 
 const SAFE_SCHEMES = new Set(["http:", "https:", "mailto:"]);
-const MAX_LINK_LENGTH = 2500;
+export const MAX_LINK_LENGTH = 2500;
 
 /** Whether following this link can only open a page or a mail. Anyone may have written it. */
 export function isSafeLink(href: string): boolean {
@@ -20,6 +20,11 @@ export function linkFromInput(input: string): string | undefined {
 /** Whether some text is one web address and nothing else. */
 export function isAddress(text: string): boolean {
   return /^https?:\/\/\S+$/i.test(text) && isSafeLink(text);
+}
+
+/** Whether some text shows only a part of an address, as pages do with long ones. */
+export function isShortened(text: string): boolean {
+  return /…|\.\.\.$/.test(text);
 }
 
 /** The web address in a word, without the brackets and punctuation of the sentence around it. */

@@ -1,12 +1,13 @@
 // Turns what a person did in ProseMirror into edits of the message.
-import type { Node } from "prosemirror-model";
+import type { Node, ResolvedPos } from "prosemirror-model";
+import type { Selection, Transaction } from "prosemirror-state";
 import {
   AddMarkStep,
   AttrStep,
   RemoveMarkStep,
   ReplaceStep,
   type Step,
-  type Transform,
+  StepMap,
 } from "prosemirror-transform";
 import {
   addLeadingMarker,
@@ -26,6 +27,8 @@ import {
   sameAttributes,
   spansOf,
 } from "../../client";
+import { insertAbove } from "../../client/document/first-line";
+import { RESTYLES } from "./commands";
 import { isPhantom, type Projection } from "./projection";
 import { attributesOfLine, attributesOfMarks, lineAttrs, replyOf, schema } from "./schema";
 
@@ -39,6 +42,8 @@ interface ChangedRange {
 /** Tokens that cannot be items: half a surrogate pair, or a marker's character typed as text. */
 const unwritable = new WeakSet<Item>();
 
+const isWritable = (token: Item) => !unwritable.has(token);
+const isLineMarker = (item: Item) => item.char === LINE_MARKER;
 const isFirstMarker = (item: Item) => item.isFirstMarker;
 
 export class LocalEdits {
@@ -48,59 +53,105 @@ export class LocalEdits {
     private readonly projection: Projection,
   ) {}
 
-  apply(transform: Transform): void {
+  /** `selection` is what was selected before. */
+  apply(tr: Transaction, selection?: Selection): void {
     // Text is not deleted to make way for a later step that cannot follow.
-    const later = transform.steps.slice(1).filter((step) => step instanceof ReplaceStep);
+    const later = tr.steps.slice(1).filter((step) => step instanceof ReplaceStep);
     checkRoom(
       this.message,
       later.reduce((sum, { slice }) => sum + slice.size, 0),
     );
-    transform.steps.forEach((step, i) => {
-      const before = transform.docs[i] ?? transform.before;
-      const after = transform.docs[i + 1] ?? transform.doc;
+    const typedOver = tr.getMeta("uiEvent") === "input" ? selection : undefined;
+    tr.steps.forEach((step, i) => {
+      const before = tr.docs[i] ?? tr.before;
+      const after = tr.docs[i + 1] ?? tr.doc;
+      const restyles = tr.getMeta(RESTYLES) === true || step.getMap() === StepMap.empty;
       // From right to left, so that each range's positions still hold.
       for (const range of rangesOf(step).reverse()) {
-        const { from, to, newFrom, newTo } = widen(range, before);
+        const whole =
+          i === 0 && step instanceof ReplaceStep && typedOver ? cover(range, typedOver) : range;
+        const { from, to, newFrom, newTo } = widen(whole, before);
         const index = this.projection.indexAt(from);
-        this.replace(index, tokens(before, from, to), tokens(after, newFrom, newTo));
+        const [old, fresh] = [tokens(before, from, to), tokens(after, newFrom, newTo)];
+        if (restyles) this.reformat(index, old, fresh);
+        else this.replace(index, old, fresh, before.resolve(to));
       }
     });
     // A marker that comes first in a message describes the first line, so an empty one needs its own.
-    const [second] = this.projection.slice(1, 2);
-    if (second?.char === LINE_MARKER && !isPhantom(second)) this.markerOfLineAt(0);
+    if (this.hasOwnMarkerAt(1)) this.markerOfLineAt(0);
   }
 
-  /** Tokens that are the same character on both sides keep their items. */
-  private replace(index: number, old: readonly Item[], fresh: readonly Item[]): void {
-    const most = Math.min(old.length, fresh.length);
-    let prefix = 0;
-    while (prefix < most && old[prefix]?.char === fresh[prefix]?.char) prefix++;
-    let suffix = 0;
-    while (prefix + suffix < most && old.at(-1 - suffix)?.char === fresh.at(-1 - suffix)?.char) {
-      suffix++;
+  /**
+   * Fresh text is new items, even where it reads like the old. A line whose text outlasts the change
+   * keeps its marker, and with it whatever others are doing to its tick and its style.
+   */
+  private replace(
+    index: number,
+    old: readonly Item[],
+    fresh: readonly Item[],
+    $end: ResolvedPos,
+  ): void {
+    const [last, freshLast] = [old.findLastIndex(isLineMarker), fresh.findLastIndex(isLineMarker)];
+    const keepMarker = (at: number, freshAt: number) => {
+      this.splice(index + at + 1, index + old.length, fresh.slice(freshAt + 1));
+      this.reformat(index + at, old.slice(at, at + 1), fresh.slice(freshAt));
+    };
+    if ($end.depth > 0 && last >= 0 && freshLast >= 0 && this.hasOwnMarkerAt(index + last)) {
+      keepMarker(last, freshLast);
+      if (last > 0 || freshLast > 0)
+        this.replace(index, old.slice(0, last), fresh.slice(0, freshLast), $end.doc.resolve(0));
+    } else if (old[0] && fresh[0] && isLineMarker(old[0]) && isLineMarker(fresh[0])) {
+      keepMarker(0, 0);
+    } else if (index > 0) {
+      this.splice(index, index + old.length, fresh);
+    } else if (fresh.length > 0) {
+      this.insertFirstLines(fresh);
+    } else if (old.length > 0) {
+      this.deleteFirstLines(old.length);
     }
-    const [oldEnd, freshEnd] = [old.length - suffix, fresh.length - suffix];
-    this.reformat(index, old.slice(0, prefix), fresh);
-    this.reformat(index + oldEnd, old.slice(oldEnd), fresh.slice(freshEnd));
-    this.splice(index + prefix, index + oldEnd, fresh.slice(prefix, freshEnd));
+  }
+
+  private insertFirstLines(fresh: readonly Item[]): void {
+    const { edits, message, projection } = this;
+    const marker = this.markerOfLineAt(0);
+    if (!marker) return;
+    const inserted = insertAbove(edits, message, marker, fresh.filter(isWritable));
+    projection.splice(0, 0, shownAs(fresh, inserted));
+  }
+
+  private deleteFirstLines(count: number): void {
+    const { edits, message, projection } = this;
+    // The later segments of a long line have no marker but that line's.
+    const kept = this.hasOwnMarkerAt(count)
+      ? undefined
+      : projection.leftOf(count, (item) => item.char === LINE_MARKER);
+    const gone = projection.slice(0, count).filter((item) => !isPhantom(item) && item !== kept);
+    const hidden = this.hasOwnMarkerAt(count) ? message.items.firstMarkers : [];
+    edits.delete(message, [...new Set([...gone, ...hidden])]);
+    if (kept) projection.splice(0, count + 1, [kept]);
+    else projection.splice(0, count, []);
   }
 
   private splice(from: number, to: number, fresh: readonly Item[]): void {
     const { edits, message, projection } = this;
-    const spans = spansOf(fresh.filter((token) => !unwritable.has(token)));
-    const inserted = spans.length > 0 ? edits.insert(message, this.leftOf(from), spans) : [];
+    const spans = spansOf(fresh.filter(isWritable));
     const removed = projection.slice(from, to).filter((item) => !isPhantom(item));
+    // Beside what it replaces, for someone may have typed on the left of that.
+    const inserted =
+      spans.length > 0 ? edits.insert(message, removed.at(-1) ?? this.leftOf(from), spans) : [];
     if (removed.length > 0) edits.delete(message, removed);
-    let next = 0;
-    const shown = fresh.map((token) =>
-      unwritable.has(token) ? token : (inserted[next++] ?? token),
-    );
-    projection.splice(from, to, shown);
+    projection.splice(from, to, shownAs(fresh, inserted));
   }
 
   /** At the very start, text goes after a first-line marker that the view does not show yet. */
   private leftOf(index: number): Item | undefined {
-    return this.projection.leftOf(index) ?? this.message.items.slice(0, 1).find(isFirstMarker);
+    return (
+      this.projection.insertionPoint(index) ?? this.message.items.slice(0, 1).find(isFirstMarker)
+    );
+  }
+
+  private hasOwnMarkerAt(index: number): boolean {
+    return this.projection.slice(index, index + 1).some((it) => isLineMarker(it) && !isPhantom(it));
   }
 
   private reformat(index: number, old: readonly Item[], fresh: readonly Item[]): void {
@@ -147,14 +198,25 @@ function rangesOf(step: Step): ChangedRange[] {
   return ranges;
 }
 
-/** Takes in whole surrogate pairs, and the first marker, which must stay first. */
+/** ProseMirror reports only what differs, which may be less than was typed over. */
+function cover(range: ChangedRange, { from, to, empty }: Selection): ChangedRange {
+  if (empty || range.from < from || range.to > to) return range;
+  return { from, to, newFrom: from, newTo: range.newTo + to - range.to };
+}
+
+/** Takes in whole surrogate pairs. */
 function widen({ from, to, newFrom, newTo }: ChangedRange, doc: Node): ChangedRange {
   const unitAt = (position: number) =>
     position >= 0 && position < doc.content.size ? doc.textBetween(position, position + 1) : "";
   const left = /^[\ud800-\udbff]$/.test(unitAt(from - 1)) ? 1 : 0;
-  const beforeFirstMarker = from === 0 && (to === 0 || newTo === 0);
-  const right = beforeFirstMarker || /^[\udc00-\udfff]$/.test(unitAt(to)) ? 1 : 0;
+  const right = /^[\udc00-\udfff]$/.test(unitAt(to)) ? 1 : 0;
   return { from: from - left, to: to + right, newFrom: newFrom - left, newTo: newTo + right };
+}
+
+/** The tokens, with the message's items in place of those that were written. */
+function shownAs(fresh: readonly Item[], inserted: readonly Item[]): Item[] {
+  let next = 0;
+  return fresh.map((token) => (isWritable(token) ? (inserted[next++] ?? token) : token));
 }
 
 /** A range of a ProseMirror document, as items of no message. */

@@ -1,9 +1,17 @@
-// Markdown-style typing. Backspace straight after a rule takes it back.
+// Markdown-style typing. A key is typed before a rule sees it, so undoing the rule leaves the text as
+// it was typed. Backspace straight after a rule undoes it.
 import { InputRule, inputRules } from "prosemirror-inputrules";
-import type { Command, EditorState, Transaction } from "prosemirror-state";
+import type { ResolvedPos } from "prosemirror-model";
+import { keydownHandler } from "prosemirror-keymap";
+import { type Command, type EditorState, Plugin, type Transaction } from "prosemirror-state";
 import { setLine } from "./commands";
 import { addressIn, linkFromInput } from "./links";
 import { type LineAttrs, lineAttrs, PLAIN_LINE, schema, type TextStyle } from "./schema";
+
+/** Marks a transaction that only shows others' changes. */
+export const OTHERS = "others";
+/** Marks a rule that was wrong if the word goes on, as in `_private_name`. */
+const ENDS_WORD = "endsWord";
 
 type Handler = (
   state: EditorState,
@@ -23,30 +31,52 @@ function rule(pattern: RegExp, handler: Handler): InputRule {
   });
 }
 
+function startsLine({ parent, parentOffset }: ResolvedPos): boolean {
+  return parentOffset === 0 && !lineAttrs(parent).continues;
+}
+
+function textBefore({ doc }: EditorState, position: number): string {
+  const { parent, parentOffset } = doc.resolve(position);
+  return parent.textBetween(0, parentOffset, null, " ");
+}
+
+/** Whether a position is in code, or after a backtick that is yet to be closed. */
+function isInCode(state: EditorState, position: number): boolean {
+  return (
+    state.doc.rangeHasMark(position, position + 1, schema.marks.code) ||
+    textBefore(state, position).split("`").length % 2 === 0
+  );
+}
+
 function lineRule(pattern: RegExp, attrs: Partial<LineAttrs>): InputRule {
   return rule(pattern, (state, _match, start, end) => {
     const $start = state.doc.resolve(start);
-    return $start.parentOffset > 0
-      ? null
-      : setLine(state.tr.delete(start, end), $start.before(), attrs);
+    return startsLine($start) ? setLine(state.tr.delete(start, end), $start.before(), attrs) : null;
   });
 }
+
+/** Emphasis does not begin or end so, but `count(*) or sum(*)` and `*.c,*.h` do. */
+const UNLIKE_WORDS = /^([)\]},;/]|\.(?!\.))|[([{/]$/;
 
 /** The pattern's groups are the opening delimiter and the text. Only delimiters are deleted. */
 function styleRule(pattern: RegExp, style: TextStyle): InputRule {
   return rule(pattern, (state, [, opening = "", text = ""], start, end) => {
     const from = start + opening.length;
     const to = from + text.length;
-    const before = state.doc
-      .resolve(start)
-      .parent.textBetween(0, state.doc.resolve(start).parentOffset);
-    const inBackticks = style !== "code" && before.split("`").length % 2 === 0;
-    const inAddress = /:\/\/\S*$/.test(before.slice(before.lastIndexOf(" ") + 1));
-    if (to > end || inBackticks || inAddress) return null;
+    const isCode = isInCode(state, start) || isInCode(state, to) || UNLIKE_WORDS.test(text);
+    const inAddress = textBefore(state, start).split(" ").at(-1)?.includes("://");
+    if ((isCode && style !== "code") || inAddress) return null;
     const type = schema.marks[style];
     const tr = state.tr.addMark(from, to, type.create()).delete(to, end).delete(start, from);
-    return tr.removeStoredMark(type);
+    return tr.removeStoredMark(type).setMeta(ENDS_WORD, opening === "_");
   });
+}
+
+/** Without a scheme, `[0](x)` and `handlers[name](event.data)` are calls. */
+function isCall(before: string, target: string): boolean {
+  return (
+    !/^(https?|mailto):/i.test(target) && (/[\w\])]$/.test(before) || !/\w[.:/@]\w/.test(target))
+  );
 }
 
 const namedLink = rule(
@@ -55,23 +85,23 @@ const namedLink = rule(
     const href = linkFromInput(target);
     const to = start + 1 + text.length;
     const isUnfinished = target.split("(").length > target.split(")").length;
-    if (!href || to > end || isUnfinished) return null;
+    const isCode =
+      isInCode(state, start) || isInCode(state, to) || isCall(textBefore(state, start), target);
+    if (!href || isUnfinished || isCode) return null;
     const tr = state.tr.addMark(start + 1, to, schema.marks.link.create({ href }));
     return tr.delete(to, end).delete(start, start + 1);
   },
 );
 
 /** The word is read from the line, because a rule sees only the last 500 characters. */
-const bareLink = rule(/(?<=\S) $/, (state, _match, start, end) => {
-  const { parent, parentOffset } = state.doc.resolve(start);
-  const word = parent.textBetween(0, parentOffset, null, " ").split(/\s/).at(-1) ?? "";
+const bareLink = rule(/(?<=\S) $/, (state, _match, start) => {
+  const word = textBefore(state, start).split(/\s/).at(-1) ?? "";
   const address = addressIn(word);
   if (!address) return null;
   const from = start - word.length + address.start;
   const to = from + address.href.length;
   if (state.doc.rangeHasMark(from, to, schema.marks.link)) return null;
-  const link = schema.marks.link.create({ href: address.href });
-  return state.tr.insertText(" ", start, end).addMark(from, to, link);
+  return state.tr.addMark(from, to, schema.marks.link.create({ href: address.href }));
 });
 
 const FENCE = "```";
@@ -80,14 +110,14 @@ const FENCE = "```";
 const codeAfterFence = rule(/^```([^`\s]+)( |```)$/, (state, [, code = "", last], start, end) => {
   const $start = state.doc.resolve(start);
   const codeEnd = start + FENCE.length + code.length;
-  if ($start.parentOffset > 0 || codeEnd > end) return null;
-  const tr = state.tr.insertText(last === " " ? last : "", codeEnd, end);
+  if (!startsLine($start)) return null;
+  const tr = last === FENCE ? state.tr.delete(codeEnd, end) : state.tr;
   return setLine(tr.delete(start, start + FENCE.length), $start.before(), { line: "code" });
 });
 
 const closingFence = new InputRule(/^```$/, (state, _match, start, end) => {
   const $start = state.doc.resolve(start);
-  const isAlone = $start.parentOffset === 0 && end === $start.end();
+  const isAlone = startsLine($start) && end === $start.end();
   if (!isAlone || lineAttrs($start.parent).line !== "code") return null;
   return setLine(state.tr.delete(start, end), $start.before(), PLAIN_LINE).setMeta(FENCE, true);
 });
@@ -95,8 +125,7 @@ const closingFence = new InputRule(/^```$/, (state, _match, start, end) => {
 /** Enter after a fence ends the fence, and adds no line. */
 export const endFence: Command = (state, dispatch) => {
   const { empty, $from } = state.selection;
-  const lastRule = markdownRules.getState(state) as { transform: Transaction } | null | undefined;
-  if (lastRule?.transform.getMeta(FENCE)) {
+  if (lastRule.getState(state)?.getMeta(FENCE)) {
     dispatch?.(state.tr.setSelection(state.selection));
     return true;
   }
@@ -108,7 +137,7 @@ export const endFence: Command = (state, dispatch) => {
   return true;
 };
 
-export const markdownRules = inputRules({
+const rules = inputRules({
   rules: [
     lineRule(/^# $/, { line: "h1" }),
     lineRule(/^## $/, { line: "h2" }),
@@ -121,8 +150,12 @@ export const markdownRules = inputRules({
     lineRule(/^``` $/, { line: "code" }),
     codeAfterFence,
     closingFence,
-    styleRule(/(?<![\w*])(\*\*)([^*\s](?:[^*]*[^*\s])?)\*\*$/, "bold"),
-    styleRule(/(?<![\w*])(\*)([^*\s](?:[^*]*[^*\s])?)\*$/, "italic"),
+    // Some scripts have no space before a word.
+    styleRule(
+      /(?:(?<![\p{L}\p{M}\p{N}_*/])|(?<=[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}]))(\*\*)([^*\s](?:[^*]*[^*\s])?)\*\*$/u,
+      "bold",
+    ),
+    styleRule(/(?<![\p{L}\p{M}\p{N}_*/)\]])(\*)([^*\s](?:[^*]*[^*\s])?)\*$/u, "italic"),
     styleRule(/(?<=^|[\s(])(_)([^_\s](?:[^_]*[^_\s])?)_$/, "italic"),
     styleRule(/(?<!~)(~~)([^~\s](?:[^~]*[^~\s])?)~~$/, "strike"),
     styleRule(/(?<!`)(`)([^`]+)`$/, "code"),
@@ -130,3 +163,44 @@ export const markdownRules = inputRules({
     bareLink,
   ],
 });
+
+export function isRule(tr: Transaction): boolean {
+  return tr.getMeta(rules) !== undefined;
+}
+
+/** The rule that has just applied, until the person does something else. */
+const lastRule = new Plugin<Transaction | undefined>({
+  state: {
+    init: () => undefined,
+    apply(tr, last) {
+      if (isRule(tr)) return tr;
+      return (tr.docChanged || tr.selectionSet) && !tr.getMeta(OTHERS) ? undefined : last;
+    },
+  },
+});
+
+export function markdownTyping(undo: () => void): Plugin[] {
+  const takeBack: Command = (state) => {
+    if (!lastRule.getState(state)) return false;
+    undo();
+    return true;
+  };
+  const typing = new Plugin({
+    props: {
+      handleKeyDown: keydownHandler({ Backspace: takeBack, "Shift-Backspace": takeBack }),
+      handleTextInput(view, _from, _to, text, typed) {
+        const goesOn = !view.composing && /^[\p{L}\p{N}_]/u.test(text);
+        if (goesOn && lastRule.getState(view.state)?.getMeta(ENDS_WORD)) {
+          undo();
+          view.dispatch(view.state.tr.insertText(text).scrollIntoView());
+        } else {
+          view.dispatch(typed());
+        }
+        const { head, empty } = view.state.selection;
+        if (empty) rules.props.handleTextInput?.call(rules, view, head, head, "", typed);
+        return true;
+      },
+    },
+  });
+  return [typing, rules, lastRule];
+}

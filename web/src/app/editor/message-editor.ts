@@ -10,13 +10,15 @@ import {
   samePlace,
   UndoHistory,
 } from "../../client";
+import { mendLink } from "./address-links";
 import { copying } from "./copying";
 import type { Action } from "./formats";
+import { holdSelection } from "./held-selection";
 import { actionKeys, editingKeys } from "./keys";
 import { type LineRange, linesInUse, replaceLines } from "./line-ranges";
 import { followAddressText } from "./link-commands";
 import { LocalEdits } from "./local-edits";
-import { markdownRules } from "./markdown-rules";
+import { isRule, markdownTyping, OTHERS } from "./markdown-rules";
 import { pasting } from "./pasting";
 import { pointer } from "./pointer";
 import { Projection } from "./projection";
@@ -28,9 +30,11 @@ const UNDO_PAUSE_MS = 1500;
 /** A larger change, such as a paste, is undone by itself. */
 const KEYSTROKE_ITEMS = 2;
 
-/** While a larger message keeps changing, only the lines near the screen are kept up to date. */
+/** In a larger message the lines far from the screen follow later, or before a key can reach them. */
 const LARGE_MESSAGE_ITEMS = 10_000;
-const QUIET_MS = 700;
+const FAR_LINES_MS = 700;
+const FAR_LINES_REST_PER_WORK = 10;
+const JUMPS = /^(Home|End|PageUp|PageDown)$/;
 
 /** ProseMirror reads a composition's last change from the page within this long of its end. */
 const COMPOSITION_END_MS = 30;
@@ -68,8 +72,13 @@ export class MessageEditor {
   private shownRevision: number;
   private shownCursors: readonly Peer[] = [];
   private decorations = DecorationSet.empty;
-  private quietTimer: ReturnType<typeof setTimeout> | undefined;
+  /** The revision up to which all lines are shown, counting what was typed here. */
+  private wholeRevision: number;
+  private farLinesTimer: ReturnType<typeof setTimeout> | undefined;
+  private farLinesMs = FAR_LINES_MS;
   private needsAllLines = false;
+  /** An item of an address edited here, while someone else's edit of it may yet turn out to cross. */
+  private linked: Item | undefined;
   /** When typing last left the caret, and after which item. */
   private typing: { timeMs: number; caret: Item | undefined } | undefined;
 
@@ -81,9 +90,9 @@ export class MessageEditor {
     this.history = histories.get(message) ?? new UndoHistory(message);
     histories.set(message, this.history);
     this.projection = new Projection(message, host.showAuthors);
-    this.shownRevision = message.revision;
+    this.shownRevision = this.wholeRevision = message.revision;
     const plugins = [
-      markdownRules,
+      ...markdownTyping(() => this.perform("undo")),
       editingKeys,
       actionKeys((action) => this.perform(action)),
       copying,
@@ -117,10 +126,14 @@ export class MessageEditor {
             setTimeout(() => host.refresh(), COMPOSITION_END_MS);
           },
           // The browser's own undo, from its menu or a shake, knows nothing of other people.
-          beforeinput: (_view, event) => {
+          // It has one stack for the page, so it also comes here from Ctrl+Z in other fields.
+          beforeinput: (view, event) => {
             if (!event.inputType.startsWith("history")) return;
             event.preventDefault();
-            this.perform(event.inputType === "historyUndo" ? "undo" : "redo");
+            if (view.hasFocus()) this.perform(event.inputType === "historyUndo" ? "undo" : "redo");
+          },
+          keydown: (_view, { key, ctrlKey, metaKey }) => {
+            if (ctrlKey || metaKey || JUMPS.test(key)) this.catchUp();
           },
         },
       },
@@ -144,6 +157,7 @@ export class MessageEditor {
   }
 
   focusAtEnd(): void {
+    this.catchUp();
     // ProseMirror focuses only what is editable.
     if (!this.view.editable) this.view.dom.focus();
     this.run(({ tr }, dispatch) => {
@@ -159,7 +173,7 @@ export class MessageEditor {
       let caret: Item | undefined;
       this.host.edit(this.message, (edits) => (caret = this.history[action](edits)));
       this.typing = undefined;
-      this.show(caret && { message: this.message, anchor: caret, head: caret });
+      this.show({ caret });
       this.view.dispatch(this.view.state.tr.scrollIntoView());
     }
   }
@@ -183,18 +197,19 @@ export class MessageEditor {
     const { history, host } = this;
     if (history.needsReconciling(host.author))
       host.edit(this.message, (edits) => history.reconcile(edits, host.author));
+    const mend = this.linked && mendLink(this.message, this.linked);
+    if (mend) host.edit(this.message, mend);
+    if (!this.linked?.masks) this.linked = undefined;
     this.shownCursors = chooseCursors(peers, this.shownCursors);
-    clearTimeout(this.quietTimer);
-    if (this.needsAllLines || this.message.items.length < LARGE_MESSAGE_ITEMS) {
-      this.needsAllLines = false;
-      this.show();
-      return;
+    const isWhole = this.needsAllLines || this.message.items.length < LARGE_MESSAGE_ITEMS;
+    // One's own typing puts the far lines off. Others' must not, or they would never come.
+    if (isWhole || this.wholeRevision === this.message.revision) {
+      clearTimeout(this.farLinesTimer);
+      this.farLinesTimer = undefined;
     }
-    this.show(this.place, linesInUse(this.view));
-    this.quietTimer = setTimeout(() => {
-      this.needsAllLines = true;
-      this.host.refresh();
-    }, QUIET_MS);
+    this.needsAllLines = false;
+    this.show({ range: isWhole ? undefined : linesInUse(this.view), byOthers: true });
+    if (!isWhole) this.farLinesTimer ??= setTimeout(() => this.showAllLines(), this.farLinesMs);
   }
 
   /** How far down the screen a caret after this item would be. */
@@ -218,8 +233,22 @@ export class MessageEditor {
   }
 
   destroy(): void {
-    clearTimeout(this.quietTimer);
+    clearTimeout(this.farLinesTimer);
     this.view.destroy();
+  }
+
+  private catchUp(): void {
+    if (this.wholeRevision !== this.message.revision) this.showAllLines();
+  }
+
+  private showAllLines(): void {
+    const startMs = performance.now();
+    this.needsAllLines = true;
+    this.host.refresh();
+    this.farLinesMs = Math.max(
+      FAR_LINES_MS,
+      FAR_LINES_REST_PER_WORK * (performance.now() - startMs),
+    );
   }
 
   /** A dialog that closes gives the focus back without a caret, and keys then go nowhere. */
@@ -228,8 +257,9 @@ export class MessageEditor {
   }
 
   private dispatch(tr: Transaction): void {
+    const steps = tr.steps.length;
     if (tr.docChanged && !this.view.composing) followAddressText(tr);
-    if (tr.docChanged && !this.write(tr)) {
+    if (tr.docChanged && !this.write(tr, tr.steps.length > steps)) {
       this.show();
       return;
     }
@@ -239,31 +269,43 @@ export class MessageEditor {
     this.host.used(this, tr.docChanged);
   }
 
-  private write(tr: Transaction): boolean {
+  private write(tr: Transaction, editsAddress: boolean): boolean {
+    const wasWhole = this.wholeRevision === this.message.revision;
     return this.host.edit(this.message, (edits) => {
       const { typing, projection } = this;
-      const goesOn =
-        typing && Date.now() - typing.timeMs < UNDO_PAUSE_MS && typing.caret === this.place.head;
-      new LocalEdits(edits, this.message, projection).apply(tr);
+      const { head } = this.place;
+      const goesOn = typing && Date.now() - typing.timeMs < UNDO_PAUSE_MS && typing.caret === head;
+      new LocalEdits(edits, this.message, projection).apply(tr, this.view.state.selection);
       const isTyping =
         this.view.composing ||
         edits.effects.every((it) => it.kind !== "format" && it.items.length <= KEYSTROKE_ITEMS);
-      this.history.record(edits.effects, isTyping && goesOn === true);
+      if (isRule(tr)) this.history.record(edits.effects, false, head);
+      else this.history.record(edits.effects, isTyping && goesOn === true);
       const caret = projection.itemBefore(tr.selection.head);
-      this.typing = isTyping ? { timeMs: Date.now(), caret } : undefined;
+      this.typing = isTyping && !isRule(tr) ? { timeMs: Date.now(), caret } : undefined;
+      const link = edits.effects.find((it) => it.kind === "format" && it.patch.has("link"));
+      if (editsAddress) this.linked = link?.items[0];
+      if (wasWhole) this.wholeRevision = this.message.revision;
     });
   }
 
-  /** Brings the view up to date. The selection stays with its characters. */
-  private show(place = this.place, range: LineRange = [0, this.view.state.doc.childCount]): void {
+  /** Brings some lines, or all, up to date. Without a `caret`, the selection stays with its items. */
+  private show({
+    caret,
+    range,
+    byOthers,
+  }: { caret?: Item; range?: LineRange; byOthers?: boolean } = {}): void {
     const { projection, view } = this;
-    const { tr, storedMarks } = view.state;
-    replaceLines(tr, range, projection.rebuild(...range));
+    const { tr, storedMarks, selection, doc } = view.state;
+    const findSelection = holdSelection(projection, selection, caret);
+    const lines = range ?? [0, doc.childCount];
+    replaceLines(tr, lines, projection.rebuild(...lines));
     this.shownRevision = this.message.revision;
-    const anchor = projection.positionAfter(place.anchor);
-    const head = projection.positionAfter(place.head);
+    if (!range) this.wholeRevision = this.message.revision;
+    const [anchor, head] = findSelection();
     if (tr.docChanged && anchor && head)
       tr.setSelection(TextSelection.create(tr.doc, anchor, head));
+    tr.setMeta(OTHERS, byOthers);
     this.decorations = cursorDecorations(tr.doc, projection, this.shownCursors, (address) =>
       this.host.nameOf(address),
     );

@@ -6,7 +6,7 @@ import { toast } from "../ui/toasts";
 import { readHtml } from "./html-lines";
 import { insertLines } from "./insert-lines";
 import { pasteAddress } from "./link-commands";
-import { isAddress } from "./links";
+import { isAddress, isShortened } from "./links";
 import { lineAfter, lineAttrs, replyOf, schema } from "./schema";
 
 const ONLY_TEXT = "A message holds only text, so pictures and files are left out.";
@@ -28,7 +28,7 @@ export function pasting(isReply: (id: number) => boolean): Plugin {
         if (!clipboardData) return false;
         const { state } = view;
         const text = textOf(clipboardData).trim();
-        if (isAddress(text) && !asText && !isInCode(state.tr))
+        if (isAddress(text) && !isShortened(text) && !asText && !isInCode(state.tr))
           return pasteAddress(text)(state, view.dispatch);
         const lines = linesOf(clipboardData, state.tr, asText);
         if (lines.length > 0) insert(view, state.tr, lines);
@@ -39,15 +39,26 @@ export function pasting(isReply: (id: number) => boolean): Plugin {
         const target = view.posAtCoords({ left: clientX, top: clientY });
         if (!dataTransfer || !target) return false;
         const { tr } = view.state;
+        // Others may have changed the words since they were picked up.
+        const data = moved ? selectedData(view) : dataTransfer;
         if (moved) tr.deleteSelection();
         tr.setSelection(TextSelection.near(tr.doc.resolve(tr.mapping.map(target.pos))));
-        const lines = linesOf(dataTransfer, tr, false);
+        const lines = linesOf(data, tr, false);
         view.focus();
         if (lines.length > 0) insert(view, tr, lines);
         return true;
       },
     },
   });
+}
+
+function selectedData(view: EditorView): DataTransfer {
+  const data = new DataTransfer();
+  if (view.state.selection.empty) return data;
+  const { dom, text } = view.serializeForClipboard(view.state.selection.content());
+  data.setData("text/html", dom.innerHTML);
+  data.setData("text/plain", text);
+  return data;
 }
 
 function textOf(data: DataTransfer): string {

@@ -40,6 +40,8 @@ export class Projection {
   private lines: Line[] = [];
   /** The items that end segments. They keep doing so, which keeps the text from jumping. */
   private readonly breaks = new WeakSet<Item>();
+  /** The last item that was deleted here since the view caught up, and the one shown on its left. */
+  private vacated: { item: Item; left: Item | undefined } | undefined;
 
   constructor(
     private readonly message: Message,
@@ -48,6 +50,7 @@ export class Projection {
 
   /** Brings some lines, or all, up to date with the message. Returns the nodes that replace them. */
   rebuild(from = 0, to = this.lines.length): Node[] {
+    this.vacated = undefined;
     const items = this.liveItemsFor(from, to).filter(
       (item, i) => !item.isFirstMarker || (from === 0 && i === 0),
     );
@@ -77,6 +80,9 @@ export class Projection {
   splice(from: number, to: number, items: readonly Item[]): void {
     const { first, last, start } = this.linesAround(from, to);
     const old = this.flatten(first, last);
+    const item = old.slice(from - start, to - start).findLast(isReal);
+    if (items.length > 0) this.vacated = undefined;
+    else if (item) this.vacated = { item, left: this.leftOf(from) };
     const fresh = splitAtMarkers(old.slice(0, from - start).concat(items, old.slice(to - start)));
     this.lines = this.lines.slice(0, first).concat(
       fresh.map((line) => new Line(line)),
@@ -109,6 +115,22 @@ export class Projection {
     return undefined;
   }
 
+  /** The item that text typed at an index follows. It takes the place of what was just deleted. */
+  insertionPoint(index: number): Item | undefined {
+    const left = this.leftOf(index);
+    return this.vacated && this.vacated.left === left ? this.vacated.item : left;
+  }
+
+  /** The message's items between two positions. */
+  itemsBetween(from: number, to: number): Item[] {
+    return this.slice(this.indexAt(from), this.indexAt(to)).filter(isReal);
+  }
+
+  positionBefore(item: Item): number | undefined {
+    const after = this.find(item, false);
+    return after === undefined ? undefined : Math.max(1, after - widthOf(item));
+  }
+
   itemBefore(position: number): Item | undefined {
     return this.leftOf(this.indexAt(position));
   }
@@ -118,7 +140,7 @@ export class Projection {
     return this.find(item) ?? this.find(this.message.items.liveAtOrBefore(item));
   }
 
-  private find(item: Item | undefined): number | undefined {
+  private find(item: Item | undefined, skipsBreak = true): number | undefined {
     if (!item) return 1;
     let end = -1;
     for (const [i, { items, width }] of this.lines.entries()) {
@@ -129,7 +151,7 @@ export class Projection {
       }
       const endsSegment =
         index === items.length - 1 && this.lines[i + 1]?.items.slice(0, 1).some(isPhantom);
-      return end + new Line(items.slice(0, index + 1)).width + (endsSegment ? 2 : 0);
+      return end + new Line(items.slice(0, index + 1)).width + (endsSegment && skipsBreak ? 2 : 0);
     }
     return undefined;
   }
@@ -172,7 +194,9 @@ export class Projection {
       const isDue =
         item.char === " "
           ? length >= SEGMENT_ITEMS.usual
-          : length >= SEGMENT_ITEMS.withoutSpace && BREAKABLE.test(item.char);
+          : length >= SEGMENT_ITEMS.withoutSpace &&
+            BREAKABLE.test(item.char) &&
+            !item.attributes.has("link");
       if (length < SEGMENT_ITEMS.least || !(isDue || isBreak(item))) continue;
       this.breaks.add(item);
       segments.push(segment);

@@ -29,6 +29,8 @@ export function cursorDecorations(
       key: `${writer} ${movedMs}`,
       side: 1,
       ignoreSelection: true,
+      // Otherwise it is made uneditable, and Chromium's own caret does not pass it at a line's edge.
+      raw: true,
     });
     if (anchor === head || anchor === undefined) return [caret];
     const attrs = { class: "remote-selection", style: `--hue:${hueOf(author)}` };

@@ -1,6 +1,14 @@
+import { NO_ATTRIBUTES, patched } from "./attributes";
 import { type Edits, type Effect, spansOf, stretchesOf } from "./edits";
-import { displacedMarkers, ensureLeadingMarker } from "./first-line";
-import type { Item } from "./item-list";
+import {
+  addLeadingMarker,
+  displacedMarkers,
+  handOver,
+  isStandIn,
+  laterLineOf,
+  NOT_FIRST,
+} from "./first-line";
+import { type Item, LINE_MARKER } from "./item-list";
 import type { Message } from "./message";
 
 const MAX_GROUPS = 200;
@@ -19,6 +27,7 @@ export class UndoHistory {
   private readonly undone: Effect[][] = [];
   /** A deleted item never comes back. Undo inserts a copy, which older effects then refer to. */
   private readonly copies = new WeakMap<Item, Item>();
+  private readonly carets = new WeakMap<readonly Effect[], Item>();
 
   /** Brought back while their delete was unsaved, so it may yet turn out to be a repeat. */
   private restoredEarly: Item[] = [];
@@ -33,20 +42,31 @@ export class UndoHistory {
     return this.undone.length > 0;
   }
 
-  /** With `join`, these effects are undone together with the last ones. */
-  record(effects: readonly Effect[], join: boolean): void {
+  /** With `join`, these effects are undone together with the last ones. `caret` is where undo leaves it. */
+  record(effects: readonly Effect[], join: boolean, caret?: Item): void {
     // The first line's marker stays once it is there, since others may have styled it too.
-    const own = effects.filter(({ kind, items }) => kind !== "insert" || !items[0]?.isFirstMarker);
+    const own = effects.filter(({ kind, items }) => kind !== "insert" || !isStandIn(items[0]));
     if (own.length === 0) return;
     const last = join ? this.done.pop() : undefined;
-    this.done.push([...(last ?? []), ...own]);
+    const group = [...(last ?? []), ...own];
+    this.done.push(group);
+    if (caret) this.carets.set(group, caret);
     if (this.done.length > MAX_GROUPS) this.done.shift();
     this.undone.length = 0;
   }
 
   /** Returns the item that the caret belongs after, if anything changed. */
   undo(edits: Edits): Item | undefined {
-    return this.revert(edits, this.done, this.undone);
+    const { items } = this.message;
+    const [start] = items.slice(0, 1);
+    const size = items.size;
+    const caret = this.revert(edits, this.done, this.undone);
+    // A first line without a marker would go with its last character, and the next take its place.
+    const isEmptied = start?.deleted && start.char !== LINE_MARKER && items.size === size;
+    const [next] = items.slice(0, 1);
+    if (isEmptied && next?.char === LINE_MARKER && !next.isFirstMarker)
+      addLeadingMarker(edits, this.message, NO_ATTRIBUTES);
+    return caret;
   }
 
   redo(edits: Edits): Item | undefined {
@@ -64,23 +84,28 @@ export class UndoHistory {
     const surplus = this.restoredEarly.filter(isRepeat).map((item) => this.latest(item));
     this.restoredEarly = this.restoredEarly.filter((item) => !isRepeat(item));
     const displaced = this.displacedMarkersOf(author);
-    const before = this.message.items.size;
-    const leading = displaced.length > 0 ? ensureLeadingMarker(edits, this.message) : undefined;
-    if (leading && this.message.items.size > before)
-      for (const marker of displaced) this.copies.set(marker, leading);
+    for (const marker of displaced) {
+      const heir = handOver(edits, this.message, marker);
+      if (heir) this.copies.set(marker, heir);
+    }
     edits.delete(this.message, [...surplus, ...displaced]);
   }
 
+  /** The author's own, and those that the author has pushed into a later line. */
   private displacedMarkersOf(author: string): Item[] {
-    return displacedMarkers(this.message).filter((item) => item.author === author);
+    return displacedMarkers(this.message).filter(
+      (item) => item.author === author || laterLineOf(this.message, item)?.author === author,
+    );
   }
 
   private revert(edits: Edits, from: Effect[][], to: Effect[][]): Item | undefined {
     const start = edits.effects.length;
-    for (const effect of from.pop()?.toReversed() ?? []) this.invert(edits, effect);
+    const group = from.pop() ?? [];
+    for (const effect of group.toReversed()) this.invert(edits, effect);
     const effects = edits.effects.slice(start).filter((effect) => effect.items.length > 0);
     if (effects.length > 0) to.push(effects);
-    return effects.at(-1)?.items.at(-1);
+    const caret = this.carets.get(group);
+    return caret ? this.latest(caret) : effects.at(-1)?.items.at(-1);
   }
 
   private invert(edits: Edits, effect: Effect): void {
@@ -95,7 +120,12 @@ export class UndoHistory {
     const own = deleted.filter((item) => !isRepeat(item));
     this.restoredEarly = this.restoredEarly.concat(own.filter((item) => item.deletion));
     for (const { items } of stretchesOf(this.message, own)) {
-      const copies = edits.insert(this.message, items.at(-1), spansOf(items));
+      // A line that was first may come back below another, and must still start a line there.
+      const spans = spansOf(items).map(({ text, attributes }) => ({
+        text,
+        attributes: attributes.has("first") ? patched(attributes, NOT_FIRST) : attributes,
+      }));
+      const copies = edits.insert(this.message, items.at(-1), spans);
       items.forEach((item, i) => this.copies.set(item, copies[i] ?? item));
     }
   }
@@ -106,6 +136,7 @@ export class UndoHistory {
     { before, patch }: Effect & { kind: "format" },
   ): void {
     for (const [key, value] of patch) {
+      if (NOT_FIRST.has(key)) continue;
       const byOldValue = new Map<string, Item[]>();
       items.forEach((item, i) => {
         // Someone else's later value stands.

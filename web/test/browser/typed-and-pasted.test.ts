@@ -1,0 +1,104 @@
+// What is typed or pasted keeps its characters and its meaning.
+import { expect, test } from "vitest";
+import { bobComposes, linesOn, markup } from "../support/markup";
+import { neighbours } from "../support/neighbours";
+
+const TYPED: [typed: string, stored?: string][] = [
+  ["Call `handlers[name](event)` now", "Call {code:handlers[name](event)} now"],
+  ["Set _private_var, not _this_.", "Set _private_var, not {italic:this}."],
+  ["arr[0](x) and on[name](event.data) and [a](b)"],
+  ["count(*) and count(*)"],
+  ["rm *.c,*.h src/*/x/*"],
+  ["длина*ширина*высота"],
+  ["a *b `c*d` e", "a *b {code:c*d} e"],
+  ["这是**重点**", "这是{bold:重点}"],
+];
+
+test("Markdown rules leave typed code alone", async () => {
+  const { bob, conversation } = await bobComposes();
+  for (const [typed] of TYPED) {
+    await bob.type(typed);
+    await bob.press("Control+Enter");
+  }
+  await expect
+    .poll(() => TYPED.map((_, index) => markup(conversation, index)))
+    .toEqual(TYPED.map(([typed, stored]) => stored ?? typed));
+});
+
+test.each([
+  ["a **b**", "Control+z", "a **b**!"],
+  ["a https://example.org ", "Backspace", "a https://example.org !"],
+  ["a\n- ", "Control+z", "a\n- !"],
+])("taking back the rule of %j with %s leaves all that was typed", async (typed, key, expected) => {
+  const { bob, stored } = await bobComposes();
+  await bob.type(typed);
+  await bob.press(key, "!");
+  await expect.poll(stored).toBe(expected);
+});
+
+test("a dash where a long paragraph wraps early starts no list", async () => {
+  const [start, rest] = [`${"word ".repeat(399)}edge `, `next ${"more ".repeat(3000)}`];
+  const { bob, message } = await neighbours(start + rest);
+  await bob.point(0, "next");
+  await bob.press("Home");
+  await bob.type("- !");
+  await expect
+    .poll(() => message.text.slice(start.length - 5, start.length + 7))
+    .toBe("edge - !next");
+});
+
+const wordItem = (mark: string, text: string) =>
+  `<p style='mso-list:l0 level1 lfo1'><span style='mso-list:Ignore'>${mark}<span>&nbsp;</span></span>${text}</p>`;
+const inCell = (html: string) => `<table><tr><td>a<td>${html}<td>z</table>`;
+
+const PASTED: [html: string, lines: string[]][] = [
+  [
+    "<table><tr><td rowspan=3>a<td rowspan=2>b<td>c<tr><td>d<tr><td>e<td>f</table>",
+    ["a | b | c", "| | d", "| e | f"],
+  ],
+  [
+    inCell("<ul><li><input type=checkbox checked>b<li><input type=checkbox>c</ul>"),
+    ["a | ☑ b ☐ c | z"],
+  ],
+  [inCell("<input type=checkbox checked>"), ["a | ☑ | z"]],
+  [inCell("<ol start=3><li>b<li>c</ol>"), ["a | 3. b 4. c | z"]],
+  [inCell("<pre>cd old\nrm -rf *\n</pre>"), ["a | cd old ⏎ rm -rf * | z"]],
+  [
+    wordItem("4.2", "a") + wordItem("c)", "b") + wordItem("(7)", "c"),
+    ["4.2 a", "c) b", "number@7 c"],
+  ],
+  ["<p role=heading aria-level=2>a</p>", ["h2 a"]],
+  ["2<sup>k</sup>n e<sup>1.5</sup>2 2<sup>k</sup> n", ["2^(k)n e^(1.5)2 2^k n"]],
+];
+
+test("pasted tables, lists and formulas keep their meaning", async () => {
+  const { bob, conversation } = await bobComposes();
+  // As a program puts it on the clipboard. The browser's own clipboard API would rewrite it.
+  const paste = async (html: string, text = "") => {
+    await bob.page.evaluate(
+      ({ html, text }) => {
+        const clipboardData = new DataTransfer();
+        clipboardData.setData("text/html", html);
+        clipboardData.setData("text/plain", text);
+        document.activeElement?.dispatchEvent(
+          new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }),
+        );
+      },
+      { html, text },
+    );
+    await bob.press("Control+Enter");
+  };
+  for (const [index, [html, lines]] of PASTED.entries()) {
+    await paste(html);
+    expect.soft(await linesOn(bob, index), html).toEqual(lines);
+  }
+
+  const [whole, short] = ["https://example.org/a/long/path", "https://example.org/a/lo…"];
+  await paste(`<a href="${whole}">${short}</a>`, short);
+  await paste(
+    "<style><!--.xl65 {text-decoration:line-through}--></style><table><tr><td class=xl65>a<td>b</table>",
+  );
+  await expect
+    .poll(() => [0, 1].map((it) => markup(conversation, PASTED.length + it)))
+    .toEqual([`{link=${whole}:${short}}`, "{strike:a} | b"]);
+});
