@@ -104,7 +104,7 @@ test("a reply that is left empty leaves nothing behind", async () => {
   const bob = await Person.arrive(BOB, conversation.id);
   await bob.click(0, "Reply");
   await bob.point(0, "Hello");
-  await bob.press("Control+Alt+m");
+  await bob.press("Control+Alt+m", "x", "Backspace");
   await bob.sees("Hello", "");
   await bob.press("Escape");
   await bob.sees("Hello");

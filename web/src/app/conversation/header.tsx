@@ -19,7 +19,7 @@ import { Menu } from "../ui/menu";
 import { titleOf } from "../ui/names";
 import { toast, toastError } from "../ui/toasts";
 import { HereNow } from "./here-now";
-import { plainText } from "./outline";
+import { isGone, plainText } from "./outline";
 import { PeopleDialog } from "./people-dialog";
 import { parentOf } from "./private-replies";
 import type { Stage } from "./stage";
@@ -112,7 +112,7 @@ export function Banners({ stage, conversation }: { stage: Stage; conversation: C
           </span>
         </a>
       )}
-      {summary && !summary.gone && (
+      {summary && !isGone(summary) && (
         <button class="banner" onClick={() => stage.reveal(summary.id)}>
           <Pin /> <b>Summary</b>{" "}
           <span>{plainText(summary).slice(0, SUMMARY_CHARS).replace(/\n+/g, " · ")}</span>

@@ -1,8 +1,8 @@
-import { ANCHOR_MARKER, attributesOf, type Edits, type Message, newMessage } from "../../client";
+import { ANCHOR_MARKER, attributesOf, type Edits, type Message } from "../../client";
 import type { Action } from "../editor/formats";
 import type { MessageEditor } from "../editor/message-editor";
 import { openLinkDialog } from "./link-dialog";
-import { plainText } from "./outline";
+import { isGone, plainText } from "./outline";
 import type { Stage } from "./stage";
 
 /** What a person can do with whole messages. */
@@ -41,6 +41,13 @@ export class MessageActions {
     draft.timeMs = Date.now();
     edits.addMessage(draft);
     this.begun.add(draft);
+    const { outline, document } = this.stage;
+    const place = outline.draftAnchors.get(draft);
+    const parent = document.message(draft.parent);
+    outline.draftAnchors.delete(draft);
+    const anchor = { text: ANCHOR_MARKER, attributes: attributesOf({ reply: String(draft.id) }) };
+    // An anchor would bring back a message that has been deleted meanwhile.
+    if (place && parent && !isGone(parent)) edits.insert(parent, place.left, [anchor]);
   }
 
   delete(message: Message): void {
@@ -87,26 +94,23 @@ export class MessageActions {
     const { rows, list, lastUsed } = this.stage;
     const inView = (list?.inView() ?? [])
       .flatMap((index) => rows[index]?.message ?? [])
-      .filter(({ gone }) => !gone);
+      .filter((it) => !isGone(it));
     const message = inView.find((it) => it === lastUsed) ?? inView.at(direction > 0 ? 0 : -1);
     if (message) this.stage.focus(message.id);
   }
 
   private step(from: Message, direction: 1 | -1): void {
-    const rows = this.stage.rows.filter(({ message }) => !message.gone || message === from);
+    const rows = this.stage.rows.filter(({ message }) => !isGone(message) || message === from);
     const row = rows[rows.findIndex(({ message }) => message === from) + direction];
     if (row) this.stage.focus(row.message.id);
   }
 
+  /** The message is not touched until the reply has text. */
   private replyInline(editor: MessageEditor): void {
     const { stage } = this;
-    const reply = newMessage(stage.session.address, editor.message.id);
-    const anchor = { text: ANCHOR_MARKER, attributes: attributesOf({ reply: String(reply.id) }) };
-    stage.change((edits) => {
-      this.publish(edits, reply);
-      edits.insert(editor.message, editor.itemAtSelectionEnd, [anchor]);
-    });
-    stage.refresh();
-    stage.focus(reply.id);
+    const draft = stage.outline.startReply(editor.message.id);
+    stage.outline.draftAnchors.set(draft, { left: editor.itemAtSelectionEnd });
+    stage.refresh(true);
+    stage.focus(draft.id);
   }
 }

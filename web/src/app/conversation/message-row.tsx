@@ -12,7 +12,7 @@ import { listOfPeople } from "../ui/names";
 import { fullTime, messageTime } from "../ui/times";
 import { copyText } from "../ui/toasts";
 import { EditedNote } from "./edited-note";
-import type { Row } from "./outline";
+import { isGone, type Row } from "./outline";
 import { PrivateReplyDialog } from "./private-reply-dialog";
 import type { Stage } from "./stage";
 
@@ -28,12 +28,12 @@ export function rowProps(stage: Stage, { message, depth }: Row) {
     editors: message.editors,
     changedMs: isEdited(message) ? message.changedMs : undefined,
     deleted: message.deleted,
-    gone: message.gone,
-    inUse: message.gone && message === stage.inUse,
+    gone: isGone(message),
+    inUse: isGone(message) && message === stage.inUse,
     canEdit: stage.canEdit(),
     isDraft: stage.outline.isDraft(message),
     isSummary: stage.document.attributes.get("summary") === String(message.id),
-    quote: stage.outline.quoteOf(message),
+    quote: stage.quoteToShow(message),
   };
 }
 

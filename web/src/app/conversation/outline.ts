@@ -1,5 +1,6 @@
 import {
   ANCHOR_MARKER,
+  type Item,
   LINE_MARKER,
   type LocalDocument,
   type Message,
@@ -17,8 +18,12 @@ export interface Row {
 export class Outline {
   /** The ids of the messages that have private replies. */
   answeredPrivately: ReadonlySet<number> = new Set();
+  /** Deleted messages that the last rows left out although they had markers. */
+  private remnants: Message[] = [];
   private composerDraft: Message;
   private replyDraft: Message | undefined;
+  /** For an inline reply that has no text yet, the item that its anchor is to follow. */
+  readonly draftAnchors = new WeakMap<Message, { left: Item | undefined }>();
 
   constructor(
     private readonly document: LocalDocument,
@@ -31,6 +36,11 @@ export class Outline {
   get composer(): Message {
     if (!this.isDraft(this.composerDraft)) this.composerDraft = newMessage(this.me, 0);
     return this.composerDraft;
+  }
+
+  /** Whether someone has typed in a message that the last rows took for gone. */
+  get hasRevived(): boolean {
+    return !this.remnants.every(isGone);
   }
 
   isDraft(message: Message): boolean {
@@ -48,6 +58,7 @@ export class Outline {
   /** A deleted message keeps its row only while a reply needs it, or while it is `inUse`. */
   rows(withDrafts: boolean, inUse?: Message): Row[] {
     const messages = this.document.messages;
+    this.remnants = [];
     if (withDrafts && this.replyDraft && this.isDraft(this.replyDraft))
       messages.push(this.replyDraft);
     if (withDrafts) messages.push(this.composer);
@@ -55,7 +66,8 @@ export class Outline {
     const lastToFirst = new Map<number, Message[]>();
     for (const message of messages.reverse()) {
       const isAnswered = lastToFirst.has(message.id) || this.answeredPrivately.has(message.id);
-      if (message.gone && message !== inUse && !isAnswered) continue;
+      if (isGone(message) && !message.gone) this.remnants.push(message);
+      if (isGone(message) && message !== inUse && !isAnswered) continue;
       const siblings = lastToFirst.get(message.parent) ?? [];
       siblings.push(message);
       lastToFirst.set(message.parent, siblings);
@@ -74,7 +86,7 @@ export class Outline {
   parentOfReplyTo(message: Message): number {
     if (message.parent === 0 || this.quoteOf(message) !== undefined) return message.id;
     const last = this.document.messages.findLast(
-      (other) => !other.gone && (other.parent === message.parent || other.parent === message.id),
+      (other) => !isGone(other) && (other.parent === message.parent || other.parent === message.id),
     );
     return last === message ? message.parent : message.id;
   }
@@ -85,8 +97,11 @@ export class Outline {
     const anchor = parent?.anchors.find(
       (item) => item.attributes.get("reply") === String(reply.id),
     );
-    if (!parent || !anchor) return undefined;
-    const end = parent.visiblePositionAfter(anchor) - 1;
+    const draft = this.draftAnchors.get(reply);
+    if (!parent || !(anchor ?? draft)) return undefined;
+    const end = anchor
+      ? parent.visiblePositionAfter(anchor) - 1
+      : parent.visiblePositionAfter(draft?.left);
     const text = parent
       .slice(Math.max(0, end - QUOTE_ITEMS), end)
       .map((item) => item.char)
@@ -95,6 +110,13 @@ export class Outline {
     const line = text.slice(start).replaceAll(ANCHOR_MARKER, "");
     return start === 0 && end > QUOTE_ITEMS ? `…${line.slice(line.indexOf(" ") + 1)}` : line;
   }
+}
+
+/** A style or an inline reply that crosses a message's deletion leaves a marker, but nothing to read. */
+export function isGone(message: Message): boolean {
+  if (!message.deleted) return false;
+  const { items } = message;
+  return items.length === items.firstMarkers.length + items.anchors.length;
 }
 
 export function plainText(message: Message): string {

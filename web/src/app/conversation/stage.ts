@@ -39,6 +39,7 @@ export class Stage implements EditorHost {
   lastUsed: Message | undefined;
   list: VirtualList<Row> | undefined;
   private shownOutline = "";
+  private readonly shownQuotes = new WeakMap<Message, string | undefined>();
   private newest: Message | undefined;
 
   constructor(
@@ -69,6 +70,13 @@ export class Stage implements EditorHost {
 
   nameOf(address: string): string {
     return nameAmong(address, this.document.participants.keys());
+  }
+
+  /** The quote for a row that is being drawn. The row is drawn again when that changes. */
+  quoteToShow(reply: Message): string | undefined {
+    const quote = this.outline.quoteOf(reply);
+    this.shownQuotes.set(reply, quote);
+    return quote;
   }
 
   /** Shows what has changed. Only rows in the page cost anything. */
@@ -166,7 +174,13 @@ export class Stage implements EditorHost {
     const editors = [...this.editors.values()];
     const stale = editors.filter((editor) => editor.isStale(peersIn(editor)));
     const outline = `${this.document.outlineRevision} ${String(this.canEdit())}`;
-    const newRows = rowsChanged || outline !== this.shownOutline;
+    const newRows =
+      rowsChanged ||
+      outline !== this.shownOutline ||
+      this.outline.hasRevived ||
+      editors.some(
+        ({ message }) => this.shownQuotes.get(message) !== this.outline.quoteOf(message),
+      );
     if (stale.length === 0 && !newRows) return;
     const active = this.active.peek()?.editor.message;
     const follows =

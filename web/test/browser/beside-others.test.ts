@@ -1,0 +1,256 @@
+// What one person does while another types in the same place.
+import { expect, test } from "vitest";
+import { attributesOf, NO_ATTRIBUTES } from "../../src/client";
+import { ALICE, BOB, saved } from "../support/federation";
+import { inputMethodOf, neighbours } from "../support/neighbours";
+import { Person } from "../support/person";
+
+async function sharedTitle(title: string) {
+  const { alice, bob } = await neighbours("Text");
+  const field = bob.page.getByLabel("Title", { exact: true });
+  const retitle = async (value: string) => {
+    alice.edit((edits) => edits.setAttribute("title", value));
+    await expect.poll(() => bob.page.title()).toContain(value);
+  };
+  const becomes = (value: string) =>
+    expect.poll(() => alice.document?.attributes.get("title")).toBe(value);
+  await retitle(title);
+  await field.focus();
+  await bob.press("End");
+  return { bob, field, retitle, becomes };
+}
+
+test("typing in the title goes on after someone else's change", async () => {
+  const { bob, retitle, becomes } = await sharedTitle("Outage");
+  await bob.type(" ");
+  await retitle("SEV1 Outage");
+  await bob.type("on Monday");
+  await becomes("SEV1 Outage on Monday");
+  await retitle("SEV1 Outage on 1 June");
+  await bob.type("!");
+  await becomes("SEV1 Outage on 1 June!");
+});
+
+test("a composition in the title keeps what someone else types meanwhile", async () => {
+  const { bob, field, retitle, becomes } = await sharedTitle("Trip:");
+  const { compose, commit } = await inputMethodOf(bob);
+  await compose("とう");
+  await becomes("Trip:とう");
+  await retitle("Our Trip:とう");
+  await compose("とうきょう");
+  await becomes("Our Trip:とうきょう");
+  await retitle("Our Trip:とうきょう?");
+  await commit("東京");
+  await bob.type("!");
+  await becomes("Our Trip:東京!?");
+  expect(await field.inputValue()).toBe("Our Trip:東京!?");
+});
+
+test("a key that does not fit the title is not dropped in silence", async () => {
+  const { bob } = await sharedTitle("x".repeat(200));
+  await bob.type("y");
+  await bob.reads("A title holds at most 200 characters");
+});
+
+test("undo in another field leaves a message alone", async () => {
+  const { bob, becomes } = await neighbours("Cause:");
+  await bob.point(0, "Cause:");
+  await bob.type(" DNS");
+  await bob.page.locator("#search").click();
+  await bob.press("x", "Control+z", "Control+z");
+  await bob.point(0, "Cause");
+  await bob.type("s");
+  await becomes("Causes: DNS");
+});
+
+test.each(["150", "0", "100"])(
+  "%s typed over a number outlasts someone's deleting that number",
+  async (typed) => {
+    const { alice, bob, message, becomes } = await neighbours("Limit 100 units");
+    const old = message.items.slice(6, 9);
+    await bob.point(0, "100", "select");
+    await bob.type(`${typed}!`);
+    await becomes(`Limit ${typed}! units`);
+    alice.edit((edits) => edits.delete(message, old));
+    await becomes(`Limit ${typed}! units`);
+  },
+);
+
+test("a selection does not take in what someone types before it", async () => {
+  const { bob, aliceTypes, becomes } = await neighbours("Status: unknown");
+  await bob.point(0, "unknown", "select");
+  await aliceTypes(8, "(checked) ");
+  await bob.sees("Status: (checked) unknown");
+  await bob.type("fixed");
+  await becomes("Status: (checked) fixed");
+});
+
+test("dragged words take along what someone types among them", async () => {
+  const { bob, aliceTypes, becomes } = await neighbours("Please do delete it.\nThen: ");
+  await bob.point(0, "Please do delete it.", "select");
+  const { mouse } = bob.page;
+  const { x, y } = (await bob.editor(0).boundingBox()) ?? expect.unreachable();
+  await mouse.move(x + 12, y + 12);
+  await mouse.down();
+  await mouse.move(x + 40, y + 14, { steps: 4 });
+  await aliceTypes(9, " NOT");
+  await bob.reads("NOT");
+  await mouse.move(x + 300, y + 35, { steps: 10 });
+  await mouse.up();
+  await becomes("\n\nThen: Please do NOT delete it.");
+});
+
+test("a converted composition stays where it was, behind a word that someone goes on typing", async () => {
+  const { bob, aliceTypes, becomes } = await neighbours("Server re");
+  const { compose, commit } = await inputMethodOf(bob);
+  await bob.point(0, "Server re");
+  await compose("きょう");
+  await becomes("Server reきょう");
+  await aliceTypes(9, "started. ");
+  await compose("今日");
+  await commit("今日");
+  await becomes("Server restarted. 今日");
+});
+
+test("Backspace takes a Markdown rule back after someone else has typed", async () => {
+  const { bob, aliceTypes, becomes } = await neighbours("Use ");
+  await bob.point(0, "Use ");
+  await bob.type("*a*");
+  await becomes("Use {italic:a}");
+  await aliceTypes(0, "Do: ");
+  await bob.sees("Do: Use a");
+  await bob.press("Backspace", "!");
+  await becomes("Do: Use *a*!");
+});
+
+test("the far lines of a long message follow someone who never pauses, and a jump finds them whole", async () => {
+  const { alice, bob, message, aliceTypes } = await neighbours("a line of the log\n".repeat(1000));
+  await bob.point(0, "a line");
+  await bob.press("Control+Home");
+  const lastLine = bob.editor(0).locator(".line").last();
+  const typing = setInterval(() => {
+    const left = message.items.before(message.items.length);
+    alice.edit((edits) => edits.insert(message, left, [{ text: "x", attributes: NO_ATTRIBUTES }]));
+  }, 50);
+  try {
+    await expect.poll(() => lastLine.textContent()).toContain("x");
+  } finally {
+    clearInterval(typing);
+  }
+  await expect.poll(() => lastLine.textContent()).toBe(message.text.split("\n").at(-1));
+
+  // From here on no long timer fires.
+  await bob.page.evaluate(() => {
+    window.setTimeout = new Proxy(setTimeout, {
+      apply: (set, _this, [run, ms = 0]: [() => void, number?]) => (ms < 700 ? set(run, ms) : 0),
+    });
+  });
+  await aliceTypes(message.items.length, " done.");
+  await aliceTypes(0, "Top ");
+  await bob.reads("Top a line");
+  await bob.press("Control+End", "!");
+  await expect.poll(() => message.text.slice(-8)).toBe("x done.!");
+});
+
+test.each([
+  ["delta", ["Home"], ["End"], "alpha\ndelta echoX\ngolf"],
+  ["delta", ["Home"], ["Shift+End"], "alpha\nX\ngolf"],
+  ["echo", [], ["ArrowRight"], "alpha\ndelta echo\nXgolf"],
+  ["echo", [], ["Home"], "alpha\nXdelta echo\ngolf"],
+  ["echo", [], [], "alpha\ndelta echoX\ngolf"],
+  ["delta", ["Home"], ["ArrowLeft"], "alphaX\ndelta echo\ngolf"],
+  ["golf", ["Enter"], [], "alpha\ndelta echo\ngolf\nX"],
+])("someone's caret at %s %j does not stop %j", async (words, moves, keys, expected) => {
+  const { alice: conversation, bob, becomes } = await neighbours("alpha\ndelta echo\ngolf");
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.point(0, words);
+  await alice.press(...moves);
+  const caretsLine = () =>
+    bob.page
+      .locator(".remote-caret")
+      .evaluate((it) => [it.previousSibling?.textContent ?? "", it.nextSibling?.textContent ?? ""]);
+  const isEnter = moves[0] === "Enter";
+  await expect
+    .poll(caretsLine)
+    .toEqual(isEnter ? ["", ""] : moves.length ? ["", "delta echo"] : ["delta echo", ""]);
+  await bob.point(0, words);
+  await bob.press(...(isEnter ? ["ArrowRight"] : moves), ...keys, "X");
+  await becomes(expected);
+});
+
+test("the quote above an inline reply follows the words", async () => {
+  const { bob, aliceTypes, becomes, alice } = await neighbours("Deploy at 5 today");
+  await bob.point(0, "at 5");
+  await bob.press("Control+Alt+m");
+  const quote = () => bob.page.locator(".quote span").textContent();
+  await expect.poll(quote).toBe("Deploy at 5");
+  await bob.type("Agreed");
+  await expect.poll(() => alice.document?.messages[1]?.text).toBe("Agreed");
+  await becomes(`Deploy at 5{reply=${alice.document?.messages[1]?.id}:\ufffc} today`);
+  await bob.hasStatus("Saved");
+  await aliceTypes(10, "1");
+  await expect.poll(quote).toBe("Deploy at 15");
+  await aliceTypes(0, "Re: ");
+  await expect.poll(quote).toBe("Re: Deploy at 15");
+});
+
+test("an inline reply that is never written leaves the message untouched", async () => {
+  const { alice, bob, message } = await neighbours("Do NOT pay");
+  await bob.point(0, "NOT");
+  await bob.press("Control+Alt+m", "Escape");
+  await bob.composer.click();
+  await bob.type("Later");
+  await expect.poll(() => alice.document?.messages.at(-1)?.text).toBe("Later");
+  expect(message.editors).not.toContain(BOB);
+});
+
+// Deleting an anchor counts as an edit, on servers too, and stored histories depend on that.
+test.fails("so does one that is written and erased", async () => {
+  const { alice, bob, message } = await neighbours("Do NOT pay");
+  await bob.point(0, "NOT");
+  await bob.press("Control+Alt+m", "x", "Backspace", "Escape");
+  await expect.poll(() => alice.document?.messages[1]?.gone).toBe(true);
+  expect(message.editors).not.toContain(BOB);
+});
+
+test("a heading that crosses a message's deletion leaves no empty message, but words do", async () => {
+  const { alice, bob, message, aliceTypes } = await neighbours("Plan");
+  await bob.point(0, "Plan");
+  bob.linked = false;
+  await bob.press("Control+Alt+Digit1", "Escape");
+  alice.edit((edits) => edits.deleteMessage(message));
+  await saved(alice);
+  bob.linked = true;
+  await expect.poll(() => message.text).toBe("\n");
+  await bob.sees();
+  await aliceTypes(1, "Again");
+  await bob.sees("Again");
+});
+
+test("an address that two people edit at once leads where it says", async () => {
+  const link = "https://example.org/v1/page7";
+  const { alice, bob, message, becomes } = await neighbours(link, { link });
+  const hers = attributesOf({ link: "https://example.org/v10/page7" });
+  await bob.point(0, "page");
+  bob.linked = false;
+  await bob.type("4");
+  alice.edit((edits) => {
+    edits.insert(message, message.items.before(22), [{ text: "0", attributes: hers }]);
+    edits.format(message, message.items.slice(), hers);
+  });
+  await saved(alice);
+  bob.linked = true;
+  const merged = "https://example.org/v10/page47";
+  await becomes(`{link=${merged}:${merged}}`);
+
+  // Nobody is there to mend this one.
+  alice.edit((edits) =>
+    edits.insert(message, message.items.before(23), [{ text: "0", attributes: hers }]),
+  );
+  await bob.reads("v100");
+  const targets = await bob
+    .editor(0)
+    .locator("a")
+    .evaluateAll((all) => all.map((it) => it.getAttribute("href")));
+  expect(targets).toEqual(["https://example.org/v100/page47"]);
+});
