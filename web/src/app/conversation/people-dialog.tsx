@@ -49,15 +49,13 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     // Someone whose account was made after their invitation needs another.
     const known = addresses.find((address) => participants.has(address) && !absences.has(address));
     if (known) return `${known} is in this conversation already.`;
+    const owner = addresses.find((address) => !roles.includes(participants.get(address) ?? role));
+    if (owner) return `${owner} was invited as an owner, so only an owner can invite them again.`;
     const mistake =
       (await findMistake(session, addresses)) ??
       (await findOutsider(session, conversation, addresses));
     if (!mistake)
-      change((edits) =>
-        addresses.forEach((address) =>
-          edits.setParticipant(address, participants.get(address) ?? role),
-        ),
-      );
+      change((edits) => addresses.forEach((address) => edits.setParticipant(address, role)));
     return mistake;
   };
   const add = submitted((field, form) => {

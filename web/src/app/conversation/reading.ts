@@ -66,12 +66,14 @@ export function useSignposts({ session, signposts }: Stage, conversation: Conver
   );
 }
 
-/** What is open in a visible tab counts as read. */
-export function useMarkRead({ session }: Stage, conversation: Conversation): void {
+/** What is open in a visible tab counts as read. A new stage may have another history's versions. */
+export function useMarkRead(stage: Stage, conversation: Conversation): void {
+  const { session } = stage;
   useEffect(() => {
     let marked = 0;
     let seen = 0;
     const throttle = new Throttle(MARK_READ_GAP_MS, async () => {
+      if (conversation.document !== stage.document) return;
       const version = seen;
       // A failure is tried again with the next change.
       await session.api.markRead(conversation.id, version).then(
@@ -92,7 +94,7 @@ export function useMarkRead({ session }: Stage, conversation: Conversation): voi
       unsubscribe();
       document.removeEventListener("visibilitychange", look);
     };
-  }, [conversation]);
+  }, [stage]);
 }
 
 export function usePrivateReplies(stage: Stage, { id }: Conversation): void {

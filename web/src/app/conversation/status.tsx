@@ -115,6 +115,15 @@ export function Notices({ conversation }: { conversation: Conversation }) {
           You will not see later changes.
         </Notice>
       )}
+      {access === "tooMany" && conversation.document && (
+        <Notice title="Your server has closed this conversation." kind="danger">
+          Your account has too many open, so you will not see later changes here. Close others
+          first.{" "}
+          <button class="button" onClick={() => conversation.reopen()}>
+            Open again
+          </button>
+        </Notice>
+      )}
       {waiting && (
         <Notice title="What you typed earlier is waiting to be saved." kind="info">
           It takes its place once {hostName} has it.

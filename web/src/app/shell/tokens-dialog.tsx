@@ -32,8 +32,11 @@ export function TokensDialog() {
       }),
     ),
   );
-  const revoke = (token: TokenInfo) =>
+  const revoke = (token: TokenInfo) => {
+    // It may be the one that was made from this secret and never shown.
+    secret.current = newSecret();
     reloadAfter(api.revokeToken(token.id).then(() => setRevoked((earlier) => [...earlier, token])));
+  };
   const listed = new Map([...tokens, ...revoked].map((token) => [token.id, token]));
   return (
     <Dialog title="Tokens and sign-ins">

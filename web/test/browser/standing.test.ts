@@ -1,0 +1,52 @@
+// The page against what the server says of people, and of the conversation itself.
+import { expect, test } from "vitest";
+import { Closed_Cause } from "../../src/client/generated/lattice/client_pb";
+import { saved } from "../support/federation";
+import { neighbours } from "../support/neighbours";
+
+const NOBODY = "nobody@gamma.test";
+
+test("someone who is invited again gets the role that was chosen", async () => {
+  const { alice, bob } = await neighbours("Text");
+  const inviteAgain = async () => {
+    await bob.page.getByLabel("Addresses to add").fill(NOBODY);
+    await bob.page.getByLabel("Role", { exact: true }).selectOption("reader");
+    await bob.button("Add").click();
+  };
+  alice.edit((edits) => edits.setParticipant(NOBODY, "editor"));
+  await bob.reads("No such account");
+  await bob.button("People: 3").click();
+  await inviteAgain();
+  await expect.poll(() => alice.document?.participants.get(NOBODY)).toBe("reader");
+
+  alice.edit((edits) => edits.setParticipant(NOBODY, "owner"));
+  await bob.page.getByLabel(`Role of ${NOBODY}`).waitFor({ state: "detached" });
+  await bob.page.locator("dialog .absence").waitFor();
+  await inviteAgain();
+  await bob.reads("only an owner can invite them again");
+});
+
+test("a conversation that the server closes for being one too many says so, and opens again", async () => {
+  const { alice, bob, aliceTypes } = await neighbours("Text");
+  bob.hear({ case: "closed", value: { conversation: alice.id, cause: Closed_Cause.TOO_MANY } });
+  await bob.reads("Your server has closed this conversation");
+  await bob.button("Open again").click();
+  await aliceTypes(4, "!");
+  await bob.sees("Text!");
+});
+
+test("reading is marked again in a history that replaces the one on the screen", async () => {
+  const { alice, bob, aliceTypes } = await neighbours("Text");
+  const marks: string[] = [];
+  bob.page.on(
+    "request",
+    (request) => request.url().endsWith("/read") && marks.push(request.postData() ?? ""),
+  );
+  await aliceTypes(4, "!");
+  await saved(alice);
+  const latest = () => marks.filter((it) => it.includes(`:${alice.version}}`)).length;
+  await expect.poll(latest).toBeGreaterThan(0);
+  const before = latest();
+  bob.hear({ case: "closed", value: { conversation: alice.id, cause: Closed_Cause.DIVERGED } });
+  await expect.poll(latest).toBeGreaterThan(before);
+});

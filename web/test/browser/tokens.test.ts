@@ -1,0 +1,26 @@
+import { expect, test } from "vitest";
+import { HttpApi, newSecret } from "../../src/client";
+import { CAROL, credentialsOf, homeOf } from "../support/federation";
+import { Person } from "../support/person";
+import { loseAnswers } from "../support/situations";
+
+test("a token that was never shown, and then revoked, is not handed out again", async () => {
+  const carol = await Person.arrive(CAROL);
+  const label = carol.page.getByLabel("What the token is for");
+  await new HttpApi(() => homeOf(CAROL).urls, (await credentialsOf(CAROL)).token).issueToken(
+    "Other",
+    newSecret(),
+  );
+  await carol.choose("Account and settings", "Tokens and sign-ins");
+  const restore = await loseAnswers(carol.page, "POST", "**/v1/tokens");
+  await label.fill("Unseen");
+  await carol.button("Create token").click();
+  await carol.page.locator("dialog .error").waitFor();
+  await restore();
+  await carol.button("Revoke Other").click();
+  await carol.button("Revoke Unseen").click();
+  await expect.poll(() => carol.page.getByText("Revoked", { exact: true }).count()).toBe(2);
+  await carol.button("Create token").click();
+  const token = await carol.page.locator(".token").innerText();
+  await expect(new HttpApi(() => homeOf(CAROL).urls, token).tokens()).resolves.not.toEqual([]);
+});
