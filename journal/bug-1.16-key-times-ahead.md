@@ -10,7 +10,7 @@ Without that last rule the lag from a federation's setup would last until the ne
 
 **Test.** `WrongClockTest.aKeyRevokedAfterClocksWereAheadLeavesHistoryWhole`. Its one-clock case first passed without the fix, because the host had heard no peer yet and its key time was still decades behind.
 
-**Still open:** key times that are stored already. Such an entry is, byte for byte, what a host stores when a thief uses a revoked key a day later and the list has not arrived.
+**Still open:** key times that are stored already (`ExportAuditTest.aStoredKeyTimeThatWasAheadOutlastsARevocation`, expected to fail). Such an entry is, byte for byte, what a host stores when a thief uses a revoked key a day later and the list has not arrived.
 Only a later entry's earlier shown time tells them apart, and the host chooses that. Believing it would let any host revive a revoked key. Excusing key times that lie in the future has the same hole, and lasts only a day.
 
 **Cost.** Key time lags after all of a federation was down, by up to that long, and entries are then 7 bytes larger. One more field in `Packet`, and 8 more bytes in the stored clock.

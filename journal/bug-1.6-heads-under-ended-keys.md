@@ -7,9 +7,9 @@ Each time followers stopped at "signed with an expired or revoked key", for good
 
 **Fix.** `Histories` signs a hosted block's head again as it is sent or exported, if the key in use replaces the one that signed it. The rule reads no clock, and it heals stores that are spoilt already.
 `verify` lets a later good head make up for an earlier one, which heals a follower that stored a bad head before it had the list, once a later version arrives.
-A leader whose key a sibling knows to have ended steps down (`Succession`), so that it does not sign its users' deltas with it. That rule has no test: a simulated domain's nodes share one keyring.
+A leader whose key a sibling knows to have ended steps down (`Succession`), so that it does not sign its users' deltas with it.
 
-**Tests.** `KeyLifetimeTest.whatAHostStoredWithoutAValidKeyVerifiesOnceItHasOne`, `ExportAuditTest.aLaterHeadMakesUpForOneWhoseKeyHadEnded`.
+**Tests.** `KeyLifetimeTest.whatAHostStoredWithoutAValidKeyVerifiesOnceItHasOne`, `ExportAuditTest.aLaterHeadMakesUpForOneWhoseKeyHadEnded`, `LateKeysTest`.
 
 **Not chosen.** Signing again only if the stored key has ended by the block's key time needs a right clock and the list on that node, and these were what failed.
 

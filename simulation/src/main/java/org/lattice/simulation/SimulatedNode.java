@@ -11,6 +11,7 @@ import org.lattice.platform.Worker;
 import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.replication.Replica;
+import org.lattice.trust.Keyring;
 
 /** One node of a simulated domain, through all its lives. */
 public final class SimulatedNode {
@@ -22,6 +23,7 @@ public final class SimulatedNode {
   private final SimulatedDomain owner;
   private final Settings settings;
   private SimulatedStorage storage;
+  private Keyring keyring;
   private Life life;
   private long clockErrorMillis;
 
@@ -32,6 +34,7 @@ public final class SimulatedNode {
     this.owner = owner;
     this.settings = settings;
     this.storage = new SimulatedStorage(federation.scheduler());
+    this.keyring = federation.trust().keyring(settings.domain());
     this.life = boot();
   }
 
@@ -67,6 +70,11 @@ public final class SimulatedNode {
   public void moveClock(long byMillis) {
     clockErrorMillis += byMillis;
     process().jumpWallClock(byMillis);
+  }
+
+  /** Takes effect at the next start. */
+  public void setKeyring(Keyring other) {
+    keyring = other;
   }
 
   public void kill() {
@@ -122,7 +130,7 @@ public final class SimulatedNode {
                 new WatchedLog(replica, this::opened),
                 owner.network().attach(node, DOMAIN_CHANNEL, process),
                 federation.relay().attach(settings.domain(), process),
-                federation.trust().keyring(settings.domain()),
+                keyring,
                 // So that a domain has nodes of both kinds.
                 node == 1 ? List.of(spareCore(process), spareCore(process)) : List.of()));
     process.execute(domain::start);

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A pacer in simulated time, sending into a first-in, first-out link whose speed it is not told.
@@ -103,6 +104,34 @@ class PacerTest {
     }
 
     assertThat((double) pacer.sentBytes()).isGreaterThan(0.7 * offered * END_NANOS / SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("a pace that starts amid jitter and frequent stalls stays near 1% of its link")
+  void aPaceThatStartsAmidStallsStillGrows() {
+    var random = new SplittableRandom(1);
+    Pacer pacer = new Pacer(320 << 10, 0);
+    var reports = new ArrayDeque<Report>();
+    long stallStart = 0;
+    long stallEnd = 0;
+    for (long now = 0; now < END_NANOS; now += MILLI) {
+      if (now >= stallEnd) {
+        stallStart = now + (long) (random.nextExponential() * 30 * MILLI);
+        stallEnd = stallStart + (long) (random.nextExponential() * 60 * MILLI);
+      }
+      while (!reports.isEmpty() && reports.getFirst().atNanos() <= now) {
+        Report report = reports.removeFirst();
+        pacer.delivered(report.bytes(), now);
+        pacer.reported(report.queueNanos(), 80 * MILLI, now);
+      }
+      if (pacer.waitNanos(0, now) == 0) {
+        int bytes = Math.clamp((long) pacer.bytesPerSecond() / 400, 4 << 10, 48 << 10);
+        long held = now >= stallStart ? stallEnd - now : 0;
+        pacer.sent(bytes, now);
+        reports.add(new Report(now + held + 80 * MILLI, bytes, held + random.nextLong(10 * MILLI)));
+      }
+    }
+    assertThat(pacer.sentBytes() / (END_NANOS / SECOND)).isGreaterThan(5 << 20);
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Op;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
@@ -152,6 +153,17 @@ class ExportAuditTest {
     failure(page(true, 0, 2, 6)).hasMessageContainingAll("version 2", "expired or revoked");
     trust.rotate("a.test");
     assertThat(audit(spoilt, page(true, 2, 6)).document().hash()).isEqualTo(history.hashAt(6));
+  }
+
+  @Test
+  @ExpectedToFail("an entry that was stored with a key time ahead fails once its key is revoked")
+  void aStoredKeyTimeThatWasAheadOutlastsARevocation() throws Exception {
+    nowMillis += 24 * HOUR;
+    history.type(BOB, "while the host's clock is ahead");
+    nowMillis -= 24 * HOUR;
+    trust.revoke(trust.keyring("b.test").own(), nowMillis + HOUR);
+    nowMillis += 2 * HOUR;
+    assertThat(audit(page(true, 0, 7)).document().version()).isEqualTo(7);
   }
 
   @Test
