@@ -3,8 +3,12 @@ import { decodeChange } from "./document/codec";
 import type { Change, Role } from "./document/ops";
 import { UpdateSchema } from "./generated/lattice/client_pb";
 
-/** For a response's headers. Its body may take as long as it needs. */
+/** For a response's headers. */
 const ANSWER_TIMEOUT_MS = 15_000;
+/** A body may take as long as it needs, if it never stops for this long. */
+const BODY_PAUSE_MS = 30_000;
+/** A proxy gives the other two for a node that is down. */
+const TRY_ANOTHER_NODE = [502, 503, 504];
 const CHECK_MS = 1000;
 const SECRET_BYTES = 24;
 const INBOX_PAGE_ENTRIES = 100;
@@ -61,6 +65,12 @@ export interface RefusedText {
   readonly timeMs: number;
 }
 
+export interface RefusedPage {
+  readonly refused: RefusedText[];
+  /** Whether there are others, which appear once these are discarded. */
+  readonly more?: boolean;
+}
+
 export interface TokenInfo {
   readonly id: string;
   readonly label: string;
@@ -109,6 +119,8 @@ interface Call {
   readonly query?: Readonly<Record<string, string | number | boolean | undefined>>;
   readonly body?: object;
   readonly accept?: string;
+  /** Makes a write apply once, however many nodes are sent it. */
+  readonly idempotencyKey?: string;
   /** The status that a repeat gets, when the first answer was lost. */
   readonly alsoFine?: number;
 }
@@ -167,7 +179,12 @@ export class HttpApi {
   /** Does not wait for the host: the server drops the conversation at once, and tells it later. */
   async leave(conversation: string, me: string): Promise<void> {
     const path = `conversations/${conversation}/participants/${encodeURIComponent(me)}`;
-    await this.call(path, { method: "DELETE", query: { wait: 0 }, alsoFine: 404 });
+    await this.call(path, {
+      method: "DELETE",
+      query: { wait: 0 },
+      idempotencyKey: newSecret(),
+      alsoFine: 404,
+    });
   }
 
   async changes(conversation: string, after: number, limit: number): Promise<ChangesPage> {
@@ -187,7 +204,11 @@ export class HttpApi {
   }
 
   async refused(): Promise<RefusedText[]> {
-    return (await this.json<{ refused: RefusedText[] }>("refused")).refused;
+    return (await this.refusedPage()).refused;
+  }
+
+  refusedPage(): Promise<RefusedPage> {
+    return this.json("refused");
   }
 
   async discardRefused(id: string): Promise<void> {
@@ -220,11 +241,12 @@ export class HttpApi {
       const response = await this.fetchFrom(node, path, call).catch(() => undefined);
       if (response && (response.ok || response.status === call.alsoFine)) return response;
       if (response) error = await errorOf(response);
-      if (response && response.status !== 503) break;
+      if (response && !TRY_ANOTHER_NODE.includes(response.status)) break;
     }
     throw error;
   }
 
+  /** Reads the whole body, so that a node which is lost in the middle of it is left too. */
   private async fetchFrom(node: string, path: string, call: Call): Promise<Response> {
     const url = new URL(`/v1/${path}`, node);
     for (const [key, value] of Object.entries(call.query ?? {})) {
@@ -233,16 +255,33 @@ export class HttpApi {
     const headers = new Headers({ Accept: call.accept ?? "application/json" });
     if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
     if (call.body) headers.set("Content-Type", "application/json");
+    if (call.idempotencyKey) headers.set("Idempotency-Key", call.idempotencyKey);
     const abort = new AbortController();
-    const [inUse, startMs] = [this.nodes()[0], Date.now()];
+    const [inUse] = this.nodes();
+    let [heardMs, allowedMs] = [Date.now(), ANSWER_TIMEOUT_MS];
     // The socket's heartbeats find a dead node long before a request would time out.
     const timer = setInterval(() => {
       const abandoned = node === inUse && this.nodes()[0] !== inUse;
-      if (abandoned || Date.now() - startMs > ANSWER_TIMEOUT_MS) abort.abort();
+      if (Date.now() - heardMs >= (abandoned ? CHECK_MS : allowedMs)) abort.abort();
     }, CHECK_MS);
+    const heard = () => ([heardMs, allowedMs] = [Date.now(), BODY_PAUSE_MS]);
     try {
       const body = call.body && JSON.stringify(call.body);
-      return await fetch(url, { method: call.method, headers, body, signal: abort.signal });
+      const response = await fetch(url, {
+        method: call.method,
+        headers,
+        body,
+        signal: abort.signal,
+      });
+      heard();
+      const progress = new TransformStream<Uint8Array, Uint8Array>({
+        transform(chunk, controller) {
+          heard();
+          controller.enqueue(chunk);
+        },
+      });
+      const whole = await new Response(response.body?.pipeThrough(progress)).blob();
+      return new Response(whole.size > 0 ? whole : null, response);
     } finally {
       clearInterval(timer);
     }

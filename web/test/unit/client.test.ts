@@ -366,6 +366,23 @@ test("resends from the lowest number that was deferred", async () => {
   expect(node().deltas.map((delta) => delta.number)).toEqual([1n, 2n, 3n, 2n, 3n]);
 });
 
+test("an edit that is deferred is no longer held", async () => {
+  await type("a");
+  node().tell({ case: "held", value: answer(1) });
+  node().tell({ case: "deferred", value: answer(1) });
+  expect(conversation.saveState).toBe("device");
+});
+
+test("sends Hello, however many conversations it has to open", async () => {
+  node().close();
+  for (let i = 0; i < 1900; i++) client.open(`host.example/${"x".repeat(120)}${i}`);
+  await type("x".repeat(3000));
+  node().open();
+  await tick();
+  expect(node().received[0]?.case).toBe("hello");
+  expect(node().frames[0]).toBeLessThan(8 << 10);
+});
+
 test("finds the delta that the server calls malformed, and gives up nothing else", async () => {
   const rejected = async () => {
     node().tell({ case: "goodbye", value: { cause: Goodbye_Cause.BAD_REQUEST } });

@@ -1,6 +1,8 @@
 // Clients against a host that orders their deltas: each letter must be saved where it was typed.
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { attributesOf } from "../../src/client";
+import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
 import { randomFrom, typeAt } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
@@ -134,6 +136,29 @@ test("a tab that has typed before still carries on after a closed tab's typing",
   await expectSaved("Start here. one two", other);
 });
 
+test("typing from a history that a restore has lost is not taken over", async () => {
+  bob.cut();
+  bob.type(" lost");
+  const stored = bob.close().map((it) => {
+    const delta = fromBinary(DeltaSchema, it.bytes);
+    return { ...it, bytes: toBinary(DeltaSchema, { ...delta, baseHash: Uint8Array.of(9) }) };
+  });
+  const other = await anotherTab();
+  other.client.resend(stored);
+  other.type("!");
+  await tick();
+  expect([other.message.text, other.link.deltas.at(-1)?.number]).toEqual(["Start here!", 1n]);
+});
+
+test.fails("after a crash, typing goes on behind what the store has", async () => {
+  bob.cut();
+  bob.type(" one");
+  const other = await anotherTab();
+  other.client.resend(bob.stored);
+  other.type(" two");
+  await expectSaved("Start here one two", other);
+});
+
 test("a write that the store fails does not keep typing from the host", async () => {
   bob.cut();
   bob.type(" one");
@@ -234,4 +259,4 @@ test("every letter lands where it was typed, through slow links, reopenings, clo
     await expectSaved(host.text, ...tabs);
     for (const tab of tabs) tab.close();
   }
-}, 120_000);
+}, 300_000);

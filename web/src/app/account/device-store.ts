@@ -53,11 +53,12 @@ export class DeviceStore implements SubmissionStore {
 
   private constructor(
     private readonly address: string,
-    private readonly db: DeviceDatabase,
+    private db: DeviceDatabase,
   ) {
     this.tabs = new Tabs(db.name, (tab) => this.adopt(tab));
     this.tabs.refusalChanges.subscribe(() => void this.loadRefusals().catch(() => undefined));
     const { signal } = this.closing;
+    db.addEventListener("close", () => void this.reopen());
     addEventListener("beforeunload", (event) => !this.inUse && event.preventDefault(), { signal });
   }
 
@@ -174,6 +175,23 @@ export class DeviceStore implements SubmissionStore {
     this.inUse = false;
     this.send = undefined;
     this.closeOnceWritten();
+  }
+
+  /** The browser has closed the database, and may have emptied it. Writes fail until it is back. */
+  private async reopen(): Promise<void> {
+    const deltas = [...this.deltas.values()].flatMap((byNumber) => [...byNumber.values()]);
+    for (const entry of [...deltas, ...this.refusals.peek()])
+      if (!this.unwritten.has(entry)) this.unwritten.set(entry, performance.now());
+    this.writeSoon();
+    while (!this.closing.signal.aborted) {
+      const db = await openDatabase(this.address).catch(() => undefined);
+      if (db) {
+        db.addEventListener("close", () => void this.reopen());
+        this.db = db;
+        return;
+      }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
   }
 
   private refusalsBut(writer: number): KeptRefusal[] {

@@ -24,6 +24,8 @@ export class RefusedTexts {
       .sort((a, b) => b.timeMs - a.timeMs);
   });
 
+  /** Whether the server keeps others, which it lists once these are discarded. */
+  readonly more = signal(false);
   private readonly onServer = signal<readonly RefusedText[]>([]);
 
   constructor(
@@ -33,7 +35,10 @@ export class RefusedTexts {
 
   /** If the server cannot be asked, the next connection asks again. */
   async loadFromServer(): Promise<void> {
-    this.onServer.value = await this.api.refused().catch(() => this.onServer.value);
+    const page = await this.api.refusedPage().catch(() => undefined);
+    if (!page) return;
+    this.onServer.value = page.refused;
+    this.more.value = page.more === true;
   }
 
   /** The server's copy goes first, or it would come back in place of this device's. */

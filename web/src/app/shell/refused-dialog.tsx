@@ -52,12 +52,16 @@ export function RefusedItem({ kept }: { kept: Refused }) {
 }
 
 export function RefusedDialog() {
-  const all = useSession().refused.all.value;
+  const { refused } = useSession();
+  const all = refused.all.value;
   return (
     <Dialog title="Unsaved text">
       {all.map((kept) => (
         <RefusedItem key={kept.id} kept={kept} />
       ))}
+      {refused.more.value && (
+        <p class="note">Your server keeps more. It appears once you have discarded these.</p>
+      )}
       {all.length === 0 && <p class="note">There is none left.</p>}
     </Dialog>
   );

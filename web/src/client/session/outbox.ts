@@ -244,6 +244,8 @@ export class Outbox {
       number: Infinity,
     });
     deferral.number = Math.min(deferral.number, Number(number));
+    // A server that has been restored may no longer have what it held.
+    backlog.heldNumber = Math.min(backlog.heldNumber, Number(number) - 1);
     this.tryNext();
     this.parts.changed(backlog.conversation);
   }

@@ -105,7 +105,12 @@ public final class Client {
     checkArgument(id.startsWith(domain + "/"), "a new conversation's id must start %s/", domain);
     OpenConversation conversation = add(id, listener);
     conversation.startEmpty();
-    conversation.edit(editor -> contents.accept(editor.setParticipant(address(), Role.OWNER)));
+    try {
+      conversation.edit(editor -> contents.accept(editor.setParticipant(address(), Role.OWNER)));
+    } catch (RuntimeException e) {
+      conversation.close(); // The caller gets no handle, and may open it instead.
+      throw e;
+    }
     return conversation;
   }
 
@@ -156,6 +161,17 @@ public final class Client {
 
   Subscriptions subscriptions() {
     return subscriptions;
+  }
+
+  /** Of the conversation's least advanced writer that still awaits an answer. */
+  SaveState saveState(String conversation) {
+    SaveState least = SaveState.SAVED;
+    for (Writer writer : writers.values()) {
+      if (writer.conversation().equals(conversation) && writer.state().compareTo(least) < 0) {
+        least = writer.state();
+      }
+    }
+    return least;
   }
 
   /** Whether the delta that creates the conversation is among the unsaved. */

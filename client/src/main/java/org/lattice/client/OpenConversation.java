@@ -42,7 +42,7 @@ public final class OpenConversation {
   /** Set during {@link #edit}. */
   private @Nullable Editor editing;
 
-  /** Whether the last edit was refused, which a new writer does not know. */
+  /** Whether any writer has been refused here since the last edit. */
   private boolean refused;
 
   private @Nullable LocalConversation document;
@@ -98,8 +98,9 @@ public final class OpenConversation {
     return writer.id();
   }
 
+  /** Counts all the client's edits here: also those from before it was opened, or were resent. */
   public SaveState saveState() {
-    return refused ? SaveState.REFUSED : writer.state();
+    return refused || writer.isRefused() ? SaveState.REFUSED : client.saveState(id);
   }
 
   /**
@@ -216,8 +217,8 @@ public final class OpenConversation {
 
   /** Refused edits cannot be taken out of a document, so a new one is loaded for a new writer. */
   void writerRefused(Writer which) {
+    refused = true;
     if (which == writer) {
-      refused = true;
       dropPresence();
       startLoading(Math.max(version, writer.savedVersion()));
     }

@@ -1,6 +1,6 @@
 package org.lattice.client;
 
-/** How far a writer's least advanced edit has come. */
+/** How far a conversation's least advanced edit has come. */
 public enum SaveState {
   /** Lost if this process ends without keeping {@link Client#unsaved}. */
   ON_DEVICE,

@@ -96,9 +96,6 @@ final class Writer {
   }
 
   SaveState state() {
-    if (refused) {
-      return SaveState.REFUSED;
-    }
     if (isDone()) {
       return SaveState.SAVED;
     }
@@ -250,6 +247,8 @@ final class Writer {
 
   private void deferred(Deferred deferred) {
     nextToSend = Math.min(nextToSend, deferred.getNumber());
+    // A server that has been restored may no longer have what it held.
+    heldNumber = Math.min(heldNumber, deferred.getNumber() - 1);
     if (deferral == null) {
       long millis = Math.max(MIN_RETRY_MILLIS, Integer.toUnsignedLong(deferred.getRetryMs()));
       deferral =

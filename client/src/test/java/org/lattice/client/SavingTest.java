@@ -173,6 +173,37 @@ class SavingTest {
   }
 
   @Test
+  void editsFromBeforeAReopeningOrARestartCountAsUnsaved() {
+    world.server.hostReachable = false;
+    bob.append("a");
+    bob.conversation.close();
+    assertThat(bob.open().conversation.saveState()).isEqualTo(SaveState.HELD);
+
+    User restarted = world.new User("bob");
+    restarted.client.resend(bob.client.unsaved().getFirst(), restarted);
+    assertThat(restarted.open().conversation.saveState()).isEqualTo(SaveState.HELD);
+  }
+
+  @Test
+  void anEditThatIsDeferredIsNoLongerHeld() {
+    world.server.hostReachable = false;
+    bob.append("a");
+    world.settle();
+    world.server.deferring = true;
+    bob.wire.cut();
+    world.settle();
+    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.ON_DEVICE);
+  }
+
+  @Test
+  void aConversationWhoseFirstEditThrowsCanBeOpened() {
+    String id = "a.test/other";
+    assertThatThrownBy(() -> ann.client.create(id, ann, e -> e.insert(MESSAGE, 0, "no message")))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(ann.client.open(id, ann).isClosed()).isFalse();
+  }
+
+  @Test
   void refusesToResendAnotherAccountsDeltas() {
     bob.append("x");
     Unsaved bobs = bob.client.unsaved().getFirst();
