@@ -1,0 +1,13 @@
+# 4.12: A closed tab's typing was hidden, garbled, doubled or not taken
+
+**Found by** the outages tester, in four ways.
+
+**Cause.** A tab that did not show the conversation kept what it had adopted. A takeover went ahead on a document that was behind the deltas, or lacked the writer's saved ones; the first ended in a reload that could not finish offline. A leap made for one writer was applied for another.
+
+**Fix.** A tab hands typing to the one that shows its conversation, by storing it under a name that the other adopts. A takeover waits, with the notice and the document editable, until `EarlierWriters` knows that the document holds all that came before; if only a snapshot can tell, it asks for one and keeps its document. It now also works in a tab whose own typing is saved. A leap for another writer is answered with a new `Open`.
+
+**Left.** A tab that still shows the conversation keeps its own unsaved typing, so a second tab sees that only once it is saved.
+
+**Tests.** `placement.test.ts` (four cases, and the seeded one), and "gets its held typing from the tab that adopted it" in the browser.
+
+**Cost.** At most one more snapshot for a takeover. What browsers have stored is unchanged.
