@@ -159,10 +159,10 @@ class ClientLimitsTest extends Story {
   @Test
   void aNodeFullOfUnansweredDeltasDefersAPasteButNotTyping() {
     List<String> hoarders = List.of(ALICE, "ann@a.test", "art@a.test");
+    hoarders.forEach(federation::account);
     alice.edit(
         editor -> hoarders.stream().skip(1).forEach(a -> editor.setParticipant(a, Role.EDITOR)));
     awaitSaved(alice);
-    hoarders.forEach(federation::account);
     Wire wire = new Wire("amy@a.test");
     List<Deferred> deferrals = wire.deferrals;
     OpenConversation amy = onLeader("amy@a.test", wire).open(PAD);
