@@ -5,10 +5,12 @@ import { type Session, useSession } from "../account/session";
 import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
 import { describe } from "../ui/explanations";
+import { toastError } from "../ui/toasts";
 import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
 import { findMistake, HISTORY_WARNING, parseAddresses } from "./addresses";
 import { PeopleField } from "./people-field";
 import { parentOf } from "./private-replies";
+import { changeRole } from "./role-changes";
 import { useLive } from "./use-changes";
 
 const ROLE_NAMES: Readonly<Record<Role, string>> = {
@@ -27,6 +29,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   const absences = absencesIn(conversation);
   const [error, setError] = useState<string>();
   const [filter, setFilter] = useState("");
+  const [wanted, setWanted] = useState<ReadonlyMap<string, Role>>(new Map());
   const participants = conversation.document?.participants ?? new Map<string, Role>();
   const here = new Set([me, ...conversation.presence.peers.map((peer) => peer.author)]);
   const roles: Role[] =
@@ -57,6 +60,14 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     if (!mistake)
       change((edits) => addresses.forEach((address) => edits.setParticipant(address, role)));
     return mistake;
+  };
+  const setRole = (address: string, role: Role) => {
+    setWanted((all) => new Map(all).set(address, role));
+    void changeRole(conversation, address, role)
+      .catch(toastError)
+      .then(() =>
+        setWanted((all) => new Map([...all].filter(([it, to]) => it !== address || to !== role))),
+      );
   };
   const add = submitted((field, form) => {
     const { addresses, error } = parseAddresses(field("people"), me);
@@ -121,16 +132,17 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
             <span class="grow">
               <Address address={address} />
               {here.has(address) && <small>{address === me ? "You" : "Here now"}</small>}
+              {wanted.has(address) && (
+                <small>Not changed yet: waiting for {hostOf(conversation.id)}</small>
+              )}
               <AbsenceNote address={address} absence={absences.get(address)} />
             </span>
             {conversation.canEdit && address !== me && roles.includes(role) ? (
               <>
                 <select
                   aria-label={`Role of ${address}`}
-                  value={role}
-                  onChange={({ currentTarget }) =>
-                    change((edits) => edits.setParticipant(address, roleFrom(currentTarget.value)))
-                  }
+                  value={wanted.get(address) ?? role}
+                  onChange={({ currentTarget }) => setRole(address, roleFrom(currentTarget.value))}
                 >
                   {options}
                 </select>

@@ -61,6 +61,11 @@ export class LocalDocument {
     return this.byId.get(id);
   }
 
+  /** Whether an op on participants or attributes, made here, has yet to come back from the host. */
+  awaits(op: Op): boolean {
+    return this.unsavedSettings.includes(op);
+  }
+
   /** Applies another writer's change. Returns where its last edit ended. */
   applyRemote({ author, timeMs, ops }: Change): EditEnd | undefined {
     let end: EditEnd | undefined;
