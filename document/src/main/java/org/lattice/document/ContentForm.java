@@ -13,6 +13,7 @@ import static org.lattice.document.proto.DocumentProto.Message.PARENT_FIELD_NUMB
 import static org.lattice.document.proto.DocumentProto.Message.RUNS_FIELD_NUMBER;
 import static org.lattice.document.proto.DocumentProto.Message.TIME_MS_FIELD_NUMBER;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -70,13 +71,24 @@ final class ContentForm {
     return bytes.toByteString();
   }
 
-  private static void writeRun(CodedOutputStream out, Run run) throws IOException {
-    byte[] text = run.text().getBytes(UTF_8);
-    int[] size = {(run.deleted() == 0 ? 0 : fieldBytes(run.deleted())) + textBytes(text.length)};
+  /** The length of {@link #encodeRuns}. */
+  static long runsBytes(ItemTree items) {
+    long[] bytes = {0};
+    Run.forEach(items, run -> bytes[0] += textBytes(runBytes(run, Utf8.encodedLength(run.text()))));
+    return bytes[0];
+  }
+
+  private static int runBytes(Run run, int textLength) {
+    int[] size = {(run.deleted() == 0 ? 0 : fieldBytes(run.deleted())) + textBytes(textLength)};
     run.attributes()
         .forEach((_, _, key, value) -> size[0] += textBytes(textBytes(key) + textBytes(value)));
+    return size[0];
+  }
+
+  private static void writeRun(CodedOutputStream out, Run run) throws IOException {
+    byte[] text = run.text().getBytes(UTF_8);
     out.writeTag(RUNS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    out.writeUInt32NoTag(size[0]);
+    out.writeUInt32NoTag(runBytes(run, text.length));
     if (run.deleted() != 0) {
       out.writeUInt32(DocumentProto.Run.DELETED_FIELD_NUMBER, run.deleted());
     }

@@ -1,5 +1,6 @@
 package org.lattice.document;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,19 +94,24 @@ public abstract sealed class Document
 
   /** The visible text in as few spans as possible. */
   public final List<Span> spans(long message) {
-    List<Run> runs = Run.of(get(message).items);
-    runs.removeIf(run -> run.text().isEmpty());
-    List<Span> spans = new ArrayList<>();
-    StringBuilder text = new StringBuilder();
-    for (int i = 0; i < runs.size(); i++) {
-      Attributes attributes = runs.get(i).attributes();
-      text.append(runs.get(i).text());
-      if (i + 1 == runs.size() || !runs.get(i + 1).attributes().equals(attributes)) {
-        spans.add(new Span(text.toString(), attributes));
-        text.setLength(0);
-      }
-    }
-    return spans;
+    return Lists.newArrayList(eachSpan(message));
+  }
+
+  /** As {@link #spans}, one at a time. All together they take many times the message's memory. */
+  public final Iterable<Span> eachSpan(long message) {
+    ItemTree items = get(message).items;
+    return () -> new Spans(items);
+  }
+
+  /** What its items add towards {@link Limits#CONVERSATION_BYTES}. Known without reading them. */
+  public final long size(long message) {
+    ItemTree items = get(message).items;
+    return (long) Limits.ITEM_WEIGHT * items.size() + items.attributeWeight();
+  }
+
+  /** What its items take in {@link #content}, which this does not make. */
+  public final long contentBytes(long message) {
+    return ContentForm.runsBytes(get(message).items);
   }
 
   /** The attributes of the visible item that follows {@code position}. */

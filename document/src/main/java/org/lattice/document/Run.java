@@ -1,22 +1,12 @@
 package org.lattice.document;
 
-import java.util.ArrayList;
-import java.util.List;
-
 /** Deleted items, then live items that share their attributes. */
 record Run(int deleted, String text, Attributes attributes) {
   interface Action<E extends Exception> {
     void accept(Run run) throws E;
   }
 
-  /** A message's items in as few runs as possible. */
-  static List<Run> of(ItemTree items) {
-    List<Run> runs = new ArrayList<>();
-    forEach(items, runs::add);
-    return runs;
-  }
-
-  /** As {@link #of}, one at a time. All together they can take many times the items' memory. */
+  /** A message's items in as few runs as possible, one at a time. */
   static <E extends Exception> void forEach(ItemTree items, Action<E> action) throws E {
     StringBuilder text = new StringBuilder();
     Attributes attributes = Attributes.NONE;

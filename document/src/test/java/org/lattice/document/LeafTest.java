@@ -35,7 +35,7 @@ class LeafTest {
     ItemTree saved = new ItemTree(PackedItems.of(tree, ByteString.EMPTY), 0);
     for (ItemTree items : List.of(tree, saved)) {
       assertThat(IntStream.range(0, items.size()).mapToObj(items::attributes)).isEqualTo(expected);
-      assertThat(Run.of(items)).allMatch(run -> run.text().replace(LAST, "").isEmpty());
+      assertThat(runs(items)).allMatch(run -> run.text().replace(LAST, "").isEmpty());
     }
   }
 
@@ -67,12 +67,18 @@ class LeafTest {
     table.write(out, BOLD);
     out.flush();
     Leaf leaf = LeafForm.read(bytes.toByteString().newCodedInput(), new AttributeTable());
-    assertThat(Run.of(new ItemTree(leaf, 0)))
+    assertThat(runs(new ItemTree(leaf, 0)))
         .containsExactly(new Run(0, "a", Attributes.NONE), new Run(0, "é", BOLD));
     assertThat(leaf.version(1)).isEqualTo(5);
   }
 
   private static void apply(ItemTree tree, Step step) {
     tree.apply(new Op.Edit(1, List.of(step)), STAMP);
+  }
+
+  private static List<Run> runs(ItemTree items) {
+    List<Run> runs = new ArrayList<>();
+    Run.forEach(items, runs::add);
+    return runs;
   }
 }

@@ -1,12 +1,13 @@
 package org.lattice.node.api;
 
-import static java.util.stream.Collectors.joining;
-
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Authorship;
 import org.lattice.document.Document;
@@ -36,7 +37,7 @@ final class Bodies {
 
   record Text(String text, @Nullable Map<String, String> attributes) {}
 
-  /** Spans are left out of a message that has no formatting. */
+  /** Spans are left out of a message that has no formatting, and made as they are written. */
   record Message(
       long id,
       @Nullable Long parent,
@@ -46,7 +47,7 @@ final class Bodies {
       long changedMs,
       boolean deleted,
       String text,
-      @Nullable List<Text> spans) {}
+      @Nullable Stream<Text> spans) {}
 
   private Bodies() {}
 
@@ -78,9 +79,9 @@ final class Bodies {
   }
 
   static Message message(Document document, MessageInfo info) {
-    List<Span> spans = document.spans(info.id());
+    Iterable<Span> spans = document.eachSpan(info.id());
     Authorship authorship = document.authorship(info.id());
-    boolean plain = spans.stream().allMatch(span -> span.attributes().isEmpty());
+    boolean plain = Iterables.all(spans, span -> span.attributes().isEmpty());
     return new Message(
         info.id(),
         info.parent() == 0 ? null : info.parent(),
@@ -89,8 +90,8 @@ final class Bodies {
         authorship.editors().asList(),
         authorship.changedMillis(),
         info.deleted(),
-        spans.stream().map(Span::text).collect(joining()),
-        plain ? null : spans.stream().map(Bodies::text).toList());
+        document.text(info.id()),
+        plain ? null : Streams.stream(spans).map(Bodies::text));
   }
 
   static String hex(ByteString hash) {

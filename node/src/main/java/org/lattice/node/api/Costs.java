@@ -1,7 +1,9 @@
 package org.lattice.node.api;
 
+import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.Request;
@@ -22,6 +24,9 @@ final class Costs {
   /** So an account makes few tokens at once: of those that cross, all but one start again. */
   private static final int TOKEN_BYTES = 8 << 20;
 
+  /** A page of refused text, as it is gathered and as text. */
+  private static final int REFUSED_BYTES = 24 << 20;
+
   private Costs() {}
 
   static CallQueue.Cost of(Call call, UserApi.Route route) {
@@ -32,6 +37,10 @@ final class Costs {
       return new CallQueue.Cost(Math.max(bytes, TOKEN_BYTES), 0);
     }
     Services services = call.domain().services();
+    if (services != null && route.path().equals("/v1/refused")) {
+      boolean little = RefusedTexts.isLittle(services.ledger().store(), call.address());
+      return new CallQueue.Cost(little ? bytes : REFUSED_BYTES, 0);
+    }
     if (services == null || !route.path().startsWith(UserApi.CONVERSATION)) {
       return new CallQueue.Cost(reads && route.query().contains("q") ? LISTING_BYTES : bytes, 0);
     }
@@ -49,6 +58,8 @@ final class Costs {
         reads
             && route.query().contains("version")
             && (!route.path().endsWith("{id}") || !request.query("version", "").isEmpty());
-    return new CallQueue.Cost(Math.max(bytes, whole ? copy.documentWeight() : load), load);
+    // A weight can count the content twice, and so be more than a busy node ever has room for.
+    long held = Math.min(whole ? copy.documentWeight() : load, Limits.CONVERSATION_BYTES);
+    return new CallQueue.Cost(Math.max(bytes, held), load);
   }
 }

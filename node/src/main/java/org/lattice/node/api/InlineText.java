@@ -109,6 +109,12 @@ final class InlineText {
     return block;
   }
 
+  /** Empty unless there is one that may be shown. */
+  static String link(Attributes attributes) {
+    String link = requireNonNullElse(attributes.get("link"), "");
+    return link.length() <= MOST_LINK_LENGTH && SAFE_LINK.matcher(link).matches() ? link : "";
+  }
+
   static Node html(String literal) {
     HtmlInline html = new HtmlInline();
     html.setLiteral(literal);
@@ -120,10 +126,7 @@ final class InlineText {
     for (Span span : spans) {
       Set<String> styles = new TreeSet<>(STYLES);
       styles.removeIf(style -> !"1".equals(span.attributes().get(style)));
-      String link = requireNonNullElse(span.attributes().get("link"), "");
-      if (link.length() > MOST_LINK_LENGTH || !SAFE_LINK.matcher(link).matches()) {
-        link = "";
-      }
+      String link = link(span.attributes());
       String text = span.text();
       String core =
           link.isEmpty() && UNSEEN_ON_BLANKS.containsAll(styles) ? BLANK.trimFrom(text) : text;

@@ -1,12 +1,12 @@
 package org.lattice.node.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.lattice.document.Conversation;
 import org.lattice.document.Document;
 import org.lattice.document.FrozenConversation;
@@ -14,23 +14,27 @@ import org.lattice.document.MessageInfo;
 import org.lattice.document.Refusal;
 import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.Reads;
+import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.session.Messages;
 import org.lattice.node.admin.HistoryExport;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
+import org.lattice.node.http.Worker;
 import org.lattice.protocol.proto.ClientProto.Update;
 
 /** The calls that read one conversation. */
 final class ReadCalls {
-  private static final String PROTOBUF = "application/x-protobuf";
+  static final String PROTOBUF = "application/x-protobuf";
   private static final int USUAL_CHANGES = 1000;
   private static final int MOST_CHANGES = 10_000;
 
-  /** A rendering is made in memory, and takes several times the content's size. */
-  private static final int MOST_RENDERED_BYTES = 16 << 20;
+  /**
+   * A message of no greater {@link Document#size}, and with no more editors, is rendered on the
+   * loop, where it need not wait for exports.
+   */
+  private static final int SHORT_SIZE = 256 << 10;
 
-  /** A shorter message is rendered on the loop, where it need not wait for others' exports. */
-  private static final int LONG_MESSAGE = 10_000;
+  private static final int FEW_EDITORS = 1000;
 
   private record Whole(
       String id,
@@ -38,7 +42,7 @@ final class ReadCalls {
       String hash,
       Map<String, String> attributes,
       List<Bodies.Listed> participants,
-      List<Bodies.Message> messages,
+      Stream<Bodies.Message> messages,
       CopyStatus copy) {}
 
   private record Single(long version, Bodies.Message message, CopyStatus copy) {}
@@ -47,6 +51,13 @@ final class ReadCalls {
 
   private interface Renderer {
     Response render(FrozenConversation snapshot, Document document, CopyStatus status);
+  }
+
+  private record OnRenderer(Worker renderer, String address) implements Aside {
+    @Override
+    public <T> CompletableFuture<T> run(Callable<T> work) {
+      return renderer.runFor(address, work);
+    }
   }
 
   private ReadCalls() {}
@@ -65,7 +76,7 @@ final class ReadCalls {
     return render(
         call,
         (snapshot, document, status) ->
-            Bodies.json(
+            Rendering.json(
                 new Whole(
                     snapshot.id(),
                     snapshot.version(),
@@ -79,16 +90,15 @@ final class ReadCalls {
                                     one.getValue(),
                                     snapshot.absent().get(one.getKey())))
                         .toList(),
-                    document.messages().stream()
-                        .map(info -> Bodies.message(document, info))
-                        .toList(),
+                    document.messages().stream().map(info -> Bodies.message(document, info)),
                     status)));
   }
 
   static CompletableFuture<Response> message(Call call) {
     long id = call.message();
     Function<FrozenConversation, CompletableFuture<Response>> aside =
-        at -> render(call, status -> Bodies.json(single(at.document(), at.version(), id, status)));
+        at ->
+            render(call, status -> Rendering.json(single(at.document(), at.version(), id, status)));
     if (call.version("version").isPresent()) {
       return snapshot(call).thenCompose(aside);
     }
@@ -96,9 +106,14 @@ final class ReadCalls {
         .start(
             call.conversation(),
             document ->
-                document.message(id) != null && document.length(id) > LONG_MESSAGE
+                document.message(id) != null && !isShort(document, id)
                     ? aside.apply(document.freeze())
                     : shortMessage(document, id, status(call)).now());
+  }
+
+  private static boolean isShort(Document document, long id) {
+    return document.size(id) <= SHORT_SIZE
+        && document.authorship(id).editors().size() <= FEW_EDITORS;
   }
 
   private static Response shortMessage(Conversation document, long id, CopyStatus status) {
@@ -127,7 +142,7 @@ final class ReadCalls {
                       call,
                       "text/markdown",
                       "md",
-                      new Transcript(conversation, document).noting(status).markdown()));
+                      new Transcript(conversation, document, status.warning())::markdown));
       case "html" ->
           render(
               call,
@@ -136,7 +151,7 @@ final class ReadCalls {
                       call,
                       "text/html",
                       "html",
-                      new Transcript(conversation, document).noting(status).html()));
+                      new Transcript(conversation, document, status.warning())::html));
       case "history" -> history(call, conversation);
       default -> throw HttpException.badRequest("format must be markdown, html or history.");
     };
@@ -175,13 +190,18 @@ final class ReadCalls {
     if (info == null) {
       throw new DeniedException(Refusal.NO_MESSAGE, "There is no message " + id + ".");
     }
+    Rendering.checkContent(document, List.of(info));
     return new Single(version, Bodies.message(document, info), status);
   }
 
   private static CompletableFuture<FrozenConversation> snapshot(Call call) {
     OptionalLong version = call.version("version");
     return version.isPresent()
-        ? call.reads().at(call.conversation(), version.getAsLong(), call.server().renderer()::run)
+        ? call.reads()
+            .at(
+                call.conversation(),
+                version.getAsLong(),
+                new OnRenderer(call.server().renderer(), call.address()))
         : call.reads().document(call.conversation(), Conversation::freeze);
   }
 
@@ -205,18 +225,12 @@ final class ReadCalls {
 
   private static Document renderable(FrozenConversation snapshot) {
     Document document = snapshot.document();
-    if (document.content().size() > MOST_RENDERED_BYTES) {
-      throw new DeniedException(
-          Refusal.TOO_LARGE,
-          "The conversation is too large to render. Read it with Accept: "
-              + PROTOBUF
-              + ", or export its history.");
-    }
+    Rendering.checkContent(document, document.messages());
     return document;
   }
 
-  private static Response file(Call call, String type, String extension, String text) {
-    return attach(call, extension, Response.bytes(type + "; charset=utf-8", text.getBytes(UTF_8)));
+  private static Response file(Call call, String type, String extension, Rendering.Text text) {
+    return attach(call, extension, Response.bytes(type + "; charset=utf-8", Rendering.utf8(text)));
   }
 
   private static Response attach(Call call, String extension, Response response) {

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.commonmark.node.BlockQuote;
 import org.commonmark.node.BulletList;
+import org.commonmark.node.Document;
 import org.commonmark.node.FencedCodeBlock;
 import org.commonmark.node.Heading;
 import org.commonmark.node.HtmlBlock;
@@ -20,6 +22,7 @@ import org.commonmark.node.ListItem;
 import org.commonmark.node.Node;
 import org.commonmark.node.OrderedList;
 import org.commonmark.node.Paragraph;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attributes;
 import org.lattice.document.Span;
 
@@ -33,7 +36,25 @@ final class RichText {
   /** A message's headings rank below the transcript's title and bylines. */
   private static final int HEADINGS_BELOW = 2;
 
-  private final Node into;
+  /** About the memory for a line, for a span, and for each character of a span's link. */
+  private static final int PLAIN_BYTES = 160;
+
+  private static final int FORMATTED_BYTES = 640;
+  private static final int LINK_BYTES = 14;
+
+  /** An outermost block is written only once it is whole. */
+  private static final int MOST_BLOCK_BYTES = 64 << 20;
+
+  private final Consumer<Node> out;
+
+  /** Holds the outermost block that is being made. */
+  private final Node into = new Document();
+
+  private long blockBytes;
+  private @Nullable Line previous;
+  private Node quote = new BlockQuote();
+  private @Nullable FencedCodeBlock code;
+  private final StringBuilder codeText = new StringBuilder();
 
   /** The lists that the last line was in, outermost first. */
   private final List<OpenList> lists = new ArrayList<>();
@@ -43,7 +64,23 @@ final class RichText {
 
   private record OpenList(ListBlock block, int indent) {}
 
-  private record Line(Attributes marker, List<Span> spans) {
+  private static final class Line {
+    final Attributes marker;
+    final List<Span> spans = new ArrayList<>();
+    long bytes = PLAIN_BYTES;
+
+    Line(Attributes marker) {
+      this.marker = marker;
+    }
+
+    void add(String text, Attributes attributes) {
+      if (!text.isEmpty()) {
+        int own = attributes.isEmpty() ? PLAIN_BYTES : FORMATTED_BYTES;
+        bytes = checked(bytes + own + (long) LINK_BYTES * InlineText.link(attributes).length());
+        spans.add(new Span(text, attributes));
+      }
+    }
+
     String kind() {
       return requireNonNullElse(marker.get("line"), "");
     }
@@ -64,46 +101,62 @@ final class RichText {
     }
   }
 
-  private RichText(Node into) {
-    this.into = into;
+  private RichText(Consumer<Node> out) {
+    this.out = out;
   }
 
-  static void append(List<Span> spans, Node into) {
-    RichText out = new RichText(into);
-    List<Line> lines = lines(spans);
-    for (int i = 0; i < lines.size(); ) {
-      int end = i + 1;
-      while (end < lines.size() && shareABlock(lines.get(i), lines.get(end))) {
-        end++;
+  /** A marker with {@code first}, or at the very start, starts no line. */
+  static void write(Iterable<Span> spans, Consumer<Node> out) {
+    RichText text = new RichText(out);
+    Line line = null;
+    for (Span span : spans) {
+      boolean startsLines = !isFirst(span);
+      String rest = span.text();
+      if (line == null) {
+        line = new Line(firstMarker(spans));
+        rest = rest.startsWith("\n") ? rest.substring(1) : rest;
       }
-      out.add(lines.subList(i, end));
-      i = end;
+      boolean afterMarker = false;
+      for (String piece : Splitter.on('\n').split(rest)) {
+        if (afterMarker && startsLines) {
+          text.add(line);
+          line = new Line(span.attributes());
+        }
+        afterMarker = true;
+        line.add(InlineText.printable(piece), span.attributes());
+      }
+    }
+    if (line != null) {
+      text.add(line);
+      text.endCode();
+      text.flush();
     }
   }
 
   /**
-   * The first line takes the attributes of a marker at the very start, or else of the leftmost one
-   * with {@code first}. Such a marker starts no line, wherever it stands.
+   * That of the first line: a marker at the very start, or else the leftmost with {@code first}.
    */
-  private static List<Line> lines(List<Span> spans) {
-    List<Line> lines = new ArrayList<>(List.of(new Line(Attributes.NONE, new ArrayList<>())));
+  private static Attributes firstMarker(Iterable<Span> spans) {
     boolean atStart = true;
-    boolean described = false;
     for (Span span : spans) {
-      boolean afterMarker = false;
-      for (String piece : Splitter.on('\n').split(span.text())) {
-        if (afterMarker && !atStart && !"1".equals(span.attributes().get("first"))) {
-          lines.add(new Line(span.attributes(), new ArrayList<>()));
-        } else if (afterMarker && !described) {
-          lines.set(0, new Line(span.attributes(), lines.getFirst().spans()));
-          described = true;
-        }
-        atStart &= !afterMarker && piece.isEmpty();
-        afterMarker = true;
-        lines.getLast().spans().add(new Span(InlineText.printable(piece), span.attributes()));
+      if ((atStart && span.text().startsWith("\n"))
+          || (span.text().contains("\n") && isFirst(span))) {
+        return span.attributes();
       }
+      atStart = false;
     }
-    return spans.isEmpty() ? List.of() : lines;
+    return Attributes.NONE;
+  }
+
+  private static boolean isFirst(Span span) {
+    return "1".equals(span.attributes().get("first"));
+  }
+
+  private static long checked(long bytes) {
+    if (bytes > MOST_BLOCK_BYTES) {
+      throw Rendering.tooLarge("one list, quotation or line has too many lines, formats or links");
+    }
+    return bytes;
   }
 
   private static boolean shareABlock(Line first, Line next) {
@@ -112,8 +165,31 @@ final class RichText {
         && first.indent() == next.indent();
   }
 
-  private void add(List<Line> lines) {
-    Line line = lines.getFirst();
+  private void add(Line line) {
+    if (previous == null || !shareABlock(previous, line)) {
+      endCode();
+      begin(line);
+    }
+    previous = line;
+    if (code != null) {
+      codeText.append(line.text()).append('\n');
+      return;
+    }
+    blockBytes = checked(blockBytes + line.bytes);
+    if (line.kind().equals("quote")) {
+      quote.appendChild(paragraph(line));
+    }
+  }
+
+  private void endCode() {
+    if (code != null) {
+      code.setLiteral(codeText.toString());
+      code = null;
+      codeText.setLength(0);
+    }
+  }
+
+  private void begin(Line line) {
     int indent = line.indent();
     int next = numbers[indent] + 1;
     numbers[indent] = line.kind().equals("number") ? line.start().orElse(next) : 0;
@@ -122,17 +198,16 @@ final class RichText {
       case "h1", "h2", "h3" -> {
         Heading heading = new Heading();
         heading.setLevel(HEADINGS_BELOW + line.kind().charAt(1) - '0');
-        place(InlineText.fill(heading, line.spans()), indent);
+        place(InlineText.fill(heading, line.spans), indent);
       }
       case "bullet", "number", "check" -> addItem(line, numbers[indent] == next);
       case "code" -> {
-        FencedCodeBlock block = new FencedCodeBlock();
-        block.setLiteral(lines.stream().map(Line::text).collect(joining("\n", "", "\n")));
-        place(block, indent);
+        code = new FencedCodeBlock();
+        place(code, indent);
+        blockBytes = checked(blockBytes + FORMATTED_BYTES);
       }
       case "quote" -> {
-        BlockQuote quote = new BlockQuote();
-        lines.forEach(quoted -> quote.appendChild(paragraph(quoted)));
+        quote = new BlockQuote();
         place(quote, indent);
       }
       default -> place(paragraph(line), indent);
@@ -142,7 +217,7 @@ final class RichText {
   private static Node paragraph(Line line) {
     return CharMatcher.anyOf(" \t").matchesAllOf(line.text())
         ? html("<br>")
-        : InlineText.fill(new Paragraph(), line.spans());
+        : InlineText.fill(new Paragraph(), line.spans);
   }
 
   private void addItem(Line line, boolean countsOn) {
@@ -160,9 +235,9 @@ final class RichText {
       place(list, indent);
       lists.add(new OpenList(list, indent));
     }
-    List<Span> spans = new ArrayList<>(line.spans());
+    List<Span> spans = new ArrayList<>(line.spans);
     if (line.kind().equals("check")) {
-      String box = "1".equals(line.marker().get("checked")) ? "☑ " : "☐ ";
+      String box = "1".equals(line.marker.get("checked")) ? "☑ " : "☐ ";
       spans.addFirst(new Span(box, Attributes.NONE));
     }
     Paragraph text = InlineText.fill(new Paragraph(), spans);
@@ -196,7 +271,18 @@ final class RichText {
     if (!lists.isEmpty() && !followsText) {
       lists.getLast().block().setTight(false); // Other blocks need a blank line before them.
     }
+    if (lists.isEmpty()) {
+      flush();
+    }
     parent.appendChild(block);
+  }
+
+  private void flush() {
+    for (Node block = into.getFirstChild(); block != null; block = into.getFirstChild()) {
+      out.accept(block);
+      block.unlink();
+    }
+    blockBytes = 0;
   }
 
   private static Node html(String tag) {

@@ -4,6 +4,7 @@ import static java.time.ZoneOffset.UTC;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.html.HtmlEscapers;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.commonmark.Extension;
 import org.commonmark.ext.gfm.strikethrough.StrikethroughExtension;
 import org.commonmark.node.BlockQuote;
@@ -27,8 +29,8 @@ import org.lattice.document.MessageInfo;
 import org.lattice.document.Span;
 
 /**
- * A conversation to read or file away. It is built once as a CommonMark tree, which a renderer
- * writes in each format. Replies follow their parent, in a quotation.
+ * A conversation to read or file away. It is made as CommonMark blocks, one after another, which a
+ * renderer writes in either format. Replies follow their parent, in a quotation.
  */
 final class Transcript {
   /** Deeper replies stand beside their parent. */
@@ -38,42 +40,36 @@ final class Transcript {
   private static final int QUOTE_ITEMS = 70;
 
   private static final char ANCHOR = '\uFFFC';
-  private static final List<Extension> EXTENSIONS = List.of(StrikethroughExtension.create());
+  private static final List<Extension> EXTENSIONS =
+      List.of(StrikethroughExtension.create(), new LazyBlocks.Extension());
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss 'UTC'", Locale.ROOT).withZone(UTC);
 
+  private final Document document;
   private final String title;
-  private final Node root = new org.commonmark.node.Document();
+  private final @Nullable String warning;
 
-  private record Waiting(MessageInfo message, Node into, int depth) {}
+  /** By parent, last first. */
+  private final Map<Long, List<MessageInfo>> replies;
 
-  Transcript(String id, Document document) {
-    title = InlineText.printable(document.attributes().getOrDefault("title", id));
-    root.appendChild(heading(1, title));
-    root.appendChild(
-        InlineText.fill(
-            new Paragraph(),
-            Bodies.participants(document.participants()).stream()
-                .map(one -> one.address() + " (" + one.role() + ")")
-                .collect(joining(", ", "Participants: ", ""))));
-    addMessages(document);
+  /** The words before the anchor of each inline reply that has yet to be written. */
+  private final Map<Long, String> quotes = new HashMap<>();
+
+  /** A warning goes under the title. */
+  Transcript(String id, Document document, @Nullable String warning) {
+    this.document = document;
+    this.title = InlineText.printable(document.attributes().getOrDefault("title", id));
+    this.warning = warning;
+    this.replies = shownReplies(document);
   }
 
-  /** Says under the title if later changes are known to be missing. */
-  Transcript noting(CopyStatus status) {
-    String warning = status.warning();
-    if (warning != null) {
-      root.getFirstChild().insertAfter(InlineText.fill(new Paragraph(), warning));
-    }
-    return this;
+  void markdown(Appendable out) {
+    MarkdownRenderer.builder().extensions(EXTENSIONS).build().render(root(), out);
   }
 
-  String markdown() {
-    return MarkdownRenderer.builder().extensions(EXTENSIONS).build().render(root);
-  }
-
-  String html() {
-    return """
+  void html(Appendable out) throws IOException {
+    out.append(
+        """
       <!doctype html>
       <html>
       <head>
@@ -92,41 +88,51 @@ final class Transcript {
       </style>
       </head>
       <body>
-      %s</body>
-      </html>
       """
-        .formatted(
-            HtmlEscapers.htmlEscaper().escape(title),
-            HtmlRenderer.builder().extensions(EXTENSIONS).sanitizeUrls(true).build().render(root));
+            .formatted(HtmlEscapers.htmlEscaper().escape(title)));
+    HtmlRenderer.builder().extensions(EXTENSIONS).sanitizeUrls(true).build().render(root(), out);
+    out.append("</body>\n</html>\n");
   }
 
-  /** Without recursion, since replies may be 10,000 deep. */
-  private void addMessages(Document document) {
-    Map<Long, List<MessageInfo>> replies = shownReplies(document);
-    Map<Long, String> quotes = new HashMap<>();
-    ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-    replies.getOrDefault(0L, List.of()).forEach(top -> waiting.addFirst(new Waiting(top, root, 0)));
+  private Node root() {
+    Node root = new org.commonmark.node.Document();
+    root.appendChild(heading(1, title));
+    if (warning != null) {
+      root.appendChild(InlineText.fill(new Paragraph(), warning));
+    }
+    root.appendChild(
+        InlineText.fill(
+            new Paragraph(),
+            Bodies.participants(document.participants()).stream()
+                .map(one -> one.address() + " (" + one.role() + ")")
+                .collect(joining(", ", "Participants: ", ""))));
+    return LazyBlocks.in(root, out -> writeThread(repliesTo(0), 0, out));
+  }
+
+  /** Recurs only for the quotations, since replies may be 10,000 deep. */
+  private void writeThread(List<MessageInfo> lastFirst, int depth, Consumer<Node> out) {
+    ArrayDeque<MessageInfo> waiting = new ArrayDeque<>(lastFirst);
     while (!waiting.isEmpty()) {
-      Waiting next = waiting.removeFirst();
-      MessageInfo message = next.message();
-      List<MessageInfo> own = replies.getOrDefault(message.id(), List.of());
-      List<Span> spans = document.spans(message.id());
-      next.into().appendChild(heading(2, byline(document, message, quotes.remove(message.id()))));
-      RichText.append(spans, next.into());
-      Node thread = next.into();
-      if (!own.isEmpty() && next.depth() < MOST_DEPTH) {
-        thread = new BlockQuote();
-        next.into().appendChild(thread);
-      }
-      Map<String, String> anchored = own.isEmpty() ? Map.of() : quotes(spans);
-      for (MessageInfo reply : own) {
-        waiting.addFirst(new Waiting(reply, thread, next.depth() + 1));
-        quotes.put(reply.id(), anchored.get(Long.toString(reply.id())));
+      MessageInfo message = waiting.removeLast();
+      out.accept(heading(2, byline(document, message, quotes.remove(message.id()))));
+      RichText.write(document.eachSpan(message.id()), out);
+      List<MessageInfo> own = repliesTo(message.id());
+      if (!own.isEmpty()) {
+        findQuotes(message.id(), own);
+        if (depth < MOST_DEPTH) {
+          out.accept(LazyBlocks.in(new BlockQuote(), inner -> writeThread(own, depth + 1, inner)));
+        } else {
+          waiting.addAll(own);
+        }
       }
     }
   }
 
-  /** By parent, last first. A deleted message is shown only while a reply needs its place. */
+  private List<MessageInfo> repliesTo(long message) {
+    return replies.getOrDefault(message, List.of());
+  }
+
+  /** A deleted message is shown only while a reply needs its place. */
   private static Map<Long, List<MessageInfo>> shownReplies(Document document) {
     Map<Long, List<MessageInfo>> replies = new HashMap<>();
     for (MessageInfo message : document.messages().reversed()) {
@@ -141,26 +147,27 @@ final class Transcript {
     return message.deleted() && document.length(message.id()) == 0;
   }
 
-  /** The words before each anchor, by the reply that it names. */
-  private static Map<String, String> quotes(List<Span> spans) {
-    Map<String, String> quotes = new HashMap<>();
-    int[] items = spans.stream().flatMapToInt(span -> span.text().codePoints()).toArray();
-    int end = 0;
-    for (Span span : spans) {
-      String reply = span.attributes().get("reply");
-      for (int item : span.text().codePoints().toArray()) {
-        if (item == ANCHOR && reply != null && !quotes.containsKey(reply)) {
-          quotes.put(reply, wordsBefore(items, end));
-        }
-        end++;
+  private void findQuotes(long message, List<MessageInfo> own) {
+    Map<String, Long> unseen = new HashMap<>();
+    own.forEach(reply -> unseen.put(Long.toString(reply.id()), reply.id()));
+    String text = document.text(message);
+    int start = 0;
+    for (Span span : document.eachSpan(message)) {
+      int anchor = span.text().indexOf(ANCHOR);
+      Long reply = anchor < 0 ? null : unseen.remove(span.attributes().get("reply"));
+      if (reply != null) {
+        quotes.put(reply, wordsBefore(text, start + anchor));
       }
+      start += span.text().length();
     }
-    return quotes;
   }
 
-  private static String wordsBefore(int[] items, int end) {
-    int from = Math.max(0, end - QUOTE_ITEMS);
-    String text = new String(items, from, end - from);
+  private static String wordsBefore(String whole, int end) {
+    int from = end;
+    for (int items = 0; items < QUOTE_ITEMS && from > 0; items++) {
+      from = whole.offsetByCodePoints(from, -1);
+    }
+    String text = whole.substring(from, end);
     int start = text.lastIndexOf('\n') + 1;
     String line = text.substring(start).replace(String.valueOf(ANCHOR), "");
     return start == 0 && from > 0 ? "…" + line.substring(line.indexOf(' ') + 1) : line;

@@ -1,6 +1,8 @@
 package org.lattice.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
@@ -31,7 +33,7 @@ class TranscriptTest {
     document.addMessage(3, 1);
     document.insert(3, 0, "Done");
 
-    assertThat(transcript().markdown())
+    assertThat(utf8(transcript()::markdown))
         .endsWith(
             """
             ## alice@a.test, 1970-01-01 00:00:00 UTC
@@ -51,7 +53,7 @@ class TranscriptTest {
             >\s
             > Done
             """);
-    assertThat(transcript().html()).contains("<title>Outage</title>", "<strong>back</strong>");
+    assertThat(utf8(transcript()::html)).contains("<title>Outage</title>", "<strong>back</strong>");
   }
 
   @Test
@@ -60,7 +62,7 @@ class TranscriptTest {
     line("roll ", "line", "check", "checked", "0");
     type("back", "bold", "false", "code", "0", "underline", "no");
 
-    assertThat(transcript().markdown()).endsWith("- ☐ roll back\n");
+    assertThat(utf8(transcript()::markdown)).endsWith("- ☐ roll back\n");
   }
 
   @Test
@@ -113,15 +115,15 @@ class TranscriptTest {
         }
         typed.insert(1, typed.length(1), pick(pieces, random), attributes);
       }
-      Transcript transcript = new Transcript("a.test/pad", typed);
-      String markdown = transcript.markdown();
+      Transcript transcript = new Transcript("a.test/pad", typed, null);
+      String markdown = utf8(transcript::markdown);
       String viewed =
           HtmlRenderer.builder()
               .extensions(extensions)
               .build()
               .render(Parser.builder().extensions(extensions).build().parse(markdown));
 
-      assertThat(viewed + transcript.html())
+      assertThat(viewed + utf8(transcript::html))
           .as(markdown)
           .doesNotContain("<script", "<img", "href=\"javascript");
     }
@@ -134,7 +136,36 @@ class TranscriptTest {
       document.insert(id, 0, "reply " + id);
     }
 
-    assertThat(transcript().markdown()).endsWith("\n> > > > > > reply 10000\n");
+    assertThat(utf8(transcript()::markdown)).endsWith("\n> > > > > > reply 10000\n");
+  }
+
+  @Test
+  void linesThatAreNotOneBlockMayBeAnyNumber() {
+    document.addMessage(1, 0);
+    for (int i = 0; i < 10; i++) {
+      type("a\n".repeat(50_000));
+    }
+
+    assertThat(utf8(transcript()::html).lines().filter("<p>a</p>"::equals).count())
+        .isEqualTo(500_000);
+  }
+
+  @Test
+  void oneListIsRefusedOnlyWhenItIsEnormous() {
+    document.addMessage(1, 0);
+    for (int i = 0; i < 20; i++) {
+      type("\n".repeat(25_000), "line", "bullet");
+      if (i == 7) {
+        assertThat(utf8(transcript()::html).lines().filter(line -> line.startsWith("<li>")).count())
+            .isEqualTo(200_000);
+      }
+    }
+
+    assertThatThrownBy(() -> utf8(transcript()::html)).hasMessageContaining("one list");
+  }
+
+  private static String utf8(Rendering.Text text) {
+    return new String(Rendering.utf8(text), UTF_8);
   }
 
   private static String pick(List<String> choices, Random random) {
@@ -142,7 +173,7 @@ class TranscriptTest {
   }
 
   private Transcript transcript() {
-    return new Transcript("a.test/pad", document);
+    return new Transcript("a.test/pad", document, null);
   }
 
   private void line(String text, String... marker) {
