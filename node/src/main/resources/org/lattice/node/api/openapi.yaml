@@ -562,7 +562,7 @@ paths:
       summary: Text of yours that a host refused
       responses:
         "200":
-          description: One item for each editor or write. With `more`, discard some to see the rest.
+          description: One item for each editor or write, or for the first part of a very long one. With `more`, discard some to see the rest.
           content:
             application/json:
               schema:
