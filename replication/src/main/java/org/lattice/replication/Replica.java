@@ -20,6 +20,7 @@ import org.lattice.platform.StorageException;
 import org.lattice.replication.copy.Need;
 import org.lattice.replication.copy.Rebuild;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Superseded;
 import org.lattice.replication.scope.Scope;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -315,9 +316,8 @@ public final class Replica implements ReplicatedLog {
                 scope.end(Replica.this::giveWay);
               }
             } else if (!counts) {
-              if (running != null) {
-                running.member().tellSuperseded(peer, message.getLife());
-              }
+              Superseded.Builder notice = Superseded.newBuilder().setLife(message.getLife());
+              scope.send(peer, Envelope.newBuilder().setSuperseded(notice));
             } else if (running != null) {
               running.receive(peer, message);
             } else if (rebuild != null) {

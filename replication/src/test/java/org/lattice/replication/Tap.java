@@ -61,7 +61,7 @@ final class Tap {
   private void check(byte[] bytes) {
     try {
       Envelope message = Envelope.parseFrom(bytes);
-      if (!message.hasSlice() && !message.hasSliceRequest()) {
+      if (!message.hasSlice() && !message.hasSliceRequest() && !message.hasSuperseded()) {
         if (message.getTerm() < highestTerm) {
           verify(termLost, "term %s after %s", message.getTerm(), highestTerm);
           termLost = false;

@@ -34,7 +34,8 @@ public record Need(
     try (LogFiles files = new LogFiles(disk)) {
       files.scan();
       LogFiles.Extent log = files.newest();
-      if (log.last() == 0) {
+      // The first entry only opens a term.
+      if (log.last() <= 1) {
         return obsolete(reason, firstDonor, 0, state.era());
       }
       state.checkReadable();

@@ -10,7 +10,6 @@ import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Refused;
 import org.lattice.replication.proto.ReplicationProto.Resigned;
-import org.lattice.replication.proto.ReplicationProto.Superseded;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -181,10 +180,6 @@ public final class Member {
   /** Whether a peer may take this node's store in place of one of another origin. */
   public boolean isUndisputedFor(int peer) {
     return standing.isUndisputedFor(peer);
-  }
-
-  public void tellSuperseded(int peer, long life) {
-    parts.send(peer, Envelope.newBuilder().setSuperseded(Superseded.newBuilder().setLife(life)));
   }
 
   public void disconnected(int peer) {

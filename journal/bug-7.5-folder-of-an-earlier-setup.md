@@ -1,0 +1,13 @@
+# A folder from an earlier setup replaced the domain's data
+
+**Found by.** A second tester of the operator's tools, a model that did not write the code.
+
+**How it showed.** A node started on its folder from a trial, crashed the leader and served the trial's data.
+
+**Cause.** Every new domain had origin 0, so equal terms passed for equal entries.
+
+**Fix.** A domain's first leader draws an origin, and a node takes it when it is proven. A node of another origin stays silent, and its state names both sides.
+
+**Test.** `OperatorSlipTest.aFolderFromAnEarlierSetupTakesNoPart`.
+
+**Cost.** Data from 0.1.0 and 0.2.0 has no origin until it is restored, and a folder without one passes for any setup's.
