@@ -80,7 +80,9 @@ public final class Donor {
     }
     // Two siblings that erased their stores at once would leave this one the only copy.
     Transfer other = transfers.get(scope.third(peer));
-    return store.getOrigin() == request.getOrigin()
+    // An empty store is the start of every history.
+    return (store.getOrigin() == request.getOrigin()
+            || (store.getSettledIndex() == 0 && store.getEra() == request.getMinEra()))
         && (recent || store.getEra() > request.getMinEra())
         && (other == null || scope.nanos() - other.askedNanos > IDLE_NANOS);
   }

@@ -272,7 +272,7 @@ public final class Rebuild {
         files.erase();
       }
     }
-    state.setEra(head.getEra(), head.getOrigin());
+    state.setEra(head.getEra(), continued ? state.origin() : head.getOrigin());
     state.save();
     SettledMark.write(store, new Position(head.getSettledIndex(), head.getSettledTerm()));
     store.flush();
