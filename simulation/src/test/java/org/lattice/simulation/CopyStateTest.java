@@ -2,13 +2,18 @@ package org.lattice.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Conversation;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.program.Inbox;
+import org.lattice.domain.service.Services;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
@@ -52,7 +57,10 @@ class CopyStateTest extends CallStory {
     SimulatedNode node = nodeOf(BOB);
     federation.domain(B).network().isolate(node.number());
     federation.linkDown(B);
-    federation.runFor(ofSeconds(20));
+    Services leader = requireNonNull(federation.domain(B).leader().domain().services());
+    federation.await(
+        "the leader knows", () -> leader.leadership().health().getUnreachableCount() > 0);
+    federation.runFor(ofMillis(100));
     federation.domain(B).network().heal();
     assertThat(statesFor(3)).doesNotContain(Status.State.LIVE);
   }
@@ -85,6 +93,19 @@ class CopyStateTest extends CallStory {
     federation.linkDown(B);
     await(reads(BOB).prepare(PAD));
     assertThat(state()).isNotEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  @ExpectedToFail("the inbox does not ask the host, which gathers unwatched changes for about 2 s")
+  void anInboxEntryThatIsLiveHasWhatTheHostHad() {
+    federation.runFor(ofSeconds(60));
+    typeUpTo(2);
+    federation.runFor(ofMillis(300));
+    typeUpTo(3);
+    federation.runFor(ofSeconds(1));
+    var page = await(new Inbox(nodeOf(BOB).domain(), BOB).list(new InboxQuery("", null, "", 1)));
+    assertThat(page.conversations().getFirst().version() == 3 || state() != Status.State.LIVE)
+        .isTrue();
   }
 
   private Set<Status.State> statesFor(int seconds) {
