@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -38,6 +39,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
  *
  * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
  * gets no answer for seconds starts again.
+ *
+ * <p>A departure waits for what its author's other writers hold, or the host would refuse that.
  */
 public final class Submitter {
   private static final int LIVE_PACKET_BYTES = 12 << 10;
@@ -57,6 +60,7 @@ public final class Submitter {
 
   private final LinkedHashSet<Progress> awaitingCredit = new LinkedHashSet<>();
   private final LinkedHashSet<Progress> backlog = new LinkedHashSet<>();
+  private final LinkedHashSet<Progress> departing = new LinkedHashSet<>();
   private final PacedSender.Source backlogSource = this::sendSlice;
   private final Alarm retry;
   private final Stage waits;
@@ -146,7 +150,11 @@ public final class Submitter {
         writer.sent == 0
             ? copy.outbox().lastNumber(delta.writer()) == 0
             : delta.number() == writer.sent + 1;
-    if (next && delta.bytes().size() <= LIVE_RUN_BYTES && awaitingCredit.isEmpty() && hasCredit()) {
+    if (next
+        && !waitsToDepart(writer, delta)
+        && delta.bytes().size() <= LIVE_RUN_BYTES
+        && awaitingCredit.isEmpty()
+        && hasCredit()) {
       if (writer.sent == 0) {
         writer.hurriedFirst = delta.number();
       }
@@ -182,6 +190,14 @@ public final class Submitter {
         writers.remove(writer.key, writer);
       } else if (last > writer.sent) {
         send(writer);
+      }
+    }
+    if (!departing.isEmpty()) {
+      for (Progress writer : List.copyOf(departing)) {
+        if (writer.key.conversation().equals(copy.id())) {
+          departing.remove(writer);
+          send(writer);
+        }
       }
     }
   }
@@ -282,12 +298,40 @@ public final class Submitter {
     long windowEnd = outbox.lastNumber(id) - outbox.count(id) + window;
     List<Delta> unsent = new ArrayList<>();
     for (Delta delta : outbox.after(id, writer.sent)) {
-      if (unsent.size() == limit || delta.number() > windowEnd) {
+      if (unsent.size() == limit || delta.number() > windowEnd || waitsToDepart(writer, delta)) {
         break;
       }
       unsent.add(delta);
     }
     return unsent;
+  }
+
+  /** If so, the writer tries again when something of its conversation is answered. */
+  private boolean waitsToDepart(Progress writer, Delta delta) {
+    if (!isDeparture(delta)) {
+      return false;
+    }
+    Outbox outbox = outbox(writer);
+    for (WriterId other : outbox.writers()) {
+      // Two departures do not wait for each other.
+      if (other.author().equals(delta.writer().author())
+          && !other.equals(delta.writer())
+          && !isDeparture(outbox.after(other, 0).iterator().next())) {
+        departing.add(writer);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isDeparture(Delta delta) {
+    String author = delta.writer().author();
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.RemoveParticipant removal && removal.address().equals(author)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void sendLive(Progress writer, Delta delta) {
