@@ -121,6 +121,19 @@ class DamagedKeysTest {
     assertThat(a.vouches(a.own(), System.currentTimeMillis() + 60_000)).isTrue();
   }
 
+  @Test
+  void anInitThatFailedMidwayCanBeRepeatedButNoOtherRootKeyIsReplaced() throws IOException {
+    Path obstacle = Files.createDirectories(dir.resolve("c/revoked.pem"));
+    run(1, "keys init c.test --keys @c");
+    Files.delete(obstacle);
+
+    run(0, "keys init c.test --keys @c");
+
+    assertThat(keyring("c").own().domain()).isEqualTo("c.test");
+    Files.delete(dir.resolve("c/format"));
+    assertThat(run(1, "keys init c.test --keys @c")).contains("already holds keys");
+  }
+
   private Keyring keyring(String folder) throws KeysException {
     return FileKeyring.open(dir.resolve(folder));
   }

@@ -31,6 +31,9 @@ final class Appender {
   /** By conversation, the last segment that is on its way into the log. */
   private final Map<String, Segment> unapplied = new HashMap<>();
 
+  /** By hosted conversation, the peer's history, while it is being held against ours. */
+  final Map<String, Branch> branches = new HashMap<>();
+
   /** Comparing an old segment with our history may decode a block. */
   private final Allowance lookBacks;
 
@@ -66,8 +69,12 @@ final class Appender {
         new Allowance(LOOK_BACKS_PER_SECOND, LOOK_BACKS_PER_SECOND, term.loop().nanos());
   }
 
-  /** The version that the conversation has once the log has taken what it was given. */
+  /** The version that the conversation, or its branch, has once it has taken what it was given. */
   long proposed(ConversationCopy copy) {
+    Branch branch = copy.hosted() ? branches.get(copy.id()) : null;
+    if (branch != null) {
+      return branch.reached();
+    }
     Segment last = unapplied.get(copy.id());
     return last == null ? copy.version() : last.end();
   }
@@ -102,6 +109,10 @@ final class Appender {
       boolean hurried)
       throws BadHistoryException {
     Segment segment = received.segment();
+    Branch branch = copy.hosted() ? branches.get(copy.id()) : null;
+    if (branch != null) {
+      return read(copy, received, branch);
+    }
     Segment last = unapplied.get(copy.id());
     long proposed = last == null ? copy.version() : last.end();
     ByteString proposedHash = last == null ? copy.hash() : last.endHash();
@@ -114,6 +125,11 @@ final class Appender {
     List<Signatures.Claim> unknown = screening.keys(copy, received, inStep);
     if (!unknown.isEmpty()) {
       return new Outcome.NeedsSigners(unknown);
+    }
+    if (!agrees && copy.hosted()) {
+      term.ledger().signers().signatures().verify(segment);
+      branches.put(copy.id(), new Branch(term.ledger().histories(), 0));
+      return Outcome.KNOWN;
     }
     if (!agrees) {
       long at = Math.min(proposed, segment.end());
@@ -138,6 +154,19 @@ final class Appender {
     Appends.proposed(copy, segment);
     unapplied.put(copy.id(), segment);
     return Outcome.LOGGED;
+  }
+
+  private Outcome read(ConversationCopy copy, ReceivedSegment received, Branch branch)
+      throws BadHistoryException {
+    if (received.segment().end() > branch.reached()) {
+      List<Signatures.Claim> unknown = screening.keys(copy, received, false);
+      if (!unknown.isEmpty()) {
+        return new Outcome.NeedsSigners(unknown);
+      }
+      term.ledger().signers().signatures().verify(received.segment());
+      branch.read(copy, received.segment());
+    }
+    return Outcome.KNOWN;
   }
 
   /** The command that logs a segment. For any thread. */

@@ -91,6 +91,11 @@ final class Fetcher {
     return fetches.isEmpty() && appender.isIdle();
   }
 
+  /** Of our own conversations, those whose history is read into a branch, and not logged. */
+  Map<String, Branch> branches() {
+    return appender.branches;
+  }
+
   @Nullable Fetch find(String conversation) {
     return fetches.get(conversation);
   }

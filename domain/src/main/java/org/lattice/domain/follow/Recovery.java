@@ -3,9 +3,11 @@ package org.lattice.domain.follow;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -16,7 +18,6 @@ import org.lattice.domain.link.Links;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.platform.Alarm;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
 /**
@@ -26,59 +27,14 @@ import org.lattice.protocol.proto.FederationProto.Packet;
  */
 public final class Recovery implements Ledger.Listener {
   private static final long LOOK_NANOS = 100 * MILLI;
-  private static final int LIST_WHILE_FETCHES_BELOW = 4096;
 
   private final LeaderTerm term;
   private final FetchParts fetching;
   private final Links links;
   private final Alarm look;
   private final Map<String, Witness> witnesses = new LinkedHashMap<>();
+  private final Set<String> logged = new HashSet<>();
   private boolean active;
-
-  /** One follower's report: its list, page by page, and the history that the list shows we lack. */
-  private final class Witness implements Fetcher.Owner {
-    final Link link;
-    final Fetcher fetcher;
-    String after = "";
-    boolean asking;
-    boolean listed;
-    boolean logged;
-
-    Witness(Link link) {
-      this.link = link;
-      this.fetcher = new Fetcher(term, fetching, link, term.ledger().domain(), this);
-    }
-
-    void askForMore() {
-      if (!link.isConnected()) {
-        link.wantConnection();
-      } else if (!listed && !asking && fetcher.fetches().size() < LIST_WHILE_FETCHES_BELOW) {
-        asking = true;
-        link.out().setReportAfter(after);
-      }
-    }
-
-    @Override
-    public boolean isWatched(ConversationCopy copy) {
-      return true; // No conversation takes edits until this is over.
-    }
-
-    @Override
-    public long sinceIndex() {
-      return 0;
-    }
-
-    @Override
-    public void reached(Head head) {}
-
-    @Override
-    public void completed(String conversation) {}
-
-    @Override
-    public void overflowed() {
-      link.blame("reports more conversations at once than it was asked for");
-    }
-  }
 
   public Recovery(LeaderTerm term, FetchParts fetching, Links links) {
     this.term = term;
@@ -115,15 +71,8 @@ public final class Recovery implements Ledger.Listener {
     if (witness == null) {
       return;
     }
-    if (packet.hasReport() && witness.asking) {
-      witness.asking = false;
-      for (Head head : packet.getReport().getHeadsList()) {
-        if (witness.fetcher.named(head, false)) {
-          witness.after = head.getConversation();
-        }
-      }
-      witness.listed = !packet.getReport().getMore();
-      witness.askForMore();
+    if (packet.hasReport()) {
+      witness.page(packet.getReport());
     }
     if (packet.getAnswersCount() > 0) {
       link.afterEarlierPackets(() -> packet.getAnswersList().forEach(witness.fetcher::answered));
@@ -148,8 +97,7 @@ public final class Recovery implements Ledger.Listener {
   public void disconnected(Link link) {
     Witness witness = witnesses.get(link.peer());
     if (witness != null) {
-      witness.asking = false;
-      witness.fetcher.disconnected();
+      witness.disconnected();
     }
   }
 
@@ -163,7 +111,9 @@ public final class Recovery implements Ledger.Listener {
   @Override
   public void misfit(ConversationCopy copy) {
     for (Witness witness : witnesses.values()) {
-      if (copy.hosted() && witness.fetcher.hasProposed(copy)) {
+      if (copy.hosted()
+          && !witness.fetcher.branches().containsKey(copy.id())
+          && witness.fetcher.hasProposed(copy)) {
         witness.link.blame(
             copy.id() + ": the history after version " + copy.version() + " does not apply");
         var _ = witness.fetcher.dropped(copy, null, true);
@@ -187,10 +137,11 @@ public final class Recovery implements Ledger.Listener {
     }
     List<String> unreported = unreported();
     for (String peer : unreported) {
-      Witness witness = witnesses.computeIfAbsent(peer, _ -> new Witness(links.to(peer)));
+      Witness witness =
+          witnesses.computeIfAbsent(peer, _ -> new Witness(term, fetching, links.to(peer)));
+      witness.settle(id -> witnesses.values().stream().anyMatch(other -> other.isSupplying(id)));
       witness.askForMore();
-      if (witness.listed && witness.fetcher.isIdle() && !witness.logged) {
-        witness.logged = true;
+      if (witness.isDone() && logged.add(peer)) {
         term.rounds().add(Stored.write(Stored.put(Keys.RECOVERY.of(peer), ByteString.EMPTY)));
       }
     }

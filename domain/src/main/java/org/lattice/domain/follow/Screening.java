@@ -14,6 +14,7 @@ import org.lattice.protocol.VouchedKey;
 import org.lattice.protocol.proto.FederationProto.SignedHead;
 import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
+import org.lattice.trust.UntrustedException;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -83,7 +84,7 @@ final class Screening {
         Signer signer = signerGate.find(id);
         if (signer == null) {
           unknown.add(claim);
-        } else {
+        } else if (claim.head() || !copy.hosted() || isImpostor(signer, trust)) {
           claim.checkKey(signer, trust, at);
         }
       } else {
@@ -100,6 +101,20 @@ final class Screening {
       vouched.forEach(signer -> signerGate.rely(copy.id(), signer));
     }
     return unknown;
+  }
+
+  /**
+   * Our own head vouches for the entries that a recovery gets back, whatever has since become of
+   * their authors' keys. A follower must only not swap a signature for one under a root of its own.
+   */
+  private static boolean isImpostor(Signer author, Trust trust) {
+    try {
+      var _ = trust.rootOf(author);
+      return false;
+    } catch (UntrustedException _) {
+      return trust.domains().contains(author.domain())
+          && !trust.roots().isOfRemoved(author.certificate());
+    }
   }
 
   /** An entry is live if it came to a copy that was complete, or is dated about now. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Interest;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Counter;
 import org.lattice.protocol.Leaves;
@@ -55,6 +57,8 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   private final List<Change> unsigned = new ArrayList<>();
   private final Counter watchedEntries;
   private final Counter unwatchedEntries;
+  private final Map<String, Withheld> withheld = new TreeMap<>();
+  private boolean recovering;
 
   /**
    * What a publisher needs of the leadership that it belongs to.
@@ -75,6 +79,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     this.links = links;
     this.signing = signing;
     this.term = term;
+    this.recovering = ledger.isRecovering();
     this.watchedEntries =
         loop.meters().counter("watched_entries_sent", "To peers that waited for them.");
     this.unwatchedEntries =
@@ -91,6 +96,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   }
 
   public void disconnected(Link link) {
+    withheld.remove(link.peer());
     HistoryFeed feed = feeds.remove(link.peer());
     if (feed != null) {
       feed.close();
@@ -126,7 +132,9 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     if (packet.hasConfirmation() && confirmation.getStored().getEpoch() == term.epoch()) {
       feed.confirmed(confirmation.getStored().getIndex(), confirmation.getStopped());
     }
-    if (packet.hasSubscribe()) {
+    if (packet.hasSubscribe() && recovering) {
+      withheld(link).subscription(packet);
+    } else if (packet.hasSubscribe()) {
       subscribe(link, feed, packet.getSubscribe());
       if (interestWasUnknown) {
         feed.resendRecent(); // A new leader has ordered what quicker peers sent it again.
@@ -145,7 +153,8 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     List<String> ids = ledger.cache().ids(link.peer() + "/", after, HEADS_PER_REPORT);
     Listing.Builder report = Listing.newBuilder().setMore(ids.size() == HEADS_PER_REPORT);
     for (String id : ids) {
-      report.addHeadsBuilder().setConversation(id).setVersion(ledger.conversation(id).version());
+      ConversationCopy copy = ledger.conversation(id);
+      report.addHeadsBuilder().setConversation(id).setVersion(copy.version()).setHash(copy.hash());
     }
     link.flush();
     link.out().setReport(report);
@@ -166,7 +175,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
-    if (!copy.hosted()) {
+    if (!copy.hosted() || recovering) {
       return;
     }
     // The host itself need not be a member: a creator may leave in the very first delta.
@@ -176,6 +185,15 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
         signing.now(this);
       }
       unsigned.add(new Change(segment, members, ledger.appliedIndex()));
+    }
+  }
+
+  @Override
+  public void applied(Command command) {
+    if (recovering && !ledger.isRecovering()) {
+      recovering = false;
+      withheld.forEach((peer, asked) -> receive(links.to(peer), asked.packet()));
+      withheld.clear();
     }
   }
 
@@ -246,12 +264,18 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   private void answer(Link link, HistoryFeed feed, List<Want> wants) {
     for (Want want : wants) {
-      if (Names.isConversation(want.getConversation()) && want.getAfter() >= 0) {
-        feed.want(want);
-      } else {
+      if (!Names.isConversation(want.getConversation()) || want.getAfter() < 0) {
         link.blame("sent a malformed want");
+      } else if (recovering && Names.isHostedBy(want.getConversation(), ledger.domain())) {
+        withheld(link).want(want);
+      } else {
+        feed.want(want);
       }
     }
     feed.sendLive();
+  }
+
+  private Withheld withheld(Link link) {
+    return withheld.computeIfAbsent(link.peer(), _ -> new Withheld());
   }
 }

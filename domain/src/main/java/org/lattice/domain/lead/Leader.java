@@ -10,6 +10,7 @@ import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.RootConflicts;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
@@ -268,6 +269,7 @@ public final class Leader implements Ledger.Listener {
     if (row != null) {
       return Stored.parse(Position.parser(), row).getEpoch();
     }
+    rounds.add(Stored.write(Invitations.began(scope.wallMillis())));
     long epoch = 1 + (scope.random().nextLong() >>> 12);
     rounds.add(
         Stored.write(

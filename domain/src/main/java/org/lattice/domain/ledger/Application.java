@@ -91,8 +91,16 @@ final class Application {
 
   void finish() {
     closeSegment();
-    if (cut != null) {
+    if (cut != null && copy.hosted()) {
+      if (copy.version == cut.getBadVersion()) {
+        copy.changedIndex = index;
+        Retreat.to(ledger, copy, cut.getGoodVersion());
+      }
+    } else if (cut != null) {
       long version = Math.max(cut.getGoodVersion(), copy.checked);
+      if (format >= 3) {
+        copy.checked = version; // What is left of a block has no signatures to check again.
+      }
       if (version < copy.version) {
         putBack(OwnDeltas.lostByCut(ledger, copy, version));
         ledger.cache().cut(copy, version);
@@ -447,7 +455,9 @@ final class Application {
       touch();
       cut = asked;
     }
-    if (!copy.forked()) {
+    if (copy.hosted()) {
+      announce(listener -> listener.stopChanged(copy)); // A recovery found a later branch.
+    } else if (!copy.forked()) {
       setStop(stop);
     }
   }

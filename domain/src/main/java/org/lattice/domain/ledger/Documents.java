@@ -30,15 +30,18 @@ public final class Documents {
   /** A followed history failed a check. The command drops the bad part on every node. */
   public static final class FailedCheck extends Exception {
     private final transient Command remedy;
+    private final long goodVersion;
 
     private FailedCheck(
-        ConversationCopy copy, long goodVersion, Segment bad, BadHistoryException cause) {
+        ConversationCopy copy,
+        long goodVersion,
+        long kept,
+        Segment bad,
+        BadHistoryException cause) {
       super(cause.getMessage(), null, false, false);
+      this.goodVersion = goodVersion;
       Cut.Builder cut =
-          Cut.newBuilder()
-              .setGoodVersion(goodVersion)
-              .setBadVersion(bad.end())
-              .setBadHash(bad.endHash());
+          Cut.newBuilder().setGoodVersion(kept).setBadVersion(bad.end()).setBadHash(bad.endHash());
       this.remedy =
           Command.newBuilder()
               .setConversation(copy.id())
@@ -46,9 +49,9 @@ public final class Documents {
               .build();
     }
 
-    /** The history is good up to here. */
+    /** The history may be shown up to here. The remedy may keep more. */
     public long goodVersion() {
-      return remedy.getStop().getCut().getGoodVersion();
+      return goodVersion;
     }
 
     public Command remedy() {
@@ -101,7 +104,9 @@ public final class Documents {
       if (document.version() != start) {
         copy.document = null;
       }
-      throw new FailedCheck(copy, start, segment, e);
+      // A block joins segments, of which another node may have shown those before the bad entry.
+      long kept = start < copy.storedVersion() ? document.version() : start;
+      throw new FailedCheck(copy, start, kept, segment, e);
     } finally {
       cache.weigh(copy);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.platform.Store;
+import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.trust.proto.TrustProto.Proof;
 
@@ -91,7 +92,7 @@ public final class Histories {
 
   /** Moves the tail into blocks. */
   void flush(ConversationCopy copy, Store.Batch batch) {
-    for (Segment joined : copy.tail.blocks()) {
+    for (Segment joined : copy.tail.blocks(block -> mayJoin(copy, block))) {
       Segment block = sealed(copy, joined);
       put(block, batch);
       if (block.isDecoded()
@@ -128,6 +129,22 @@ public final class Histories {
     recent.clear();
     hashes.clear();
     served.clear();
+  }
+
+  /**
+   * Joining drops all signatures but the last. If those are forged, the earlier ones are the only
+   * proof of versions that a node may have shown.
+   */
+  private boolean mayJoin(ConversationCopy copy, Segment block) {
+    if (copy.hosted() || block.end() <= copy.checked || block.after() >= copy.verifiedAfter) {
+      return true;
+    }
+    try {
+      signers.signatures().verify(block);
+      return true;
+    } catch (BadHistoryException _) {
+      return false;
+    }
   }
 
   private static void put(Segment block, Store.Batch batch) {

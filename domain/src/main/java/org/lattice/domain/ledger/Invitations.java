@@ -28,6 +28,17 @@ public final class Invitations {
     return Stored.put(Keys.CREATED.of(name), Stored.wrap(Keys.NOTHING));
   }
 
+  /** To be logged by a domain's first leader, and by the first after a restore. */
+  public static Row began(long wallMillis) {
+    return Stored.put(Keys.BEGAN.of(), Stored.wrap(Longs.toByteArray(wallMillis)));
+  }
+
+  /** Accounts from before this time may have been lost. 0 for a store of an earlier release. */
+  public long beganMillis() {
+    byte[] row = store.get(Keys.BEGAN.of());
+    return row == null ? 0 : Longs.fromByteArray(row);
+  }
+
   /** The value to store for a logged row. */
   static byte[] dated(Row row, long index) {
     return row.getKey().byteAt(0) == CREATED

@@ -17,6 +17,8 @@ import org.lattice.document.WriterId;
 public enum Keys {
   /** Name: the log index that created the account. */
   CREATED('A'),
+  /** No parts: when the domain last started from an empty store or a backup, in milliseconds. */
+  BEGAN('B'),
   /** Log index, conversation, address whose standing there may need stating: nothing. */
   REVIEW('V'),
   /** As {@link #REVIEW}, for what nobody is waiting to see. */

@@ -208,6 +208,9 @@ public final class SignerGate {
       String reason =
           "a key of " + signer.domain() + " that is not trusted here: " + cause.getMessage();
       distrusted.put(new Offer(peer, signer.id()), new Distrust(reason, loop.nanos()));
+      if (ledger.isRecovering()) {
+        log(signer); // Our own history may name it, from when its root was trusted.
+      }
     } catch (UntrustedException unreadable) {
       // It has no id, so nothing is waiting for it.
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.protocol.Outline;
 import org.lattice.protocol.Segment;
@@ -131,7 +132,22 @@ final class Tail {
     return new Joining();
   }
 
-  /** All of it, as it is to be stored. */
+  /** All of it, as it is to be stored. A block that {@code mayJoin} refuses stays in its parts. */
+  List<Segment> blocks(Predicate<Segment> mayJoin) {
+    List<Segment> stored = new ArrayList<>(1);
+    for (Segment block : blocks()) {
+      if (holding(block.end() - 1).after() == block.after() || mayJoin.test(block)) {
+        stored.add(block);
+      } else {
+        after(block.after()).stream()
+            .filter(part -> part.end() <= block.end())
+            .forEach(stored::add);
+      }
+    }
+    return stored;
+  }
+
+  /** All of it, joined. */
   List<Segment> blocks() {
     List<Segment> blocks = new ArrayList<>(joined);
     blocks.addAll(Segment.blocks(after(joined.isEmpty() ? 0 : joined.getLast().end())));

@@ -336,9 +336,10 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   private void show() {
     Conversation document = ledger.documents().of(copy);
-    if (document.version() < shown) {
+    if (document.version() < shown && !copy.hosted()) {
       return;
     }
+    shown = Math.min(shown, document.version());
     holders.reweigh();
     boolean first = shown < 0;
     if (first || (admission.waiting() == viewers.size() && submissions.isEmpty())) {

@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ final class Reviews implements Standings.Table {
   private final Keys table;
   private final Consumer<Command> leader;
   private byte[] from;
+  private @Nullable EarlyInvitations early;
 
   Reviews(Ledger ledger, Keys table, Consumer<Command> leader) {
     this.ledger = ledger;
@@ -63,7 +65,15 @@ final class Reviews implements Standings.Table {
       if (ledger.documents().advance(copy)) {
         return true;
       }
-      review(copy, keys);
+      Set<String> doubtful = doubtful(copy, keys);
+      if (early == null || !early.isFor(copy.id(), doubtful)) {
+        early = new EarlyInvitations(ledger, copy.id(), doubtful);
+      }
+      if (early.step(copy)) {
+        return true;
+      }
+      review(copy, keys, early);
+      early = null;
     } catch (Documents.FailedCheck failure) {
       leader.accept(failure.remedy());
     }
@@ -86,15 +96,40 @@ final class Reviews implements Standings.Table {
     return keys;
   }
 
-  private void review(ConversationCopy copy, List<byte[]> keys) {
+  /**
+   * Those whom calling unknown would let someone else take over. For one whose account was only
+   * lost, that could not be undone. An operator who disables the account has settled it.
+   */
+  private Set<String> doubtful(ConversationCopy copy, List<byte[]> keys) {
+    Conversation document = ledger.documents().of(copy);
+    Set<String> doubtful = new HashSet<>();
+    for (byte[] key : keys) {
+      String address = address(copy, key);
+      Role role = document.role(address);
+      if ((role == Role.OWNER || (role == Role.EDITOR && document.isOrphaned()))
+          && Names.isAt(address, ledger.domain())
+          && !document.absent().containsKey(address)
+          && ledger.invitations().standing(address, copy.id()) == Standing.UNKNOWN
+          && ledger.invitations().standing(address) != Standing.DISABLED) {
+        doubtful.add(address);
+      }
+    }
+    return doubtful;
+  }
+
+  private static String address(ConversationCopy copy, byte[] key) {
+    return Keys.name(key, CONVERSATION_OFFSET + copy.id().length() + 1);
+  }
+
+  private void review(ConversationCopy copy, List<byte[]> keys, EarlyInvitations unprovable) {
     Conversation document = ledger.documents().of(copy);
     Set<String> written = document.authorDomains();
     List<Op> ops = new ArrayList<>();
     Hasher id = Hashing.sha256().newHasher();
     for (byte[] key : keys) {
-      String address = Keys.name(key, CONVERSATION_OFFSET + copy.id().length() + 1);
+      String address = address(copy, key);
       Standing standing = toState(copy, document, address, written);
-      if (standing != null) {
+      if (standing != null && !unprovable.contains(address)) {
         ops.add(new Op.SetStanding(address, standing));
         id.putBytes(key).putBytes(Ops.encode(ops.getLast()).toByteArray());
       }

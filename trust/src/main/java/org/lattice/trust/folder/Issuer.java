@@ -67,21 +67,24 @@ public final class Issuer {
       KeysFolder folder, String name, InstantSource clock, String... hosts) throws KeysException {
     KeysFolder.checkDomain(name);
     checkHosts(List.of(hosts));
+    // Written first and renamed last, so it marks what an interrupted run has left.
+    boolean unfinished = Files.exists(folder.unfinishedFile()) && !folder.exists();
     for (Path file : List.of(folder.formatFile(), folder.rootFile(), folder.rootKeyFile())) {
-      if (Files.exists(file)) {
+      if (Files.exists(file) && !unfinished) {
         throw new KeysException(folder.path() + " already holds keys; they were left unchanged");
       }
     }
     Instant now = clock.instant();
     var terms = new Terms(BigInteger.ONE, now.minus(BACKDATE), now.plus(ROOT_LIFETIME));
     Authority authority = Authority.create(name, KeyPairs.p256(), terms, hosts);
+    TextFiles.write(folder.unfinishedFile(), KeysFolder.FORMAT + "\n", Access.EVERYONE);
     TextFiles.write(folder.rootKeyFile(), Pem.of(authority.root().key()), Access.OWNER);
     TextFiles.write(folder.rootFile(), Pem.of(authority.root().certificate()), Access.EVERYONE);
     var editor = new TrustEditor(folder);
     editor.writeTrusted(List.of());
     editor.writeRevoked(List.of());
     editor.writeBlocked(Set.of());
-    TextFiles.write(folder.formatFile(), KeysFolder.FORMAT + "\n", Access.EVERYONE);
+    TextFiles.rename(folder.unfinishedFile(), folder.formatFile());
     return new Issuer(folder, authority, clock);
   }
 

@@ -37,6 +37,11 @@ public record KeysFolder(Path path) {
     return path.resolve("format");
   }
 
+  /** The format file of a folder that is still being made. */
+  Path unfinishedFile() {
+    return path.resolve("format.new");
+  }
+
   public Path rootFile() {
     return path.resolve("root.pem");
   }

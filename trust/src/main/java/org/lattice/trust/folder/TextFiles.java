@@ -58,16 +58,28 @@ final class TextFiles {
         if (access == Access.EVERYONE) {
           temporary.toFile().setReadable(true, false);
         }
-        Files.move(temporary, file, ATOMIC_MOVE);
-        // Otherwise a power cut could undo the rename, and with it a revocation or a block.
-        try (FileChannel names = FileChannel.open(folder)) {
-          names.force(true);
-        }
+        move(temporary, file);
       } finally {
         Files.deleteIfExists(temporary);
       }
     } catch (IOException e) {
       throw failure("write", file, e);
+    }
+  }
+
+  static void rename(Path from, Path to) throws KeysException {
+    try {
+      move(from, to);
+    } catch (IOException e) {
+      throw failure("write", to, e);
+    }
+  }
+
+  private static void move(Path from, Path to) throws IOException {
+    Files.move(from, to, ATOMIC_MOVE);
+    // Otherwise a power cut could undo the rename, and with it a revocation or a block.
+    try (FileChannel names = FileChannel.open(to.toAbsolutePath().getParent())) {
+      names.force(true);
     }
   }
 

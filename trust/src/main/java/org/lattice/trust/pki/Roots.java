@@ -87,6 +87,19 @@ public record Roots(
     return new Roots(ImmutableSetMultimap.of(domain, root), revoked).check(domain, chain);
   }
 
+  /** Whether a root that the operator has removed issued the certificate. */
+  public boolean isOfRemoved(X509Certificate certificate) {
+    for (PublicKey key : removed) {
+      try {
+        certificate.verify(key);
+        return true;
+      } catch (GeneralSecurityException _) {
+        // Another of them may have.
+      }
+    }
+    return false;
+  }
+
   private static boolean issued(X509Certificate root, X509CRL list) {
     if (!list.getIssuerX500Principal().equals(root.getSubjectX500Principal())) {
       return false;

@@ -1,0 +1,91 @@
+package org.lattice.domain.follow;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Histories;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
+
+/**
+ * A follower's copy of one of our own conversations, read in order and held against ours instead of
+ * being logged. It finds where the two part, if they do, and how the follower's ends.
+ */
+final class Branch {
+  private final Histories histories;
+  private long reached;
+  private @Nullable Parting parting;
+  private SignedEnd end = new SignedEnd(ByteString.EMPTY, 0, ByteString.EMPTY);
+
+  /** The last version that both have, and the follower's hashes of it and of the next. */
+  private record Parting(long version, ByteString hash, ByteString nextHash) {}
+
+  /** The last entry that has been read, and the key that signed its head. */
+  record SignedEnd(ByteString hash, long timeMillis, ByteString signer) {}
+
+  /** It starts again from version 0 if the two have parted before {@code after}. */
+  Branch(Histories histories, long after) {
+    this.histories = histories;
+    this.reached = after;
+  }
+
+  long reached() {
+    return reached;
+  }
+
+  SignedEnd end() {
+    return end;
+  }
+
+  boolean differs() {
+    return parting != null;
+  }
+
+  /** The last version in common. -1 unless they part there, as our history is now. */
+  long partsAfter(ConversationCopy copy) {
+    return parting != null
+            && parting.version() < copy.version()
+            && histories.hashAt(copy, parting.version()).equals(parting.hash())
+            && !histories.hashAt(copy, parting.version() + 1).equals(parting.nextHash())
+        ? parting.version()
+        : -1;
+  }
+
+  /** Takes a segment that we signed, and that holds the version after {@link #reached}. */
+  void read(ConversationCopy copy, Segment segment) throws BadHistoryException {
+    if (parting != null) {
+      if (!segment.hashAt(reached).equals(end.hash())) {
+        throw discontinuous(segment);
+      }
+    } else if (reached <= copy.version()) {
+      if (!agrees(copy, segment, reached)) {
+        if (reached == 0) {
+          throw discontinuous(segment);
+        }
+        reached = 0;
+        return;
+      }
+      if (!agrees(copy, segment, Math.min(segment.end(), copy.version()))) {
+        long common = reached;
+        while (agrees(copy, segment, common + 1)) {
+          common++;
+        }
+        parting = new Parting(common, segment.hashAt(common), segment.hashAt(common + 1));
+      }
+    }
+    reached = segment.end();
+    end =
+        new SignedEnd(
+            segment.endHash(),
+            segment.outline().timeMillis(),
+            Screening.head(segment).getProof().getSigner());
+  }
+
+  private boolean agrees(ConversationCopy copy, Segment segment, long version) {
+    return segment.hashAt(version).equals(histories.hashAt(copy, version));
+  }
+
+  private static BadHistoryException discontinuous(Segment segment) {
+    return new BadHistoryException("version " + segment.end() + " does not continue the history");
+  }
+}

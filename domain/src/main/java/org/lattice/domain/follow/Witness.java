@@ -1,0 +1,198 @@
+package org.lattice.domain.follow;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.lattice.document.Entry;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Cut;
+import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.protocol.Signatures;
+import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.Listing;
+import org.lattice.trust.Signer;
+
+/**
+ * One follower's report to a {@link Recovery}: its list, page by page, and the history that the
+ * list shows we lack.
+ *
+ * <p>An earlier recovery may have been ended without some follower, which then holds a branch that
+ * was given up. Of two branches, the one with the later last entry is what this domain last had. It
+ * replaces the other, whichever came first.
+ */
+final class Witness implements Fetcher.Owner {
+  private static final int LIST_WHILE_OPEN_BELOW = 4096;
+
+  final Link link;
+  final Fetcher fetcher;
+
+  private final LeaderTerm term;
+  private final SignerGate signerGate;
+  private final Histories histories;
+
+  /** The listed heads that are not yet known to be in our history, or to have been given up. */
+  private final Map<String, Head> open = new LinkedHashMap<>();
+
+  /** Conversations that the log is cutting back for this follower's branch. */
+  private final Set<String> cutting = new HashSet<>();
+
+  private String after = "";
+  private boolean asking;
+  private boolean listed;
+
+  Witness(LeaderTerm term, FetchParts fetching, Link link) {
+    this.term = term;
+    this.signerGate = fetching.signerGate();
+    this.histories = term.ledger().histories();
+    this.link = link;
+    this.fetcher = new Fetcher(term, fetching, link, term.ledger().domain(), this);
+  }
+
+  void askForMore() {
+    if (!link.isConnected()) {
+      link.wantConnection();
+    } else if (!listed && !asking && open.size() < LIST_WHILE_OPEN_BELOW) {
+      asking = true;
+      link.out().setReportAfter(after);
+    }
+  }
+
+  void page(Listing report) {
+    if (!asking) {
+      return;
+    }
+    asking = false;
+    for (Head head : report.getHeadsList()) {
+      if (fetcher.named(head, false)) {
+        after = head.getConversation();
+        open.put(after, head);
+      }
+    }
+    listed = !report.getMore();
+    askForMore();
+  }
+
+  void disconnected() {
+    asking = false;
+    fetcher.disconnected();
+  }
+
+  /** Whether we have all that it holds and that is to be kept. */
+  boolean isDone() {
+    return listed && open.isEmpty() && fetcher.isIdle();
+  }
+
+  /** Whether the conversation may yet grow by what this follower is sending. */
+  boolean isSupplying(String conversation) {
+    Fetch fetch = fetcher.find(conversation);
+    return open.containsKey(conversation)
+        && link.isConnected()
+        && !fetcher.branches().containsKey(conversation)
+        && (fetch == null || fetch.failures == 0);
+  }
+
+  /**
+   * Takes the next step for each listed head. A branch is judged once it is not {@code growing}.
+   */
+  void settle(Predicate<String> growing) {
+    open.values()
+        .removeIf(
+            head ->
+                !fetcher.isFetching(head.getConversation())
+                    && !cutting.contains(head.getConversation())
+                    && settles(head, growing));
+  }
+
+  private boolean settles(Head head, Predicate<String> growing) {
+    ConversationCopy copy = term.ledger().conversation(head.getConversation());
+    Branch branch = fetcher.branches().get(copy.id());
+    if (branch == null) {
+      if (holds(copy, head)) {
+        return true;
+      }
+      if (!fetcher.hasProposed(copy)) {
+        long last = Math.min(head.getVersion(), copy.version());
+        fetcher.branches().put(copy.id(), new Branch(histories, Math.max(0, last - 1)));
+        var _ = fetcher.named(head, false);
+      }
+      return false;
+    }
+    long common = branch.partsAfter(copy);
+    if (common >= 0 && isLater(branch, copy)) {
+      if (!growing.test(copy.id())) {
+        cut(copy, common, head);
+      }
+      return false;
+    }
+    fetcher.branches().remove(copy.id());
+    if (common >= 0 || (!branch.differs() && branch.reached() <= copy.version())) {
+      return true;
+    }
+    var _ = fetcher.named(head, false); // Our history has changed meanwhile.
+    return false;
+  }
+
+  private boolean holds(ConversationCopy copy, Head head) {
+    return head.getVersion() <= 0
+        || (head.getVersion() <= copy.version()
+            && head.getHash().equals(histories.hashAt(copy, head.getVersion())));
+  }
+
+  /** A key that had ended before our last entry cannot have signed a later one. */
+  private boolean isLater(Branch branch, ConversationCopy copy) {
+    Entry ours = histories.after(copy, copy.version() - 1).versions().getLast().entry();
+    long keyMillis = Math.min(ours.keyTimeMillis(), term.loop().wallMillis());
+    Signer signer = signerGate.find(branch.end().signer());
+    return branch.end().timeMillis() > ours.timeMillis()
+        && signer != null
+        && signerGate.vouches(signer, keyMillis - Signatures.GRACE_MILLIS);
+  }
+
+  private void cut(ConversationCopy copy, long common, Head head) {
+    String id = copy.id();
+    Cut.Builder cut =
+        Cut.newBuilder()
+            .setGoodVersion(common)
+            .setBadVersion(copy.version())
+            .setBadHash(copy.hash());
+    cutting.add(id);
+    term.rounds()
+        .add(
+            Command.newBuilder().setConversation(id).setStop(Stop.newBuilder().setCut(cut)).build(),
+            () -> {
+              cutting.remove(id);
+              fetcher.branches().remove(id);
+              if (term.ledger().isRecovering()) {
+                var _ = fetcher.named(head, false);
+              }
+            });
+  }
+
+  @Override
+  public boolean isWatched(ConversationCopy copy) {
+    return true; // No conversation takes edits until this is over.
+  }
+
+  @Override
+  public long sinceIndex() {
+    return 0;
+  }
+
+  @Override
+  public void reached(Head head) {}
+
+  @Override
+  public void completed(String conversation) {}
+
+  @Override
+  public void overflowed() {
+    link.blame("reports more conversations at once than it was asked for");
+  }
+}

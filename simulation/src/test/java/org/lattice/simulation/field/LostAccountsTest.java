@@ -1,0 +1,92 @@
+package org.lattice.simulation.field;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.type;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.document.Role;
+import org.lattice.document.Standing;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.SimulatedNode;
+
+/** A domain that has lost its accounts does not hand their conversations to the editors. */
+class LostAccountsTest {
+  private static final String ALICE = "alice@a.test";
+  private static final String BOB = "bob@b.test";
+  private static final String PAD = "a.test/pad";
+
+  private final Federation federation = Federation.of(1, "a.test", "b.test");
+  private final SimulatedDomain owners = federation.domain("b.test");
+
+  @Test
+  void anEmptyStartLeavesAnOwnerInPlace() {
+    OpenConversation alice = handToBob();
+    ByteString backup = backUp();
+
+    startEmpty();
+    type(alice, "meanwhile");
+    federation.runFor(ofSeconds(20));
+
+    assertThat(absent()).isEmpty();
+    owners.restore(backup, 3);
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    federation.await("bob has it", () -> bob.version() == alice.version());
+    assertThat(bob.document().role(BOB)).isEqualTo(Role.OWNER);
+  }
+
+  @Test
+  void soDoesABackupFromBeforeTheAccountUntilTheOperatorDisablesIt() {
+    ByteString backup = backUp();
+    handToBob();
+
+    owners.restore(backup, 3);
+    federation.runFor(ofSeconds(20));
+    assertThat(absent()).isEmpty();
+
+    var account = new Accounts.NewAccount("bob", null, null);
+    owners.call(domain -> domain.accounts().put(List.of(account)));
+    owners.call(domain -> domain.accounts().disable("bob"));
+    federation.await("it is stated", () -> absent().containsKey(BOB));
+  }
+
+  @Test
+  void aTypoThatIsMadeOwnerAfterwardsIsStillFound() {
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of(BOB));
+    owners.restore(backUp(), 3);
+    federation.runFor(ofSeconds(10));
+
+    alice.edit(edit -> edit.setParticipant("bobb@b.test", Role.OWNER));
+
+    federation.await("it is stated", () -> absent().get("bobb@b.test") == Standing.UNKNOWN);
+  }
+
+  private OpenConversation handToBob() {
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of(BOB));
+    alice.edit(edit -> edit.setParticipant(BOB, Role.OWNER).setParticipant(ALICE, Role.EDITOR));
+    federation.runFor(ofSeconds(5));
+    return alice;
+  }
+
+  private void startEmpty() {
+    owners.nodes().forEach(SimulatedNode::kill);
+    owners.nodes().forEach(node -> node.restart(new SimulatedStorage(federation.scheduler())));
+  }
+
+  private ByteString backUp() {
+    return owners.call(_ -> owners.backUp(owners.leader()));
+  }
+
+  private Map<String, Standing> absent() {
+    var ledger = requireNonNull(federation.domain("a.test").leader().domain().services()).ledger();
+    return ledger.documents().of(ledger.conversation(PAD)).absent();
+  }
+}

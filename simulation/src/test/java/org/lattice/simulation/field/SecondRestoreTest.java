@@ -1,0 +1,137 @@
+package org.lattice.simulation.field;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.text;
+import static org.lattice.simulation.User.type;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
+import org.lattice.document.Role;
+import org.lattice.domain.admin.Inspector;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.SimulatedNode;
+import org.lattice.simulation.User;
+
+/**
+ * A recovery was ended without b.test, which alone holds the branch that was so given up. c.test
+ * holds what was saved instead, and d.test neither. Then the host is restored again.
+ */
+class SecondRestoreTest {
+  private static final String ALICE = "alice@a.test";
+  private static final String ANN = "ann@a.test";
+  private static final String PAD = "a.test/pad";
+  private static final String B = "b.test";
+  private static final String C = "c.test";
+  private static final String D = "d.test";
+
+  private final Federation federation = Federation.of(1, "a.test", B, C, D);
+  private final SimulatedDomain host = federation.domain("a.test");
+  private ByteString early = ByteString.EMPTY;
+  private ByteString ofAbandoned = ByteString.EMPTY;
+
+  @ParameterizedTest
+  @CsvSource({"1,3,b.test", "3,3,b.test", "5,1,b.test", "1,3,c.test", "5,1,c.test", "3,3,both"})
+  void theLaterBranchComesBackWhoeverAnswersFirst(int abandoned, int kept, String first) {
+    branch(abandoned, kept);
+
+    host.restore(early, 3);
+    if (!first.equals("both")) {
+      federation.heal(D);
+      federation.heal(first);
+      federation.await("two have reported", () -> status("a.test").unreported().size() == 1);
+      federation.runFor(Duration.ofSeconds(5));
+    }
+
+    awaitKept(kept);
+  }
+
+  @Test
+  void itReplacesAnAbandonedBranchThatTheBackupHolds() {
+    branch(3, 2);
+
+    host.restore(ofAbandoned, 3);
+
+    awaitKept(2);
+  }
+
+  private void awaitKept(int kept) {
+    List.of(B, C, D).forEach(federation::heal);
+    federation.runFor(Duration.ofSeconds(5));
+    federation.await("all have reported", () -> status("a.test").unreported().isEmpty());
+    OpenConversation alice = federation.user(ALICE).open(PAD);
+    federation.await("it is open", () -> alice.version() > 0);
+    type(alice, "!");
+    String expected = ">!" + "k".repeat(kept);
+    for (String member : List.of("carol@c.test", "dan@d.test")) {
+      OpenConversation open = federation.user(member).open(PAD);
+      federation.await(member + " has it", Duration.ofMinutes(1), () -> open.version() == 2 + kept);
+      assertThat(text(open)).containsOnlyOnce("!").hasSameSizeAs(expected).doesNotContain("x");
+    }
+    assertThat(status(C).stopped()).isEmpty();
+    assertThat(status(D).stopped()).isEmpty();
+    federation.await("b.test is told", () -> !status(B).stopped().isEmpty());
+
+    host.nodes().forEach(SimulatedNode::restart);
+    OpenConversation ann = federation.user(ANN).open(PAD);
+    federation.await("it survives a restart", () -> ann.version() == 2 + kept);
+  }
+
+  /** The abandoned branch also removes ann and d.test's only member. */
+  private void branch(int abandoned, int kept) {
+    federation.user(ANN);
+    User user = federation.user(ALICE);
+    OpenConversation alice =
+        user.create("pad", ">", List.of(ANN, "bob@b.test", "carol@c.test", "dan@d.test"));
+    federation.runFor(Duration.ofSeconds(5));
+    early = backUp();
+    federation.linkDown(C);
+    federation.linkDown(D);
+    alice.edit(
+        edit -> {
+          edit.setParticipant("bob@b.test", Role.READER);
+          edit.removeParticipant(ANN);
+          edit.removeParticipant("dan@d.test");
+        });
+    write(alice, "x", abandoned - 1);
+    ofAbandoned = backUp();
+    user.client().disconnect();
+    federation.linkDown(B);
+
+    host.restore(early, 3);
+    host.call(domain -> domain.operator().overrideRecovery());
+    federation.heal(C);
+    User again = federation.user(ALICE);
+    write(again.open(PAD), "k", kept);
+    federation.await("c.test has it", () -> version(C) == 1 + kept);
+    again.client().disconnect();
+    federation.linkDown(C);
+  }
+
+  private void write(OpenConversation open, String letter, int versions) {
+    for (int i = 0; i < versions; i++) {
+      type(open, letter);
+    }
+    federation.await("they are saved", () -> open.saveState() == SaveState.SAVED);
+    federation.runFor(Duration.ofSeconds(5));
+  }
+
+  private long version(String domain) {
+    var services = federation.domain(domain).leader().domain().services();
+    return services == null ? 0 : services.ledger().conversation(PAD).version();
+  }
+
+  private ByteString backUp() {
+    return host.call(_ -> host.backUp(host.leader()));
+  }
+
+  private Inspector.Status status(String domain) {
+    return federation.domain(domain).leader().domain().inspector().status();
+  }
+}

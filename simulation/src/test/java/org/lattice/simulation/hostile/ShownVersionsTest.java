@@ -1,0 +1,45 @@
+package org.lattice.simulation.hostile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.lattice.client.OpenConversation;
+import org.lattice.protocol.testing.Forgery;
+import org.lattice.protocol.testing.ScriptedHistory;
+import org.lattice.simulation.SimulatedNode;
+import org.lattice.simulation.User;
+
+/** A bad entry takes no version with it that a follower has shown, though they share a block. */
+class ShownVersionsTest extends HostileStory {
+  private final ScriptedHistory pad = evesPad("pad");
+
+  @ParameterizedTest
+  @EnumSource
+  void evenIfTheNodeThatShowedThemHasForgotten(Forgery forgery) {
+    evil.publish(B, pad, 0);
+    User bob = user(BOB, B, false);
+    OpenConversation shown = bob.open(pad.id());
+    awaitText(shown, "hi>");
+    bob.client().disconnect();
+    federation.domain(B).nodes().forEach(SimulatedNode::restart);
+    pause(3);
+
+    forgery.commit(pad, CAROL, trust);
+    evil.meet(B);
+    evil.publish(B, pad, 2);
+    federation.await(
+        "it has come", () -> head(B, pad.id()).version() == 3 || stopped(B, pad.id()).isPresent());
+    for (SimulatedNode node : federation.domain(B).nodes()) {
+      federation.await("it is stored", node.domain().operator().flush()::isDone);
+    }
+    pause(40);
+
+    awaitStop(B, pad.id());
+    assertThat(head(B, pad.id()).version()).isEqualTo(2);
+    federation.domain(B).nodes().forEach(SimulatedNode::restart);
+    awaitText(user(BOB, 0).open(pad.id()), "hi>");
+    pause(10);
+    assertThat(head(B, pad.id()).version()).isEqualTo(2);
+  }
+}
