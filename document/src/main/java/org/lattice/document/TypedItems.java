@@ -2,6 +2,7 @@ package org.lattice.document;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +16,10 @@ final class TypedItems {
     void gap();
 
     /** Code points that the writer inserted and did not delete. */
-    void text(int[] items, int from, int to);
+    void text(int[] items, int from, int to, Marks marks);
   }
 
-  private static final int PART_BYTES = 88;
+  private static final int PART_BYTES = 128;
 
   /** Further than any delta's steps can reach. */
   private static final long ENDLESS = Long.MAX_VALUE / 2;
@@ -28,6 +29,7 @@ final class TypedItems {
     long length;
     int height;
     boolean deleted;
+    Marks marks = Marks.NONE;
     @Nullable Part left;
     @Nullable Part right;
     int @Nullable [] items;
@@ -39,12 +41,18 @@ final class TypedItems {
       this.length = length;
     }
 
-    /** Hands a deletion down first, so that the parts may move or take in new ones. */
+    /** Hands a deletion and marks down first, so that the parts may move or take in new ones. */
     Part open() {
-      left().deleted |= deleted;
-      right().deleted |= deleted;
+      left().change(deleted, marks);
+      right().change(deleted, marks);
       deleted = false;
+      marks = Marks.NONE;
       return this;
+    }
+
+    void change(boolean deletes, Marks later) {
+      deleted |= deletes;
+      marks = marks.then(later);
     }
 
     Part left() {
@@ -72,18 +80,47 @@ final class TypedItems {
     return bytes;
   }
 
-  void insert(long position, String text) {
+  void add(long position, String text, Marks marks) {
     int[] items = text.codePoints().toArray();
-    bytes += (long) Integer.BYTES * items.length;
-    root = insert(cut(root, position), position, new Part(items, 0, items.length));
+    long lines = CharMatcher.is('\n').countIn(text);
+    bytes += Integer.BYTES * (items.length + MarkedText.MOST_PER_LINE * lines) + bytesOf(marks);
+    Part added = new Part(items, 0, items.length);
+    added.marks = marks;
+    root = insert(cut(root, position), position, added);
   }
 
   void delete(long from, long to) {
-    root = cut(cut(root, from), to);
-    delete(root, from, to);
+    change(from, to, true, Marks.NONE);
   }
 
-  void read(Reader reader) {
+  void mark(long from, long to, Marks marks) {
+    bytes += bytesOf(marks);
+    change(from, to, false, marks);
+  }
+
+  private static long bytesOf(Marks marks) {
+    return marks.equals(Marks.NONE)
+        ? 0
+        : PART_BYTES + (long) Integer.BYTES * marks.address().length();
+  }
+
+  private void change(long from, long to, boolean deletes, Marks marks) {
+    root = cut(cut(root, from), to);
+    change(root, from, to, deletes, marks);
+  }
+
+  /** Stretches begin at both ends of the range. */
+  private static void change(Part part, long from, long to, boolean deletes, Marks marks) {
+    if (from <= 0 && to >= part.length) {
+      part.change(deletes, marks);
+    } else if (from < part.length && to > 0) {
+      long middle = part.open().left().length;
+      change(part.left(), from, to, deletes, marks);
+      change(part.right(), from - middle, to - middle, deletes, marks);
+    }
+  }
+
+  void readInto(Reader reader) {
     read(root, reader);
   }
 
@@ -95,7 +132,7 @@ final class TypedItems {
     if (part.height == 0) {
       int from = part.items == null ? 0 : part.from + (int) position;
       Part rest = new Part(part.items, from, part.length - position);
-      rest.deleted = part.deleted;
+      rest.change(part.deleted, part.marks);
       part.length = position;
       return pair(part, rest);
     }
@@ -139,17 +176,6 @@ final class TypedItems {
     return part.hold(left, right);
   }
 
-  /** Stretches begin at both ends of the range. */
-  private static void delete(Part part, long from, long to) {
-    if (from <= 0 && to >= part.length) {
-      part.deleted = true;
-    } else if (from < part.length && to > 0) {
-      long middle = part.left().length;
-      delete(part.left(), from, to);
-      delete(part.right(), from - middle, to - middle);
-    }
-  }
-
   private static void read(Part part, Reader reader) {
     if (part.height > 0) {
       read(part.open().left(), reader);
@@ -157,7 +183,7 @@ final class TypedItems {
     } else if (part.items == null) {
       reader.gap();
     } else if (!part.deleted) {
-      reader.text(part.items, part.from, part.from + (int) part.length);
+      reader.text(part.items, part.from, part.from + (int) part.length, part.marks);
     }
   }
 }

@@ -3,27 +3,36 @@ package org.lattice.document;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Streams;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * What one writer typed in consecutive deltas, for people to read when the document is not at hand.
- * The title comes first, and a blank line parts messages.
+ * The title comes first, and a blank line parts messages. A link that was set on other text leaves
+ * its address as a last paragraph.
  *
  * <p>Positions compare only between deltas with the same base. So a backspace removes a letter only
  * within one base, and across bases text is kept in the order typed: nothing is ever dropped.
  */
 public final class TypedText {
   private static final String TITLE = "title";
-  private static final int ANCHOR = 0xFFFC;
   private static final int MESSAGE_BYTES = 320;
+  private static final int ADDRESS_BYTES = 128;
 
   private final Map<Long, Typing> messages = new LinkedHashMap<>();
+  private final Set<String> formattedAddresses = new LinkedHashSet<>();
+  private final Set<String> givenAddresses = new HashSet<>();
   private String title = "";
   private long typingBytes;
+  private long addressBytes;
 
-  /** Whether adding the delta could change the text. */
+  /** Whether adding the delta could change the text by more than its marks. */
   public static boolean isChangedBy(Delta delta) {
     return delta.ops().stream()
         .anyMatch(
@@ -31,6 +40,16 @@ public final class TypedText {
                 (op instanceof Op.SetAttribute set && set.key().equals(TITLE))
                     || (op instanceof Op.Edit edit
                         && !edit.steps().stream().allMatch(Step.Format.class::isInstance)));
+  }
+
+  /** Whether the delta sets or removes a link, a strike or a list mark. */
+  public static boolean isMarkedBy(Delta delta) {
+    return delta.ops().stream()
+        .flatMap(op -> op instanceof Op.Edit edit ? edit.steps().stream() : Stream.empty())
+        .anyMatch(
+            step ->
+                step instanceof Step.Format format
+                    && !Marks.of(format.attributes()).equals(Marks.NONE));
   }
 
   public void add(Delta delta) {
@@ -48,18 +67,22 @@ public final class TypedText {
 
   /** About the memory that it takes, which is at least four bytes for a character of its text. */
   public long weight() {
-    return typingBytes + (long) MESSAGE_BYTES * messages.size();
+    return typingBytes + addressBytes + (long) MESSAGE_BYTES * messages.size();
   }
 
   public String text() {
-    return Stream.concat(Stream.of(title), messages.values().stream().map(Typing::text))
+    List<String> typed = messages.values().stream().map(Typing::text).toList();
+    return Streams.concat(
+            Stream.of(title),
+            typed.stream(),
+            formattedAddresses.stream().filter(address -> !givenAddresses.contains(address)))
         .map(CharMatcher.is('\n')::trimFrom)
         .filter(text -> !text.isEmpty())
         .collect(joining("\n\n"));
   }
 
   /** The writer's part of one message. */
-  private static final class Typing {
+  private final class Typing {
     private final StringBuilder earlier = new StringBuilder();
     private TypedItems items = new TypedItems();
     private long base;
@@ -73,11 +96,22 @@ public final class TypedText {
       for (Step step : edit.steps()) {
         position += step.keep();
         if (step instanceof Step.Insert insert) {
-          items.insert(position, insert.text());
+          items.add(position, insert.text(), Marks.of(insert.attributes()));
         } else if (step instanceof Step.Delete) {
           items.delete(position, position + step.count());
+        } else if (step instanceof Step.Format format) {
+          mark(position, position + step.count(), Marks.of(format.attributes()));
         }
         position += step.count();
+      }
+    }
+
+    private void mark(long from, long to, Marks marks) {
+      if (!marks.equals(Marks.NONE)) {
+        items.mark(from, to, marks);
+        if (formattedAddresses.add(marks.address())) {
+          addressBytes += ADDRESS_BYTES + (long) Integer.BYTES * marks.address().length();
+        }
       }
     }
 
@@ -91,38 +125,10 @@ public final class TypedText {
     }
 
     private void settle() {
-      items.read(new Passages(earlier));
+      MarkedText text = new MarkedText(earlier, givenAddresses);
+      items.readInto(text);
+      text.end();
       items = new TypedItems();
-    }
-  }
-
-  /** Writes what was inserted, with an ellipsis for the text between two places. */
-  private static final class Passages implements TypedItems.Reader {
-    private final StringBuilder out;
-    private final int start;
-    private boolean apart;
-
-    Passages(StringBuilder out) {
-      this.out = out;
-      this.start = out.length();
-    }
-
-    @Override
-    public void gap() {
-      apart = out.length() > start;
-    }
-
-    @Override
-    public void text(int[] items, int from, int to) {
-      for (int i = from; i < to; i++) {
-        if (items[i] != ANCHOR) {
-          if (apart) {
-            out.append(" … ");
-            apart = false;
-          }
-          out.appendCodePoint(items[i]);
-        }
-      }
     }
   }
 }

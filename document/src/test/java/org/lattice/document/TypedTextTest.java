@@ -72,6 +72,38 @@ class TypedTextTest {
     assertThat(typed.text()).isEqualTo("y");
   }
 
+  @Test
+  void addressesStrikesAndListMarksAreKept() {
+    add(5, insert(1, 3, "100 80, see this\none\ntwo\ndone"));
+    add(5, format(3, 3, "strike", "1"), format(15, 4, "link", "https://a.test/wrong"));
+    add(5, format(15, 4, "link", "https://a.test/7"), format(0, 2, "link", "https://a.test/old"));
+    add(5, format(19, 9, "line", "number"), format(19, 1, "start", "4"));
+    add(5, format(27, 1, "line", "check"), format(27, 1, "checked", "1"));
+
+    assertThat(typed.text())
+        .isEqualTo(
+            "~~100~~ 80, see this (https://a.test/7)\n4. one\n5. two\n[x] done"
+                + "\n\nhttps://a.test/wrong\n\nhttps://a.test/old");
+    assertThat(TypedText.isMarkedBy(host.deltaAt(5, Host.BOB, format(0, 1, "strike", ""))))
+        .isTrue();
+    assertThat(TypedText.isMarkedBy(host.deltaAt(5, Host.BOB, format(0, 1, "bold", "1"))))
+        .isFalse();
+  }
+
+  @Test
+  void marksNeverMakeATextLargerThanItsWeightSays() {
+    add(5, insert(1, 0, "a\n".repeat(10_000)), format(0, 20_000, "link", "h".repeat(8000)));
+    add(5, format(0, 20_000, "line", "number"), format(0, 20_000, "indent", "99"));
+    add(5, format(0, 20_000, "start", "999999999"), format(0, 20_000, "strike", "1"));
+    long weight = typed.weight();
+
+    assertThat(4L * typed.text().length()).isBetween(weight / 2, weight);
+  }
+
+  private static Op format(int keep, int count, String key, String value) {
+    return new Op.Edit(1, List.of(new Step.Format(keep, count, Attributes.of(key, value))));
+  }
+
   private void add(long base, Op... ops) {
     typed.add(host.deltaAt(base, Host.BOB, ops));
   }

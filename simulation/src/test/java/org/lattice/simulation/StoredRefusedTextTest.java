@@ -3,11 +3,14 @@ package org.lattice.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
 import org.lattice.document.Attributes;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.Step;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Keys;
@@ -56,6 +59,25 @@ class StoredRefusedTextTest extends Story {
     assertThat(read.toString().equals("before " + typed + "after")).isTrue();
     assertThat(federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts())
         .isEmpty();
+  }
+
+  @Test
+  void aRefusedDeltaThatOnlySetsALinkKeepsItsAddress() {
+    OpenConversation alice = startPad(BOB);
+    awaitSaved(alice);
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    awaitText(bob, ">");
+    federation.linkDown(A);
+    alice.edit(edit -> edit.setParticipant(BOB, Role.READER));
+    bob.edit(
+        edit -> edit.format(User.FIRST_MESSAGE, 0, 1, Attributes.of("link", "https://x.test")));
+    federation.runFor(Duration.ofSeconds(2));
+    federation.heal(A);
+    converge();
+
+    assertThat(federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts())
+        .extracting(RefusedTexts.Text::text)
+        .containsExactly("https://x.test");
   }
 
   private void store(long number, String text) {

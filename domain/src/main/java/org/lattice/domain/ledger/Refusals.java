@@ -93,16 +93,21 @@ public final class Refusals {
   void keepFirst(ConversationCopy copy, Delta delta, String reason, long timeMillis) {
     ByteString first = refusedLink(copy, delta);
     if (first == null) {
-      keepText(copy, delta, reason, timeMillis);
+      if (TypedText.isChangedBy(delta) || TypedText.isMarkedBy(delta)) {
+        keep(copy, delta, reason, timeMillis);
+      }
       first = delta.link();
     }
     store.write(new Store.Batch().put(linkKey(copy, delta), first.toByteArray()));
   }
 
   void keepText(ConversationCopy copy, Delta delta, String reason, long timeMillis) {
-    if (!TypedText.isChangedBy(delta)) {
-      return;
+    if (TypedText.isChangedBy(delta)) {
+      keep(copy, delta, reason, timeMillis);
     }
+  }
+
+  private void keep(ConversationCopy copy, Delta delta, String reason, long timeMillis) {
     KeptRow row =
         KeptRow.newBuilder()
             .setConversation(copy.id())
