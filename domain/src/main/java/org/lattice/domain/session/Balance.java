@@ -161,10 +161,13 @@ public final class Balance {
 
   /** To each sibling in turn, so that they would share this node's clients. */
   private void invite() {
-    Report next = List.copyOf(reports.values()).get((int) (ticks % reports.size()));
-    owedInvitations += mostPerSecond(next) * TICK_NANOS / SECOND;
-    sessions.inviteStandbys((int) owedInvitations, settings.nodeUrls().get(next.node()));
-    owedInvitations %= 1;
+    List<Report> siblings = List.copyOf(reports.values());
+    for (int i = 0; i < siblings.size(); i++) {
+      Report next = siblings.get((int) ((ticks + i) % siblings.size()));
+      owedInvitations += mostPerSecond(next) * TICK_NANOS / SECOND / siblings.size();
+      sessions.inviteStandbys((int) owedInvitations, settings.nodeUrls().get(next.node()));
+      owedInvitations %= 1;
+    }
   }
 
   private static double mostPerSecond(Report to) {
