@@ -19,5 +19,6 @@ Relatives: the wait for signer info, the repeat of a large delta, and the sweep 
 
 **Wrong guesses.** Growth alone took 42-52 minutes at 5 minutes' delay, because each dead connection's offers kept arriving and replaced the next.
 Long patience for *every* unanswered connection stalled on a peer that ignores it (`CreditTest`). Two ends that each hold a connection which the other has replaced used to rely on the 3 s, and now answer each other with an offer.
+That answer then kept a dead connection alive for ever, where one end had retired an id that the other still held (seed 51105, one of 2,100). An end that gets no answers now takes such an id back.
 
 **Cost.** The first timeout is unchanged. After an outage the next connection outlives more silence, until it has been prompt for a minute.

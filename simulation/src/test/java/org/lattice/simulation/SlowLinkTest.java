@@ -65,6 +65,21 @@ class SlowLinkTest extends Story {
     impair(35, 1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLargestDeltaCrossesWhileOthersKeepTyping(boolean atTheHost) {
+    OpenConversation other = federation.user(ALICE).create("other", ">", List.of(BOB));
+    OpenConversation typed = federation.user(BOB).open(other.id());
+    impair(35, 0.064);
+    type(atTheHost ? alice : bob, noise(0, Limits.DELTA_BYTES - 1000));
+    for (int second = 0; second < 900 && Math.min(alice.version(), bob.version()) < 2; second++) {
+      type(typed, "x");
+      federation.runFor(ofSeconds(1));
+    }
+    assertThat(text(bob)).hasSizeGreaterThan(1).isEqualTo(text(alice));
+    impair(35, 1000);
+  }
+
   @Test
   void aBacklogCrossesAThinLink() {
     federation.linkDown(B);

@@ -72,6 +72,19 @@ final class Handshake {
     return Verdict.NEW;
   }
 
+  /**
+   * For an end that gets no answers, before it judges a frame. A late offer may have made it retire
+   * an id that the peer still holds. A frame to one of this end's present ids shows that.
+   */
+  void reconsider(int from, int to, boolean isOffer) {
+    if (to != 0 && (to == offer || to == own)) {
+      retired.removeIf(id -> id == from);
+    }
+    if (to == offer && from == peer && !isOffer) {
+      disconnect();
+    }
+  }
+
   /** Ends the connection. A peer that still uses it is sent the offer. */
   void disconnect() {
     own = 0;

@@ -316,10 +316,14 @@ public final class Link {
       blame("sent a frame of an unknown kind");
       return;
     }
+    boolean isOffer = header.getClockMs() == 0;
+    if (isLost() && header.getFrom() != 0) {
+      handshake.reconsider(header.getFrom(), header.getTo(), isOffer);
+    }
     switch (handshake.judge(header.getFrom(), header.getTo())) {
       case LATE -> {
-        // Each end may hold a connection that the other has replaced. Offers carry no clock.
-        if (isLost() && header.getFrom() != 0 && header.getClockMs() != 0) {
+        // Each end may hold a connection that the other has replaced.
+        if (isLost() && header.getFrom() != 0 && !isOffer) {
           offer(header.getFrom());
         }
       }

@@ -55,6 +55,18 @@ class HandshakeTest {
     assertThat(b.own()).isNotEqualTo(before);
   }
 
+  @Test
+  void anIdThatWasRetiredByMistakeCountsAgainOnceItTakesUpTheOffer() {
+    int fromA = a.offer();
+    assertThat(b.judge(fromA, 0)).isEqualTo(Verdict.NEW);
+    assertThat(b.judge(new Handshake(random).offer(), 0)).isEqualTo(Verdict.NEW);
+    assertThat(a.judge(b.offer(), 0)).isEqualTo(Verdict.NEW);
+    assertThat(b.judge(a.own(), a.peer())).isEqualTo(Verdict.LATE);
+
+    b.reconsider(a.own(), a.peer(), false);
+    assertThat(b.judge(a.own(), a.peer())).isEqualTo(Verdict.NEW);
+  }
+
   private static void connect(Handshake caller, Handshake callee) {
     assertThat(callee.judge(caller.offer(), 0)).isEqualTo(Verdict.NEW);
     assertThat(caller.judge(callee.own(), callee.peer())).isEqualTo(Verdict.NEW);
