@@ -108,8 +108,7 @@ public final class Link {
 
   /** Whether it is absent, and the peer is not in the middle of a slow handshake either. */
   public boolean isAbandoned() {
-    return connection == null
-        && loop.nanos() - calledNanos >= Math.max(Prober.LONGEST_GAP_NANOS, patience.nanos());
+    return connection == null && loop.nanos() - calledNanos >= 2 * Prober.LONGEST_GAP_NANOS;
   }
 
   /** The newest of the peer's keys that is known and valid. */
