@@ -174,3 +174,127 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Runs on one-core and four-core machines](runs-on-small-machines.md) | Why the p99 is high: [one-core-tail](one-core-tail.md). |
 | [Putting Lattice beside its peers](peer-comparison.md) | A stale return no longer sends every change: [leaps](leaps.md). |
 | [Packages that depend one way, and plain names](packages-one-way.md) | |
+
+## Bugs
+
+One entry for each bug that a tester found: who found it, how it showed, its cause, its fix and its test. The testers are models that did not write the code.
+Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [finds/](../finds/README.md) has their scripts. The README lists [what is open](../README.md#known-issues).
+
+| Bug | Entry |
+|---|---|
+| 1.1 | [Past 2^20 writers, edits landed in the wrong place](bug-1.1-a-million-writers.md) |
+| 1.2 | [Passing read errors on two nodes lost saved edits](bug-1.2-passing-read-errors.md) |
+| 1.3 | [One large conversation broke every restore and rebuild](bug-1.3-large-rows.md) |
+| 1.4 | [A node took a write that 0.1.0 had refused](bug-1.4-refused-under-the-first-release.md) |
+| 1.5 | [An override let one restored node erase its sibling](bug-1.5-override-of-a-lone-restore.md) |
+| 1.6 | [Stored history kept a signature by an ended key](bug-1.6-heads-under-ended-keys.md) |
+| 1.7 | [A slow clock chose a revoked key](bug-1.7-slow-clock-revoked-key.md) |
+| 1.8 | [A second restore was undone by a node that was left out](bug-1.8-second-restore-undone.md) |
+| 1.9 | [A write that was answered 404 was applied later](bug-1.9-denied-write-applied-later.md) |
+| 1.10 | [A backup under load was not one moment](bug-1.10-backup-moment.md) |
+| 1.11 | [Reusing a refused key overwrote its kept text](bug-1.11-refused-key-reused.md) |
+| 1.12 | [Streams skipped versions after a restore or an override](bug-1.12-streams-skip-renumbered-versions.md) |
+| 1.13 | [A follower's export failed once the key that vouched was revoked](bug-1.13-vouchings-under-a-revoked-key.md) |
+| 1.14 | [A restore stalled on history by a domain that the host no longer trusts](bug-1.14-recovery-after-trust-remove.md) |
+| 1.15 | [A second restore took an abandoned branch](bug-1.15-abandoned-branch.md) |
+| 1.16 | [Clocks that were ahead left history that never verified](bug-1.16-key-times-ahead.md) |
+| 2.1 | [One sign-in request ended or froze a node](bug-2.1-sign-in-stops-a-node.md) |
+| 2.2 | [Attributes took ten times their weight](bug-2.2-attributes-in-memory.md) |
+| 2.3 | [A queued call outlived its token](bug-2.3-queued-call-outlives-its-token.md) |
+| 2.4 | [Chinese text ended a node](bug-2.4-weights-by-script.md) |
+| 2.5 | [Formats of a long message froze every node](bug-2.5-long-formats.md) |
+| 2.6 | [One export, or a read of one message, ended a node](bug-2.6-one-rendering-ends-a-node.md) |
+| 2.7 | [Listing refused text ended a node, or froze it](bug-2.7-listing-refused-text.md) |
+| 2.8 | [Invitations to many domains ended nodes](bug-2.8-many-member-domains.md) |
+| 2.9 | [A search over a run of combining marks froze a node](bug-2.9-search-of-marks.md) |
+| 2.10 | [Strangers learnt that a conversation exists, and its version](bug-2.10-strangers-measure-a-conversation.md) |
+| 2.11 | [One account's reads of old versions got others refused](bug-2.11-old-versions-not-shared.md) |
+| 2.12 | [The largest conversations could not be opened on a node in use](bug-2.12-largest-conversation-cannot-be-opened.md) |
+| 2.13 | [A blocked domain was still sent hellos](bug-2.13-hellos-to-a-blocked-domain.md) |
+| 2.13 | [`lattice up` undid `trust remove`](bug-2.13-up-undoes-trust-remove.md) |
+| 2.14 | [A domain that started empty let an editor depose its owners](bug-2.14-empty-start-deposes-owner.md) |
+| 2.15 | [An old list revived tokens that 0.1.0 revoked](bug-2.15-tokens-revoked-by-0.1.0.md) |
+| 2.16 | [Strangers' unfinished input ended the relay or a node](bug-2.16-unfinished-input-ends-a-process.md) |
+| 2.17 | [A stranger's certificate, Protobuf or JSON froze a process](bug-2.17-costly-parsing-for-strangers.md) |
+| 2.18 | [Links with one hash code froze the nodes](bug-2.18-colliding-attributes.md) |
+| 2.18 | [Opens that carried unknown fields ended a node](bug-2.18-opens-keep-unknown-fields.md) |
+| 3.1 | [A slow relay delivered nothing, and a paste blocked a thin link](bug-3.1-slow-and-thin-links.md) |
+| 3.2 | [A leader without the relay cut its domain off](bug-3.2-leader-without-the-relay.md) |
+| 3.3 | [A follower whose disk hung stayed ready](bug-3.3-stuck-follower.md) |
+| 3.4 | [After 4,096 stopped conversations no more history came](bug-3.4-wants-that-were-given-up.md) |
+| 3.5 | [A rebuild never ended on a slow link](bug-3.5-rebuild-on-a-slow-link.md) |
+| 3.6 | [An override that never took effect stopped three intact nodes](bug-3.6-unused-override.md) |
+| 3.7 | [An excused node never served again](bug-3.7-excused-node-not-rebuilt.md) |
+| 3.8 | [A domain that was set up again after a rotation never federated](bug-3.8-set-up-again-after-a-rotation.md) |
+| 3.9 | [A flipped bit in the manifest left a node opening for ever](bug-3.9-manifest-hangs-opening.md) |
+| 3.10 | [A failed read kept an account's share for good](bug-3.10-failed-read-leaks-a-share.md) |
+| 3.11 | [A damaged `owner` file kept a node down](bug-3.11-damaged-owner-file.md) |
+| 3.12 | [An earlier release started on upgraded data](bug-3.12-old-release-on-new-data.md) |
+| 4.1 | [An edit in a TypeScript listener was saved in the wrong place](bug-4.1-edits-in-listeners.md) |
+| 4.2 | [After a quick return, a stale document passed for live](bug-4.2-answers-to-earlier-opens.md) |
+| 4.3 | [A refused edit read as saved, and one bad edit refused good ones](bug-4.3-refused-read-as-saved.md) |
+| 4.4 | [An item named twice, or a message from before a reload, misplaced later text](bug-4.4-repeated-and-stale-items.md) |
+| 4.5 | [The TypeScript client ignored a second deferral](bug-4.5-second-deferral.md) |
+| 4.6 | [On a slow link a client never caught up, and a paste locked it out](bug-4.6-slow-links.md) |
+| 4.7 | [Past capacity, typing after a quick reopening was refused](bug-4.7-gathering-and-takeover.md) |
+| 4.8 | [The next key wiped the title](bug-4.8-title-wiped.md) |
+| 4.9 | [Ctrl+Z in another field emptied a message](bug-4.9-undo-in-another-field.md) |
+| 4.10 | [150 typed over 100 became 50](bug-4.10-typing-over-a-selection.md) |
+| 4.11 | [A tick or heading on the first line moved, or was lost](bug-4.11-first-line-markers.md) |
+| 4.12 | [A closed tab's typing was hidden, garbled, doubled or not taken](bug-4.12-takeovers-between-tabs.md) |
+| 4.13 | [Markdown rules ate typed code](bug-4.13-markdown-ate-code.md) |
+| 4.14 | [A selection or a drag deleted another's typing](bug-4.14-selection-and-drag.md) |
+| 4.15 | [Converting Japanese moved it into another's word](bug-4.15-composition-jumped.md) |
+| 4.16 | [Pasted tables and Word lists changed their meaning](bug-4.16-paste-changed-meaning.md) |
+| 4.17 | [Stale far lines, and a caret that blocked keys](bug-4.17-typing-landed-elsewhere.md) |
+| 4.18 | [A stale quote, a false "Edited by", and a misleading link](bug-4.18-quote-edited-link.md) |
+| 4.19 | [A conversation that was created offline was not found after a restart](bug-4.19-created-offline.md) |
+| 4.20 | [A mistyped invitation undid a later removal, under "Saved"](bug-4.20-mistyped-invitation.md) |
+| 4.20 | [Inviting again ignored the chosen role](bug-4.20-inviting-again.md) |
+| 4.21 | [Leaving from another tab overtook held text](bug-4.21-leaving-overtook-held-text.md) |
+| 4.22 | [Refused text on the device lost its addresses, strikes and list marks](bug-4.22-refused-text-on-the-device.md) |
+| 4.22 | [Refused text on the server lost its addresses, strikes and list marks](bug-4.22-refused-text-on-the-server.md) |
+| 4.23 | [`resend` after reconnecting doubled text, and a failed write stopped a writer](bug-4.23-resend-and-failed-writes.md) |
+| 5.1 | [A follower denied a version that its host had saved](bug-5.1-saved-version-denied.md) |
+| 5.2 | [After an outage the inbox went back by thousands of versions](bug-5.2-inbox-goes-back.md) |
+| 5.3 | [The inbox left out conversations that changed while it was listed](bug-5.3-inbox-omits-what-changes.md) |
+| 5.4 | [A copy said `live` on no evidence](bug-5.4-live-without-the-hosts-word.md) |
+| 5.5 | [A recovering domain gave final errors](bug-5.5-final-errors-in-recovery.md) |
+| 5.6 | [A confirmed read mark went back](bug-5.6-read-mark-goes-back.md) |
+| 5.7 | [Posting the same list of accounts ended their tokens](bug-5.7-same-list-ends-tokens.md) |
+| 5.8 | [A removed reader got none of the changes up to the removal](bug-5.8-removed-reader-misses-changes.md) |
+| 5.9 | [Search named the wrong message, and missed a word of the first line](bug-5.9-search-names-wrong-message.md) |
+| 5.10 | [A revoked key hid that the real one expires](bug-5.10-revoked-key-hides-expiry.md) |
+| 5.11 | [After a change of leader, an older change went to the top of the inbox](bug-5.11-older-change-on-top.md) |
+| 5.12 | [`resume` refused a fork while 100 others were stopped](bug-5.12-resume-past-the-hundredth.md) |
+| 5.13 | [A refused departure stayed off the list, and a second invitation had no badge](bug-5.13-departures-and-invitations.md) |
+| 5.13 | [A refused departure stayed off the list](bug-5.13-refused-departure.md) |
+| 6.1 | [A bad entry made a follower drop versions that it had shown](bug-6.1-shown-versions-dropped.md) |
+| 6.4 | [The pace takes stalls for queues (open)](bug-6.4-the-pace-amid-stalls.md) |
+| 6.5 | [No keys after a refusal, a letter that came back, and typing after a crash](bug-6.5-after-a-refusal.md) |
+| 6.6 | [A host can call a silent owner's domain undelivered](bug-6.6-undelivered-owner.md) |
+| 6.7 | [Cursors over an ended token, double guesses, and lockouts](bug-6.7-cursors-guesses-and-lockouts.md) |
+| 6.8 | [A change of language made a node refuse its own folder](bug-6.8-owner-in-arabic-digits.md) |
+| 6.10 | [A store that was behind stopped the loop](bug-6.10-store-stops-the-loop.md) |
+| 7.1 | [A replaced machine came back, and both counted as one node](bug-7.1-two-machines-as-one-node.md) |
+| 7.2 | [An interrupted restore erased two intact nodes](bug-7.2-interrupted-restore.md) |
+| 7.3 | [A node ran alone on a three-node domain's data](bug-7.3-one-node-file.md) |
+| 7.4 | [A garbled trusted.pem or revoked.pem was taken as empty](bug-7.4-garbled-trust-files.md) |
+| 7.5 | [A folder from an earlier setup replaced the domain's data](bug-7.5-folder-of-an-earlier-setup.md) |
+| 7.6 | [Verify ignored the folder's revocations for a root given with --root](bug-7.6-verify-ignores-revocations.md) |
+| 7.7 | [`--password-stdin` set another password than the file's](bug-7.7-password-from-a-file.md) |
+| 8.1 | [One `leave` was applied twice](bug-8.1-leaving-twice.md) |
+| 8.2 | [A late copy of a password change ended newer tokens](bug-8.2-late-password-change.md) |
+| 8.3 | [The Java client said SAVED for a conversation with unsaved edits](bug-8.3-java-said-saved.md) |
+| 8.4 | [A client said "held" of an edit that its restored server had deferred](bug-8.4-held-after-a-deferral.md) |
+| 8.5 | [The inbox froze when a node was lost in the middle of an answer](bug-8.5-stalled-body.md) |
+| 8.6 | [After a restore, a client carried on as a writer of the lost history](bug-8.6-takeover-of-a-lost-history.md) |
+| 8.7 | [A client with many conversations never connected again](bug-8.7-hello-held-back.md) |
+| 8.8 | [The app hid that its conversation was closed](bug-8.8-closed-unsaid.md) |
+| 8.9 | [Releasing an old `Conversation` again deafened the reopened one](bug-8.9-second-release.md) |
+| 8.10 | [After a restore, the open conversation stayed unread](bug-8.10-unread-after-restore.md) |
+| 8.12 | [A request that was still arriving was closed as idle](bug-8.12-upload-cut-as-idle.md) |
+| 8.13 | [Changing a role brought back someone who was removed](bug-8.13-role-change-undid-removal.md) |
+| 9.1 | [Refused text was lost with the leader](bug-9.1-refused-text-lost-with-leader.md) |
+| 9.4 | [A resumed copy said `live` though its host had lost its versions](bug-9.4-resumed-copy-says-live.md) |
+|  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
