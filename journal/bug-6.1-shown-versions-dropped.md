@@ -6,7 +6,7 @@
 
 **Fix.** A block of unverified segments is stored joined only if its signatures verify. A stored block that fails its replay is cut at the bad entry. What a cut keeps counts as checked.
 
-**Test.** `ShownVersionsTest`, for every forgery. Its first draft passed without the fix: the leader still had the document in memory.
+**Test.** `ShownVersionsTest`, for every forgery. Seven of the eleven fail without the fix. Its first drafts passed without it, because the scripted host sent the good versions again.
 
 **Not chosen.** Verifying everything on arrival, which puts each unwatched segment on the leader's loop. Logging each shown version, which adds a command to every keystroke.
 

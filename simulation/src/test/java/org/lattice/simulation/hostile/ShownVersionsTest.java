@@ -1,5 +1,6 @@
 package org.lattice.simulation.hostile;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,8 +29,12 @@ class ShownVersionsTest extends HostileStory {
     forgery.commit(pad, CAROL, trust);
     evil.meet(B);
     evil.publish(B, pad, 2);
+    // Asking for the head would check the history, so this looks at the copy.
+    var ledger = requireNonNull(federation.domain(B).leader().domain().services()).ledger();
     federation.await(
-        "it has come", () -> head(B, pad.id()).version() == 3 || stopped(B, pad.id()).isPresent());
+        "it has come",
+        () -> ledger.conversation(pad.id()).version() == 3 || stopped(B, pad.id()).isPresent());
+    evil.setAnswering(false); // Or it would send the good versions again.
     for (SimulatedNode node : federation.domain(B).nodes()) {
       federation.await("it is stored", node.domain().operator().flush()::isDone);
     }
