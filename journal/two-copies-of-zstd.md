@@ -26,4 +26,4 @@ cuts of the list, and hung at the one that makes the context with zstd-jni and u
 | Bind zstd first, on the main thread | Adds 300 ms to each start. |
 | **Load RocksDB first** | A node needs it anyway. Every function then comes from whichever library is searched first. Chosen. |
 
-The fix has not been through a start of 600 nodes, and has no test.
+The fix has not been through a start of 600 nodes. `LibraryOrderTest` reads the order from the log of a JVM that starts a node, and fails without the fix. It does not show the crash.

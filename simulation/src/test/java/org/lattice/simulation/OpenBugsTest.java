@@ -1,0 +1,108 @@
+package org.lattice.simulation;
+
+import static com.google.common.base.Verify.verify;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.lattice.document.Attributes;
+import org.lattice.document.Delta;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+import org.lattice.document.Step;
+import org.lattice.document.WriterId;
+import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.program.RefusedTexts;
+import org.lattice.protocol.export.ExportAudit;
+import org.lattice.protocol.export.ExportPages;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.trust.Signer;
+
+/** Known issues of whole domains. */
+class OpenBugsTest extends CallStory {
+  @Test
+  @ExpectedToFail(
+      value = "a stopped copy answers a stranger at once, and a name that is not held does not",
+      withExceptions = AssertionError.class)
+  void aStrangerCannotTellAStoppedCopyFromNone() {
+    federation.account("eve@b.test");
+    ByteString backup = backUp(A);
+    typeUpTo(4);
+    federation.runFor(ofSeconds(3));
+    federation.linkDown(B);
+    federation.domain(A).restore(backup, 3);
+    federation.domain(A).call(domain -> domain.operator().overrideRecovery());
+    federation.heal(B);
+    federation.await(
+        "the copy is stopped",
+        () -> !federation.domain(B).leader().domain().inspector().status().stopped().isEmpty());
+    federation.linkDown(A);
+    federation.runFor(ofSeconds(3));
+
+    assertThat(answer(write("eve@b.test", "one").apply(PAD, insertAt(1, 0))))
+        .isEqualTo(answer(write("eve@b.test", "two").apply("a.test/nothing", insertAt(1, 0))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a follower keeps the last head that it got, under a key revoked since before then",
+      withExceptions = AssertionError.class)
+  void aFollowersExportVerifiesOnceItsHostHasANewKey() throws Exception {
+    typeUpTo(3);
+    federation.runFor(ofSeconds(30));
+    Signer old = federation.trust().keyring(A).own();
+    federation.trust().rotate(A);
+    federation.trust().revoke(old, now() - ofMinutes(10).toMillis());
+    federation.runFor(ofMinutes(2));
+    verify(audit(A).document().version() == 3);
+
+    assertThatCode(() -> audit(B)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a delete does not reach refused text that was typed on an earlier version",
+      withExceptions = AssertionError.class)
+  void refusedTextLacksALetterThatWasDeletedAfterAnothersChange() {
+    WriterId writer = new WriterId(BOB, 7);
+    Op word = edit(new Step.Insert(1, "wordz", Attributes.NONE));
+    Delta first = Delta.of(writer, 1, 1, alice.hash(), ByteString.EMPTY, List.of(word));
+    save(new Op.SetAttribute("title", "Plans"));
+    federation.runFor(ofSeconds(3));
+    Op erase = edit(new Step.Delete(5, 1));
+    Delta second = Delta.of(writer, 2, 2, alice.hash(), first.link(), List.of(erase));
+    RawClient bob = new RawClient(federation, BOB);
+    federation.linkDown(B);
+    List.of(first, second).forEach(delta -> bob.submit(PAD, delta));
+    save(new Op.SetParticipant(BOB, Role.READER));
+    federation.heal(B);
+    federation.await("it is refused", () -> !bob.received(ServerMessage::hasRefused).isEmpty());
+
+    assertThat(federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts())
+        .extracting(RefusedTexts.Text::text)
+        .containsExactly("word");
+  }
+
+  private static Op edit(Step step) {
+    return new Op.Edit(User.FIRST_MESSAGE, List.of(step));
+  }
+
+  private long now() {
+    return federation.domain(B).leader().process().wallMillis();
+  }
+
+  private ExportAudit audit(String domain) throws Exception {
+    Inspector.Export export =
+        federation.domain(domain).call(node -> node.inspector().export(PAD, 0));
+    byte[] file =
+        ExportPages.encode(
+            PAD, export.signers(), export.vouchings(), export.segments(), export.end(), true);
+    return ExportAudit.of(new ByteArrayInputStream(file), federation.trust().keyring(B), now());
+  }
+}
