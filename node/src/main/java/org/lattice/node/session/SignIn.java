@@ -4,9 +4,9 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Ascii;
 import java.net.InetAddress;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -202,7 +202,7 @@ public final class SignIn {
 
   /** People type their whole address, and phones capitalise it. */
   private String nameIn(String typed) {
-    String text = typed.strip().toLowerCase(Locale.ROOT);
+    String text = Ascii.toLowerCase(typed.strip());
     String address = text.contains("@") ? Spellings.address(typed.strip()) : text + suffix;
     if (!Names.isAddress(address)) {
       throw wrong();

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.api.Program.Answer;
 import org.lattice.node.api.Program.Events;
@@ -98,6 +99,16 @@ class TokenApiTest extends ApiFixture {
     String signIn = "{'name':'erin','password':'%s'}";
     assertThat(erin.call("POST sign-in", signIn.formatted(PASSWORD)).status()).isEqualTo(401);
     erin.call("POST sign-in", signIn.formatted("a new one")).ok();
+  }
+
+  /** Lower-casing by Unicode's rules takes a minute for each of these. */
+  @Test
+  @Timeout(30)
+  void aNameOfSigmasDoesNotHoldTheNode() throws Exception {
+    String signIn = "{'name':'%s','password':'a guess'}".formatted("Σ".repeat(32_000));
+    for (int i = 0; i < 10; i++) {
+      assertThat(alice.call("POST sign-in", signIn).status()).isEqualTo(401);
+    }
   }
 
   @Test
