@@ -239,6 +239,22 @@ class EndedTokenTest extends Story {
         .containsExactly("own");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aThiefWhoIssuesTokensDoesNotHoldOffANewPassword(int through) {
+    String token = federation.account(AMY).token();
+    SimulatedNode leader = federation.domain(A).leader();
+    Accounts accounts = leader.domain().accounts();
+    Accounts.Account amy = await(accounts.find("amy")).orElseThrow();
+    String stolen = await(accounts.issueToken(amy, "stolen"));
+
+    var issued = accounts.bearing(stolen).issueToken(amy, "spare");
+    var changed = sibling(A, leader, through).domain().accounts().changePassword(amy, "new", token);
+
+    assertThat(await(changed)).isTrue();
+    assertThat(await(accounts.authenticate(await(issued)))).isEmpty();
+  }
+
   @Test
   void aLateRepeatOfItsIssueDoesNotBringItBack() {
     Accounts accounts = federation.domain(A).leader().domain().accounts();

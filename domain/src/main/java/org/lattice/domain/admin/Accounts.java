@@ -219,7 +219,14 @@ public final class Accounts {
                           Stored.put(
                               key,
                               row.toBuilder().setGeneration(generation).build().toByteString()));
-                      return change.commit(services);
+                      // A new token writes the account's row too, and must not hold this off.
+                      return change
+                          .commit(services)
+                          .thenCompose(
+                              done ->
+                                  done
+                                      ? completedFuture(true)
+                                      : changePassword(checked, hash, token));
                     }));
   }
 
