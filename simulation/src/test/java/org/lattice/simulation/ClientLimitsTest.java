@@ -62,6 +62,21 @@ class ClientLimitsTest extends Story {
   }
 
   @Test
+  void opensThatAreRefusedCountTowardsTheRate() {
+    RawClient client = new RawClient(federation, ALICE);
+    ClientMessage nameless = ClientMessage.newBuilder().setOpen(Open.getDefaultInstance()).build();
+
+    client.write(
+        ClientFrame.newBuilder()
+            .addAllMessages(Collections.nCopies(50_000, nameless))
+            .build()
+            .toByteString());
+
+    assertThat(client.isClosed()).isTrue();
+    assertThat(client.received(ServerMessage::hasClosed).size()).isEqualTo(20_000);
+  }
+
+  @Test
   void aFullOutboxDefersOneConversationAndLosesNothing() {
     OpenConversation other = federation.user(ALICE).create("other", ">", List.of("bea@b.test"));
     OpenConversation bea = federation.user("bea@b.test").open(other.id());

@@ -325,16 +325,17 @@ final class Session implements ClientInput, Inboxes.Watcher {
   private void open(Open open) {
     String conversation = open.getConversation();
     close(conversation);
+    if (!mayStart()) {
+      return;
+    }
     if (!Names.isConversation(conversation) || open.getVersion() < 0) {
       sendClosed(conversation, Closed.Cause.NOT_FOUND);
     } else if (viewers.size() + heldBack.size() >= MOST_OPEN) {
       sendClosed(conversation, Closed.Cause.TOO_MANY);
-    } else if (mayStart()) {
-      if (welcoming && sessions.idleResumes().holdBack(this, open)) {
-        heldBack.put(conversation, open);
-      } else {
-        view(open);
-      }
+    } else if (welcoming && sessions.idleResumes().holdBack(this, open)) {
+      heldBack.put(conversation, open);
+    } else {
+      view(open);
     }
   }
 
