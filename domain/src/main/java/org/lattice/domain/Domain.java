@@ -183,6 +183,11 @@ public final class Domain implements DomainAccess {
     }
 
     @Override
+    public boolean hasDiverged() {
+      return !splitConversations().isEmpty();
+    }
+
+    @Override
     public void seemsCutOff() {
       if (services != null) {
         services.sessions().seemsCutOff();

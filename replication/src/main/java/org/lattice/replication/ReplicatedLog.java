@@ -74,6 +74,11 @@ public interface ReplicatedLog {
       return false;
     }
 
+    /** Whether the store is known to hold another outcome of the log than a leader's. */
+    default boolean hasDiverged() {
+      return false;
+    }
+
     /** The store is about to be replaced. Forget everything; waiting barriers are dropped. */
     void close();
   }

@@ -113,6 +113,11 @@ final class Running implements Member.Owner, Donor.Owner {
   }
 
   @Override
+  public boolean leavesToLeader(int peer) {
+    return machine.hasDiverged() && member.leader() == scope.third(peer);
+  }
+
+  @Override
   public long lastIndex() {
     return log.last();
   }

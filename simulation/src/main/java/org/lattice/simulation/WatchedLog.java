@@ -30,6 +30,11 @@ record WatchedLog(ReplicatedLog log, Runnable opened) implements ReplicatedLog {
           }
 
           @Override
+          public boolean hasDiverged() {
+            return machine.hasDiverged();
+          }
+
+          @Override
           public void seemsCutOff() {
             machine.seemsCutOff();
           }

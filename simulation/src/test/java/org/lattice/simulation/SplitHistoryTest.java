@@ -15,6 +15,7 @@ import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.ReplicaSettings;
 
 /** One node decides a log entry otherwise than its siblings, as a bug would make it. */
 class SplitHistoryTest {
@@ -22,8 +23,8 @@ class SplitHistoryTest {
   private static final String ANNA = "anna@a.test";
   private static final String PAD = "a.test/pad";
 
-  private final Federation federation = Federation.of(1, "a.test");
-  private final SimulatedDomain domain = federation.domain("a.test");
+  private Federation federation = Federation.of(1, "a.test");
+  private SimulatedDomain domain = federation.domain("a.test");
 
   @Test
   void aFollowerThatDiffersStopsServingAndKeepsItsHistory() {
@@ -69,6 +70,69 @@ class SplitHistoryTest {
 
     assertThat(domain.nodes()).allMatch(node -> head(node).version() == 2);
     assertSavesEdits();
+  }
+
+  @Test
+  void nodesThatAreReplacedInTurnGetTheLeadersHistoryAndNotEachOthers() {
+    keepLittleLog();
+    SimulatedNode odd = domain.leader();
+    refuseAnInvitationAt(odd);
+    outgrowTheLog(odd);
+
+    for (SimulatedNode node : List.of(next(odd), next(next(odd)))) {
+      node.restart(new SimulatedStorage(federation.scheduler()));
+      federation.await("it serves", node::isServing);
+    }
+
+    federation.runFor(ofSeconds(10));
+    assertThat(serving()).hasSize(3).allMatch(node -> head(node).version() == 1);
+  }
+
+  @Test
+  void aHistoryThatDoesNotLeadIsKeptByEmptyingBothOtherNodesAtOnce() {
+    keepLittleLog();
+    SimulatedNode leader = domain.leader();
+    SimulatedNode odd = next(leader);
+    refuseAnInvitationAt(odd);
+    outgrowTheLog(leader);
+
+    leader.restart(new SimulatedStorage(federation.scheduler()));
+    next(odd).restart(new SimulatedStorage(federation.scheduler()));
+    federation.await("all serve", () -> serving().size() == 3);
+
+    assertThat(domain.nodes()).allMatch(node -> head(node).version() == 1);
+    assertSavesEdits();
+  }
+
+  @Test
+  void aLeaderIsReplacedThoughBothSiblingsDifferFromIt() {
+    keepLittleLog();
+    SimulatedNode odd = domain.leader();
+    refuseAnInvitationAt(odd);
+    outgrowTheLog(odd);
+
+    odd.restart(new SimulatedStorage(federation.scheduler()));
+    federation.await("all serve", () -> serving().size() == 3);
+
+    assertThat(domain.nodes()).allMatch(node -> head(node).version() == 2);
+  }
+
+  private void keepLittleLog() {
+    Federation.Options options =
+        new Federation.Options(
+            settings -> settings, node -> ReplicaSettings.small(node, SimulatedDomain.NODES));
+    federation = Federation.of(1, options, List.of("a.test"));
+    domain = federation.domain("a.test");
+  }
+
+  /** So that an empty node needs a sibling's store, and cannot decide the whole log anew. */
+  private void outgrowTheLog(SimulatedNode leader) {
+    User user = federation.user(ALICE, leader.number(), ClientListener.NONE);
+    for (int i = 0; i < 8; i++) {
+      user.create("filler" + i, "x".repeat(20_000), List.of());
+      federation.runFor(ofSeconds(5));
+    }
+    federation.runFor(ofSeconds(20));
   }
 
   private void refuseAnInvitationAt(SimulatedNode node) {

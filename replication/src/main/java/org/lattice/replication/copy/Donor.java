@@ -31,6 +31,9 @@ public final class Donor {
     /** Whether the peer may take the store in place of one of another origin. */
     boolean isUndisputedFor(int peer);
 
+    /** Whether the peer must take the leader's store, because this one differs from it. */
+    boolean leavesToLeader(int peer);
+
     /** Whether the node is known to have lost entries. */
     boolean isLacking();
 
@@ -58,7 +61,7 @@ public final class Donor {
     Transfer transfer = transfers.get(peer);
     if (transfer == null || transfer.id != request.getTransfer()) {
       DumpBlock.Head now = owner.describeStore();
-      if (request.getNumber() > 0 || !willDo(now, peer, request)) {
+      if (request.getNumber() > 0 || owner.leavesToLeader(peer) || !willDo(now, peer, request)) {
         decline(now, peer, request);
         return;
       }
@@ -93,7 +96,8 @@ public final class Donor {
       refusal
           .getIntactBuilder()
           .setEra(store.getEra())
-          .setSettledIndex(store.getSettledIndex())
+          // The peer settles for the store that reaches further.
+          .setSettledIndex(owner.leavesToLeader(peer) ? 0 : store.getSettledIndex())
           .setLastIndex(owner.lastIndex())
           .setTerm(owner.term());
     }
