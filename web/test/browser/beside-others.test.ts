@@ -194,6 +194,20 @@ test("the quote above an inline reply follows the words", async () => {
   await expect.poll(quote).toBe("Re: Deploy at 15");
 });
 
+test("an inline reply's first words can be undone and redone, and it keeps its anchor", async () => {
+  const { alice, bob, message } = await neighbours("Deploy at 5");
+  await bob.point(0, "at 5");
+  await bob.press("Control+Alt+m", "x");
+  await bob.sees("Deploy at 5", "x");
+  await bob.press("Control+z");
+  await bob.sees("Deploy at 5", "");
+  await bob.press("Control+Shift+z");
+  await bob.sees("Deploy at 5", "x");
+  await bob.type("y");
+  await expect.poll(() => alice.document?.messages[1]?.text).toBe("xy");
+  expect(message.items.anchors).toHaveLength(1);
+});
+
 test("an inline reply that is never written leaves the message untouched", async () => {
   const { alice, bob, message } = await neighbours("Do NOT pay");
   await bob.point(0, "NOT");

@@ -84,3 +84,9 @@ test("undoing one's first line leaves it blank, and the next words out of someon
   await alice.press("Control+z", "x");
   await bothSee("x", "bullet a");
 });
+
+test("undoing Enter at the start of a line leaves the caret in that line", async () => {
+  const { bob, bothSee } = await pair("Intro\nPlan", "Intro", "Plan");
+  await at(bob, "Plan", "Home", "Enter", "Control+z", "x");
+  await bothSee("Intro", "xPlan");
+});

@@ -30,6 +30,8 @@ export class Session {
   readonly connection = signal<ConnectionState>("connecting");
   /** Conversations that were left with unsaved edits, and how to stop watching each. */
   private readonly draining = new Map<Conversation, () => void>();
+  /** One entry for each change that only this tab knows of, and that has yet to become an edit. */
+  private readonly waiting: Conversation[] = [];
   private readonly closing = new AbortController();
 
   static async start(credentials: Credentials): Promise<Session> {
@@ -77,9 +79,8 @@ export class Session {
     };
     addEventListener("pagehide", hidden, { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
-    addEventListener("beforeunload", (event) => this.typing.atRisk && event.preventDefault(), {
-      signal,
-    });
+    const isAtRisk = () => this.typing.atRisk || this.waiting.length > 0;
+    addEventListener("beforeunload", (event) => isAtRisk() && event.preventDefault(), { signal });
     this.inbox.refresh();
   }
 
@@ -113,16 +114,23 @@ export class Session {
 
   /** Keeps it open until its edits are saved, so that coming back shows them in place. */
   leave(conversation: Conversation): void {
-    const releaseIfSaved = () => {
-      if (conversation.saveState !== "saved") return;
-      this.stopDraining(conversation);
-      this.client.release(conversation);
-    };
+    const releaseIfSaved = () => this.releaseIfSaved(conversation);
     conversation.moveCursor(undefined);
     this.draining.set(conversation, conversation.changes.subscribe(releaseIfSaved));
     releaseIfSaved();
     this.store.tabs.hide(conversation.id);
     if (this.draining.has(conversation)) this.store.tabs.greet();
+  }
+
+  /** Keeps it open, even if it is left, until a change that must wait has been made or given up. */
+  async keepOpen(conversation: Conversation, change: Promise<void>): Promise<void> {
+    this.waiting.push(conversation);
+    try {
+      await change;
+    } finally {
+      this.waiting.splice(this.waiting.indexOf(conversation), 1);
+      if (this.draining.has(conversation)) this.releaseIfSaved(conversation);
+    }
   }
 
   /** This browser stops using the sign-in at once. The server ends it as soon as it can be told. */
@@ -139,6 +147,12 @@ export class Session {
     this.store.release();
   }
 
+  private releaseIfSaved(conversation: Conversation): void {
+    if (conversation.saveState !== "saved" || this.waiting.includes(conversation)) return;
+    this.stopDraining(conversation);
+    this.client.release(conversation);
+  }
+
   private stopDraining(conversation: Conversation): void {
     this.draining.get(conversation)?.();
     this.draining.delete(conversation);
@@ -147,7 +161,7 @@ export class Session {
   /** Only the tab that has a writer's deltas can show them in place, and type after them. */
   private handOver(id: string, tab: string): void {
     const left = [...this.draining.keys()].find((conversation) => conversation.id === id);
-    if (left) {
+    if (left && !this.waiting.includes(left)) {
       this.stopDraining(left);
       this.client.release(left);
     }

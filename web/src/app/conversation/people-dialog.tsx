@@ -63,7 +63,8 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   };
   const setRole = (address: string, role: Role) => {
     setWanted((all) => new Map(all).set(address, role));
-    void changeRole(conversation, address, role)
+    void session
+      .keepOpen(conversation, changeRole(conversation, address, role))
       .catch(toastError)
       .then(() =>
         setWanted((all) => new Map([...all].filter(([it, to]) => it !== address || to !== role))),

@@ -275,15 +275,19 @@ export class MessageEditor {
       const { typing, projection } = this;
       const { head } = this.place;
       const goesOn = typing && Date.now() - typing.timeMs < UNDO_PAUSE_MS && typing.caret === head;
+      // An inline reply's first key has already put an anchor in another message.
+      const earlier = edits.effects.length;
       new LocalEdits(edits, this.message, projection).apply(tr, this.view.state.selection);
+      const effects = edits.effects.slice(earlier);
       const isTyping =
         this.view.composing ||
-        edits.effects.every((it) => it.kind !== "format" && it.items.length <= KEYSTROKE_ITEMS);
-      if (isRule(tr)) this.history.record(edits.effects, false, head);
-      else this.history.record(edits.effects, isTyping && goesOn === true);
+        effects.every((it) => it.kind !== "format" && it.items.length <= KEYSTROKE_ITEMS);
       const caret = projection.itemBefore(tr.selection.head);
+      const addsLineAbove = caret === head && effects.every(({ kind }) => kind === "insert");
+      const joins = isTyping && goesOn === true && !isRule(tr);
+      this.history.record(effects, joins, isRule(tr) || addsLineAbove ? head : undefined);
       this.typing = isTyping && !isRule(tr) ? { timeMs: Date.now(), caret } : undefined;
-      const link = edits.effects.find((it) => it.kind === "format" && it.patch.has("link"));
+      const link = effects.find((it) => it.kind === "format" && it.patch.has("link"));
       if (editsAddress) this.linked = link?.items[0];
       if (wasWhole) this.wholeRevision = this.message.revision;
     });

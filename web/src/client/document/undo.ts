@@ -50,7 +50,8 @@ export class UndoHistory {
     const last = join ? this.done.pop() : undefined;
     const group = [...(last ?? []), ...own];
     this.done.push(group);
-    if (caret) this.carets.set(group, caret);
+    const start = last ? this.carets.get(last) : caret;
+    if (start) this.carets.set(group, start);
     if (this.done.length > MAX_GROUPS) this.done.shift();
     this.undone.length = 0;
   }

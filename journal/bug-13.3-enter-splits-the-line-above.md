@@ -1,0 +1,9 @@
+# 13.3: Enter splits a word that someone is typing in the line above
+
+**Found by** the tester of the editor's fixes. "Pay 1500" was saved as "Pay 15" and, on the new line, "00". Release 0.2.0 saves it rightly for plain lines.
+
+**Cause.** Since the fix of 4.11, Enter at the start of a plain line inserts a marker after the last item of the line above. If it is ordered after keys typed there, it lands before them, and their typist's caret follows them.
+
+**Open.** A marker can go before the line's own only by following that item. Inserting after the line's own marker, as 0.2.0 did, avoids this, but a style that crosses the Enter then lands on the blank line.
+
+**Test.** finds/clients/enter_splits_a_word_in_the_line_above.mjs.
