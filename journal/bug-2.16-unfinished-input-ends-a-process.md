@@ -14,3 +14,6 @@ unknown connection of the network with most. Refusing the newcomer would have le
 
 **Cost.** Each read of a client asks its decoder what it holds, and with TLS the records' headers are followed. A message that arrives whole takes no lock. Bodies are copied more often.
 A flood from a peer's own address, or from more networks than a port has places, can still displace that peer's handshake, which is then tried again.
+
+Honest peers also displace each other when more return at once than a shard has places. The tester of this fix had 600 TLS peers dial a fresh shard with 312 places, on an overloaded machine.
+They took 10 to 20 s and 4,400 tries to get in, where 0.2.0 took under 5 s and one try each. A limit of 65,536 open files gives the most places, 1,024.
