@@ -18,6 +18,7 @@ import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -93,6 +94,14 @@ class FinalAnswersTest extends CallStory {
     assertThat(answer(write(ANN, "k").create("a.test/new", mistyped))).isEqualTo("unknown_account");
     assertThat(answer(write(ALICE, "k").create("a.test/new", List.of()))).isEqualTo("ok");
     assertThat(answer(write(ANN, "k").create("a.test/new", mistyped))).isEqualTo("unknown_account");
+  }
+
+  @Test
+  void aCreationUnderTheKeyOfADeniedWriteIsToldThatTheKeyIsUsed() {
+    assertThat(answer(write(ANN, "k").apply("a.test/new", new Change.Plain(say(1, "one")))))
+        .isEqualTo("not_found");
+    assertThat(answer(write(ANN, "k").create("a.test/new", List.of()))).isEqualTo("key_reused");
+    assertThat(answer(write(ANN, "new").create("a.test/new", List.of()))).isEqualTo("ok");
   }
 
   @Test

@@ -107,13 +107,18 @@ public final class Write {
                             .thenCompose(_ -> applyChecked(conversation, asked))));
   }
 
-  /** On version 0, making oneself owner is how a conversation on one's own domain is created. */
   private Change unlikeCreation(String conversation, Change change) {
-    return change instanceof Change.Plain plain
-            && plain.ops().getFirst().equals(new Op.SetParticipant(caller.address(), Role.OWNER))
-            && Names.hostOf(conversation).equals(Names.domainOf(caller.address()))
+    return change instanceof Change.Plain plain && isCreation(conversation, plain)
         ? new Change.Plain(1, plain.ops())
         : change;
+  }
+
+  /** On version 0, making oneself owner is how a conversation on one's own domain is created. */
+  private boolean isCreation(String conversation, Change change) {
+    return change instanceof Change.Plain plain
+        && plain.base() == 0
+        && plain.ops().getFirst().equals(new Op.SetParticipant(caller.address(), Role.OWNER))
+        && Names.hostOf(conversation).equals(Names.domainOf(caller.address()));
   }
 
   /** Makes sure that no other try is applied, if this one is denied. */
@@ -167,6 +172,7 @@ public final class Write {
     if (denial != null) {
       boolean outside =
           denial.getRefusal().getCode().equals(DeniedException.NOT_FOUND)
+              && !isCreation(conversation, change)
               && !services.ledger().access().lists(copy, caller.address());
       throw new Settled(outside ? DeniedException.notFound(conversation) : Submission.keyReused());
     }
