@@ -12,7 +12,7 @@ await run(async (federation) => {
     let linked = true;
     await page.routeWebSocket(/./, (socket) => {
       const server = socket.connectToServer();
-      socket.onMessage((frame) => linked && server.send(frame));
+      socket.onMessage((frame) => (linked ? server.send(frame) : socket.close()));
     });
     page.on("dialog", (dialog) => dialog.accept());
     const says = (label) => until(label, async () => (await page.locator(".save-status").first().innerText()).trim() === label);
