@@ -63,7 +63,7 @@ test.fails("a role change that is on this device outlasts a reload", async () =>
   expect(alice.document?.participants.get(CAROL)).toBe("reader");
 });
 
-test.fails("Enter at a line's start leaves another's keys in the line above", async () => {
+test("Enter at a line's start leaves another's keys in the line above", async () => {
   const { bob, message, aliceTypes } = await neighbours("Pay 15\nNext");
   await bob.point(0, "Next");
   await bob.press("Home");

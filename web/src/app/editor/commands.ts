@@ -139,7 +139,9 @@ export const splitLine: Command = (state, dispatch) => {
   const { $from } = tr.selection;
   const attrs = lineAttrs($from.parent);
   const atEnd = $from.parentOffset === $from.parent.content.size;
-  if (!attrs.continues && $from.parentOffset === 0 && !atEnd) {
+  // A later plain line splits as usual, since a marker above it would cut into typing there.
+  const keepsMarker = Boolean(attrs.line) || $from.index(0) === 0;
+  if (keepsMarker && !attrs.continues && $from.parentOffset === 0 && !atEnd) {
     // The text keeps its own marker, with its tick and whatever others are doing to it.
     setLine(tr, $from.before(), { start: null });
     tr.insert(
