@@ -270,6 +270,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 5.13 | [A refused departure stayed off the list, and a second invitation had no badge](bug-5.13-departures-and-invitations.md) |
 | 5.13 | [A refused departure stayed off the list](bug-5.13-refused-departure.md) |
 | 6.1 | [A bad entry made a follower drop versions that it had shown](bug-6.1-shown-versions-dropped.md) |
+| 6.2 | [A restore gives access back (open)](bug-6.2-restore-gives-access-back.md) |
 | 6.4 | [The pace takes stalls for queues (open)](bug-6.4-the-pace-amid-stalls.md) |
 | 6.5 | [No keys after a refusal, a letter that came back, and typing after a crash](bug-6.5-after-a-refusal.md) |
 | 6.6 | [A host can call a silent owner's domain undelivered](bug-6.6-undelivered-owner.md) |
@@ -297,4 +298,17 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 8.13 | [Changing a role brought back someone who was removed](bug-8.13-role-change-undid-removal.md) |
 | 9.1 | [Refused text was lost with the leader](bug-9.1-refused-text-lost-with-leader.md) |
 | 9.4 | [A resumed copy said `live` though its host had lost its versions](bug-9.4-resumed-copy-says-live.md) |
+| 10.1 | [Replacing nodes never ended a split](bug-10.1-replaced-nodes-copied-each-other.md) |
+| 10.2 | [The upgrade changes edits that 0.2.0 has just misplaced (open)](bug-10.2-upgrade-redecides-misplaced-edits.md) |
+| 11.1 | [A name of sigmas froze a node](bug-11.1-sign-in-of-sigmas.md) |
+| 11.2 | [Issuing tokens held off a change of password](bug-11.2-tokens-held-off-a-password-change.md) |
+| 11.3 | [Refused opens froze a node](bug-11.3-nameless-opens.md) |
+| 12.1 | [A creation under a denied write's key answered 404](bug-12.1-creation-under-a-denied-key.md) |
+| 12.2 | [A stopped copy answers 404 to someone invited since (open)](bug-12.2-stopped-copy-denies-a-newcomer.md) |
+| 13.1 | [A role change is lost by leaving or reloading](bug-13.1-role-change-lost.md) |
+| 13.2 | [Undo in an inline reply lost its first words](bug-13.2-undo-in-an-inline-reply.md) |
+| 13.3 | [Enter splits a word that someone is typing in the line above](bug-13.3-enter-splits-the-line-above.md) |
+| 13.4 | [Undoing Enter moved the caret to the line above](bug-13.4-caret-after-undoing-enter.md) |
+| 13.5 | [A correction lands after words that someone added meanwhile](bug-13.5-correction-after-added-words.md) |
+| 14.1 | [A backdated revocation misses edits whose key time lagged](bug-14.1-revocation-misses-lagging-key-times.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |

@@ -7,3 +7,5 @@
 **Not fixed,** for lack of time. The follower would have to ask the host whether the caller takes part. It asks that only while it fetches, and the host answers only "yes".
 
 **Test.** `finds/record/stopped_copy_denies_a_new_participant.py`, which is expected to show it.
+
+`OpenBugsTest.aStoppedCopyDoesNotDenySomeoneWhoWasInvitedSince` is expected to fail.

@@ -6,9 +6,11 @@ import static org.lattice.protocol.testing.ScriptedHistory.MESSAGE;
 import static org.lattice.protocol.testing.ScriptedHistory.insert;
 
 import com.google.protobuf.ByteString;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
@@ -79,6 +81,31 @@ class EarlierReleasesTest {
     assertThat(copy.version()).isEqualTo(1_000_001);
   }
 
+  /** The hash is what release 0.2.0 makes of these edits, after loading the same document. */
+  @Test
+  @ExpectedToFail("what 0.2.0 misplaced and had not yet stored is rebased rightly at the upgrade")
+  void editsThatTheSecondReleaseLoggedKeepTheirVersions() {
+    Ledger host = ledger("a.test", crowded);
+    ConversationCopy copy = host.conversation(ID);
+    orderAsSecondRelease(host, delta(copy.version(), copy.hash(), insert(0, "x".repeat(4000))));
+    for (int round = 1; round <= 2; round++) {
+      long base = copy.version();
+      ByteString baseHash = copy.hash();
+      orderAsSecondRelease(host, delta(base, baseHash, insert(0, "b")));
+      WriterId offline = new WriterId(ANN, 10_000_000L + round);
+      ByteString link = ByteString.EMPTY;
+      for (int number = 1; number <= 100; number++) {
+        Delta delta =
+            Delta.of(offline, number, base, baseHash, link, List.of(insert(number * 39, "a")));
+        link = delta.link();
+        orderAsSecondRelease(host, delta);
+      }
+    }
+
+    assertThat(HexFormat.of().formatHex(copy.hash().toByteArray()))
+        .isEqualTo("f3ece2cf935142640fd4cd8eb5531647e59e19059adfc723fac3dd4a1acbd23e");
+  }
+
   @Test
   void aHostLoadsItsOwnMisplacedEdit() throws Exception {
     Ledger host = ledger("a.test", crowded);
@@ -110,6 +137,12 @@ class EarlierReleasesTest {
 
     apply(follower, Stored.FORMAT, command().setResume(true));
     assertThat(shown(follower)).isEqualTo("!h!ello");
+  }
+
+  private static void orderAsSecondRelease(Ledger host, Delta delta) {
+    Order.Builder order =
+        Order.newBuilder().setDelta(delta.bytes()).setTimeMs(NOW).setKeyTimeMs(NOW);
+    apply(host, 2, command().setOrder(order));
   }
 
   private static String shown(Ledger ledger) throws Documents.FailedCheck {
