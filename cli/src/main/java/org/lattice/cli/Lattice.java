@@ -32,7 +32,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lattice",
     description = "Federated, live conversations.",
-    version = "Lattice 0.2.0",
+    version = "Lattice 0.3.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
