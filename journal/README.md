@@ -271,11 +271,13 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 5.13 | [A refused departure stayed off the list](bug-5.13-refused-departure.md) |
 | 6.1 | [A bad entry made a follower drop versions that it had shown](bug-6.1-shown-versions-dropped.md) |
 | 6.2 | [A restore gives access back (open)](bug-6.2-restore-gives-access-back.md) |
+| 6.3 | [A copy that nobody watches is called `live` while it is behind](bug-6.3-unwatched-copies.md) |
 | 6.4 | [The pace takes stalls for queues (open)](bug-6.4-the-pace-amid-stalls.md) |
 | 6.5 | [No keys after a refusal, a letter that came back, and typing after a crash](bug-6.5-after-a-refusal.md) |
 | 6.6 | [A host can call a silent owner's domain undelivered](bug-6.6-undelivered-owner.md) |
 | 6.7 | [Cursors over an ended token, double guesses, and lockouts](bug-6.7-cursors-guesses-and-lockouts.md) |
 | 6.8 | [A change of language made a node refuse its own folder](bug-6.8-owner-in-arabic-digits.md) |
+| 6.9 | [The documents disagreed in 15 places](bug-6.9-documents-disagree.md) |
 | 6.10 | [A store that was behind stopped the loop](bug-6.10-store-stops-the-loop.md) |
 | 7.1 | [A replaced machine came back, and both counted as one node](bug-7.1-two-machines-as-one-node.md) |
 | 7.2 | [An interrupted restore erased two intact nodes](bug-7.2-interrupted-restore.md) |
@@ -294,10 +296,14 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 8.8 | [The app hid that its conversation was closed](bug-8.8-closed-unsaid.md) |
 | 8.9 | [Releasing an old `Conversation` again deafened the reopened one](bug-8.9-second-release.md) |
 | 8.10 | [After a restore, the open conversation stayed unread](bug-8.10-unread-after-restore.md) |
+| 8.11 | [A read mark for a saved version was refused](bug-8.11-read-mark-denied.md) |
 | 8.12 | [A request that was still arriving was closed as idle](bug-8.12-upload-cut-as-idle.md) |
 | 8.13 | [Changing a role brought back someone who was removed](bug-8.13-role-change-undid-removal.md) |
 | 9.1 | [Refused text was lost with the leader](bug-9.1-refused-text-lost-with-leader.md) |
+| 9.3 | [A returning node said `live` while the host was unreachable](bug-9.3-returning-node-says-live.md) |
 | 9.4 | [A resumed copy said `live` though its host had lost its versions](bug-9.4-resumed-copy-says-live.md) |
+| 9.5 | [A private reply called a new participant an outsider](bug-9.5-private-reply-outsider.md) |
+| 9.6 | [An open of a forked conversation got no answer](bug-9.6-open-of-a-fork.md) |
 | 10.1 | [Replacing nodes never ended a split](bug-10.1-replaced-nodes-copied-each-other.md) |
 | 10.2 | [The upgrade changes edits that 0.2.0 has just misplaced (open)](bug-10.2-upgrade-redecides-misplaced-edits.md) |
 | 11.1 | [A name of sigmas froze a node](bug-11.1-sign-in-of-sigmas.md) |

@@ -9,7 +9,7 @@ In another run the follower then stopped the conversation as forked.
 **Cause.** A conversation reaches the store about 10 s after it changes, and SIGTERM does not write it. The new release decides those entries again, and rebases rightly.
 
 **Why it is open.** No fix was tried. One would need 0.2.0's faulty list for entries of format 2, and would still differ wherever that list was warm before the stop and is cold after it.
-The manual tells operators to wait. There is no test, since the case needs 0.2.0.
+The manual tells operators to wait.
 
 `EarlierReleasesTest.editsThatTheSecondReleaseLoggedKeepTheirVersions` is expected to fail. Its hash comes from 0.2.0's own jars.
 Repeating the old list for old entries would match only as far as a restart of 0.2.0 did, since the result depended on what was cached. It has not been tried.
