@@ -1,13 +1,9 @@
 package org.lattice.simulation;
 
-import static com.google.common.base.Verify.verify;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayInputStream;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -19,12 +15,8 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.Step;
 import org.lattice.document.WriterId;
-import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.program.RefusedTexts;
-import org.lattice.protocol.export.ExportAudit;
-import org.lattice.protocol.export.ExportPages;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
-import org.lattice.trust.Signer;
 
 /** Known issues of whole domains. */
 class OpenBugsTest extends CallStory {
@@ -55,22 +47,6 @@ class OpenBugsTest extends CallStory {
 
     assertThat(answer(write("cat@b.test", "one").apply(PAD, insertAt(1, 0))))
         .isEqualTo("unavailable");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a follower keeps the last head that it got, under a key revoked since before then",
-      withExceptions = AssertionError.class)
-  void aFollowersExportVerifiesOnceItsHostHasANewKey() throws Exception {
-    typeUpTo(3);
-    federation.runFor(ofSeconds(30));
-    Signer old = federation.trust().keyring(A).own();
-    federation.trust().rotate(A);
-    federation.trust().revoke(old, now() - ofMinutes(10).toMillis());
-    federation.runFor(ofMinutes(2));
-    verify(audit(A).document().version() == 3);
-
-    assertThatCode(() -> audit(B)).doesNotThrowAnyException();
   }
 
   @Test
@@ -112,18 +88,5 @@ class OpenBugsTest extends CallStory {
 
   private static Op edit(Step step) {
     return new Op.Edit(User.FIRST_MESSAGE, List.of(step));
-  }
-
-  private long now() {
-    return federation.domain(B).leader().process().wallMillis();
-  }
-
-  private ExportAudit audit(String domain) throws Exception {
-    Inspector.Export export =
-        federation.domain(domain).call(node -> node.inspector().export(PAD, 0));
-    byte[] file =
-        ExportPages.encode(
-            PAD, export.signers(), export.vouchings(), export.segments(), export.end(), true);
-    return ExportAudit.of(new ByteArrayInputStream(file), federation.trust().keyring(B), now());
   }
 }
