@@ -10,6 +10,7 @@ import {
   saved,
   startConversation,
 } from "../support/federation";
+import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
 
 test("all that a mistyped invitation undoes stays listed until it is discarded", async () => {
@@ -58,4 +59,31 @@ test("a conversation returns to the list when its own domain refuses the departu
 
   await alice.reads("Your change was not saved");
   await entry.waitFor();
+});
+
+test("a refusal leaves the caret where it was", async () => {
+  const { alice, bob } = await neighbours("One two");
+  bob.linked = false;
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter", "Escape");
+  await bob.point(0, "One");
+  // An editor may not change an owner's role.
+  alice.edit((edits) => edits.setParticipant(CAROL, "owner"));
+  await saved(alice);
+  bob.linked = true;
+  await bob.reads("Only an owner may");
+  await bob.type("!");
+  await expect.poll(() => alice.document?.messages[0]?.text).toContain("!");
+  expect(alice.document?.messages[0]?.text).toBe("One! two");
+});
+
+test("the notice of a removal stays while the page asks for the conversation again", async () => {
+  const { alice, bob } = await neighbours("Text");
+  alice.edit((edits) => edits.removeParticipant(BOB));
+  const notice = bob.page.getByText("You are no longer in this conversation");
+  await notice.waitFor();
+  bob.linked = false;
+  bob.hear({ case: "inboxChanged", value: alice.id });
+  await expect(notice.waitFor({ state: "detached", timeout: 1000 })).rejects.toThrow();
 });

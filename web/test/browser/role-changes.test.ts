@@ -9,10 +9,12 @@ test("changing a role on an old list does not bring back someone who has been re
   bob.linked = false;
   alice.edit((edits) => edits.removeParticipant(CAROL));
   await saved(alice);
-  const { version } = alice;
   await bob.page.getByLabel(`Role of ${CAROL}`).selectOption("reader");
+  await bob.press("Escape");
+  await bob.point(0, "Text");
+  await bob.type("!");
   bob.linked = true;
-  await expect.poll(() => alice.version).toBeGreaterThan(version);
+  await expect.poll(() => alice.document?.messages[0]?.text).toBe("Text!");
   expect(alice.document?.participants.has(CAROL)).toBe(false);
   await bob.reads("they have been removed");
   await bob.hasStatus("Saved");
@@ -38,12 +40,11 @@ test("a role change goes on after its conversation is left", async () => {
   await expect.poll(() => alice.document?.participants.get(CAROL)).toBe("reader");
 });
 
-test("a page with a waiting role change asks before it is closed", async () => {
-  const { bob } = await waitingChange();
-  const asks = () =>
-    bob.page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true })));
+test("a role change that is on this device outlasts a reload", async () => {
+  const { alice, bob } = await waitingChange();
   await bob.hasStatus("On this device");
-  expect(await asks()).toBe(true);
+  await bob.page.reload();
   bob.linked = true;
-  await expect.poll(asks).toBe(false);
+  await expect.poll(() => alice.document?.participants.get(CAROL)).toBe("reader");
+  await bob.hasStatus("Saved");
 });

@@ -1,6 +1,7 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { type Change, Edits, isConversation, type Item, LocalDocument } from "../../src/client";
 import { decodeOp, encodeOp } from "../../src/client/document/codec";
+import { isRoleChangeMark } from "../../src/client/document/ops";
 import { UnsavedDeltas } from "../../src/client/document/unsaved-deltas";
 import type * as wire from "../../src/client/generated/lattice/client_pb";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
@@ -19,6 +20,7 @@ export class FakeHost {
   /** The content at each version. */
   readonly contents = new Map<number, Uint8Array>();
   gatherMs = 0;
+  private readonly refused = new Set<number>();
   private readonly origins = new Map<Item, { version: number; writer: number }>();
 
   constructor(text: string, editors: readonly string[]) {
@@ -47,11 +49,20 @@ export class FakeHost {
     return this.changes.findLast((change) => change.writer === writer)?.number ?? 0;
   }
 
-  /** Saves a delta, unless it has been saved. */
-  order(bytes: Uint8Array): { writer: bigint; number: bigint } {
+  /** Saves a delta, unless it has been saved, or changes the role of someone who has been removed. */
+  order(bytes: Uint8Array): { writer: bigint; number: bigint; isRefused?: boolean } {
     const delta = fromBinary(DeltaSchema, bytes);
     const by = { author: delta.author, writer: Number(delta.writer) };
     const number = Number(delta.number);
+    const ops = delta.ops.map(decodeOp);
+    const addsAgain = ops.some(
+      (op, i) => "role" in op && isRoleChangeMark(ops[i - 1]) && !this.document.lists(op.address),
+    );
+    if (number > this.lastNumber(by.writer) && (addsAgain || this.refused.has(by.writer))) {
+      this.refused.add(by.writer);
+      const first = BigInt(this.lastNumber(by.writer) + 1);
+      return { writer: delta.writer, number: first, isRefused: true };
+    }
     if (number > this.lastNumber(by.writer) + 1) throw new Error("A delta came out of turn.");
     if (number > 1 !== delta.previous.length > 0) throw new Error("A delta has a wrong link.");
     if (number <= this.lastNumber(by.writer)) return delta;
@@ -59,7 +70,7 @@ export class FakeHost {
     const history = { after, changes: this.changes.slice(after - 1) };
     const rebased = new UnsavedDeltas(this.document, history, by).apply({
       baseVersion: after,
-      ops: delta.ops.map(decodeOp),
+      ops,
     });
     for (const item of rebased.flatMap(({ marked = [] }) => marked))
       if (item.unsaved) this.origins.set(item, { version: this.version + 1, writer: by.writer });
@@ -117,9 +128,11 @@ export class Link extends FakeNode {
       this.waiting = kind.case === "open" ? kind.value : undefined;
       this.shown = undefined;
     } else if (kind.case === "submit") {
-      const { writer, number } = this.host.order(kind.value.delta);
+      const { writer, number, isRefused } = this.host.order(kind.value.delta);
       const { gatherMs } = this.host;
-      this.down.push({ case: "saved", value: { conversation: ID, writer, number, gatherMs } });
+      const value = { conversation: ID, writer, number };
+      if (isRefused) this.down.push({ case: "refused", value });
+      else this.down.push({ case: "saved", value: { ...value, gatherMs } });
     }
     return true;
   }

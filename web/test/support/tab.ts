@@ -8,6 +8,7 @@ export class Tab {
   readonly client: Client;
   conversation: Conversation;
   stored: Submission[] = [];
+  mayBeRefused = false;
   written = () => Promise.resolve();
   private readonly links: Link[] = [];
 
@@ -30,7 +31,10 @@ export class Tab {
           drop((it) => it.writer === added.writer && it.number === added.number).push(added);
         },
         saved: (writer, number) => drop((it) => it.writer === writer && it.number <= number),
-        refused: () => expect.unreachable(),
+        refused: (refusal) => {
+          expect(this.mayBeRefused).toBe(true);
+          drop((it) => it.writer === refusal.writer);
+        },
         written: () => this.written(),
       },
     });

@@ -292,6 +292,9 @@ test("after a refusal, keeps the text and carries on as a new writer", async () 
   await type("s");
   const old = answer(4);
   node().tell({ case: "refused", value: { ...old, reason: "No." } });
+  // The saved edits never come back, as in a conversation that is paused.
+  node().heartbeat(10_000);
+  await tick(10_000);
   expect(refusals).toMatchObject([{ text: "lost words", reason: "No." }]);
   expect(conversation.canEdit).toBe(false);
   await snapshot();
@@ -489,10 +492,22 @@ test("takes keys at once after a refusal, without all that was refused", async (
   expect([message().text, node().deltas.at(-1)?.number]).toEqual([">b", 1n]);
 });
 
-test.fails("takes keys after a refusal that overtakes the writer's saved edits", async () => {
+test("takes keys after a refusal that overtakes the writer's saved edits", async () => {
   await type("ab");
   node().tell({ case: "refused", value: answer(2) });
-  expect(conversation.canEdit).toBe(true);
+  await type("c");
+  const changes = [{ ...answer(1), author: ME }];
+  node().tell({ case: "update", value: { conversation: ID, version: 2n, changes } });
+  expect(refusals).toMatchObject([{ text: "bc" }]);
+  await type("d");
+  expect([message().text, node().deltas.at(-1)?.number]).toEqual([">ad", 1n]);
+});
+
+test("a refusal that waits for saved edits is told when its conversation is released", async () => {
+  await type("ab");
+  node().tell({ case: "refused", value: answer(2) });
+  client.release(conversation);
+  expect(refusals).toMatchObject([{ text: "b" }]);
 });
 
 const span = (attributes: Record<string, string>) => [
@@ -552,6 +567,14 @@ test("a Closed or a Status for an earlier Open is not taken for the latest one's
   node().tell({ case: "closed", value: { conversation: ID, cause: Closed_Cause.TOO_MANY } });
   await snapshot();
   expect([conversation.access, conversation.host.state]).toEqual(["open", "live"]);
+});
+
+test("a removal stands while the conversation is asked for again, until it opens", async () => {
+  node().tell({ case: "closed", value: { conversation: ID, cause: Closed_Cause.REMOVED } });
+  conversation.reopen();
+  expect([conversation.access, conversation.isRemoved]).toEqual(["loading", true]);
+  await snapshot();
+  expect([conversation.access, conversation.isRemoved]).toEqual(["open", false]);
 });
 
 test("does not call an unreachable host live just because it has asked again", async () => {

@@ -1,13 +1,12 @@
 // Known issues. Each test fails at its last line, and passes only while it does.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { typedText, UndoHistory } from "../../src/client";
+import { UndoHistory } from "../../src/client";
 import { typeAt } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
 
 const ANN = "ann@a.example";
 const BOB = "bob@b.example";
-const CAROL = "carol@c.example";
 
 let host: FakeHost;
 let ann: Tab;
@@ -15,7 +14,7 @@ let bob: Tab;
 
 beforeEach(async () => {
   vi.useFakeTimers();
-  host = new FakeHost("Start here", [ANN, BOB, CAROL]);
+  host = new FakeHost("Start here", [ANN, BOB]);
   [ann, bob] = [new Tab(host, ANN), new Tab(host, BOB)];
   await settle(ann, bob);
 });
@@ -34,14 +33,6 @@ function erase({ conversation, message }: Tab, from: number, to: number): () => 
   });
   return () => void conversation.edit((edits) => history.undo(edits));
 }
-
-test.fails("a role change that crosses a removal does not add that person again", async () => {
-  ann.conversation.edit((edits) => edits.removeParticipant(CAROL));
-  bob.conversation.edit((edits) => edits.setParticipant(CAROL, "reader"));
-  await settle(ann);
-  await settle(ann, bob);
-  expect(host.document.participants.has(CAROL)).toBe(false);
-});
 
 test.fails("text that two people deleted comes back once, also after a leap", async () => {
   const undos = [erase(ann, 5, 10), erase(bob, 5, 10)];
@@ -67,16 +58,3 @@ test.fails("undo reaches one's words that someone else deleted and restored", as
   bob.conversation.edit((edits) => history.undo(edits));
   expect(bob.message.text).toBe("Start here");
 });
-
-test.fails(
-  "stored typing lacks a letter that was deleted after someone else's change",
-  async () => {
-    bob.type(" wordz");
-    ann.type("So: ", 0);
-    await settle(ann);
-    bob.link.serve();
-    while (bob.link.download());
-    erase(bob, 19, 20);
-    expect(typedText(bob.close())).toBe("word");
-  },
-);

@@ -1,7 +1,7 @@
 // Clients against a host that orders their deltas: each letter must be saved where it was typed.
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { attributesOf } from "../../src/client";
+import { attributesOf, typedText } from "../../src/client";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
 import { randomFrom, typeAt } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
@@ -150,13 +150,56 @@ test("typing from a history that a restore has lost is not taken over", async ()
   expect([other.message.text, other.link.deltas.at(-1)?.number]).toEqual(["Start here!", 1n]);
 });
 
-test.fails("after a crash, typing goes on behind what the store has", async () => {
+test("after a crash, typing goes on behind what the store has", async () => {
   bob.cut();
   bob.type(" one");
   const other = await anotherTab();
   other.client.resend(bob.stored);
   other.type(" two");
   await expectSaved("Start here one two", other);
+});
+
+test("a writer whose stored deltas are all saved is not carried on, since it may have sent more", async () => {
+  bob.type(" one");
+  const stored = [...bob.stored];
+  await settle(bob);
+  bob.type(" two");
+  await tick();
+  const other = await anotherTab();
+  other.client.resend(stored);
+  await tick();
+  // The changes since its base come before its answer.
+  const resent = other.link.received.filter((kind) => kind.case === "submit");
+  for (const kind of resent) other.link.received.splice(other.link.received.indexOf(kind), 1);
+  await settle(other);
+  other.link.received.push(...resent);
+  other.type("So: ", 0);
+  await settle(bob);
+  await expectSaved("So: Start here one two", other);
+});
+
+test("stored typing reads as it stood, though others typed meanwhile and the page was reloaded", async () => {
+  const hearAnn = async (tab: Tab) => {
+    ann.type("So: ", 0);
+    await settle(ann);
+    tab.link.serve();
+    while (tab.link.download());
+  };
+  const backspace = ({ conversation, message }: Tab) =>
+    conversation.edit((edits) => edits.delete(message, message.items.slice().slice(-1)));
+  bob.type(" wrdzz");
+  await hearAnn(bob);
+  backspace(bob);
+  await hearAnn(bob);
+  const other = await anotherTab();
+  other.adopt(bob.close());
+  await tick();
+  const isSubmit = (kind: { case?: string }) => kind.case === "submit";
+  other.link.received.splice(other.link.received.findIndex(isSubmit), 2);
+  await settle(other);
+  backspace(other);
+  other.type("o", other.message.items.length - 2);
+  expect(typedText(other.close())).toBe("word");
 });
 
 test("a write that the store fails does not keep typing from the host", async () => {
@@ -171,10 +214,7 @@ test("a write that the store fails does not keep typing from the host", async ()
 test("a delta waits for its own write, not for an earlier one's", async () => {
   const writes: (() => void)[] = [];
   bob.written = () => new Promise((resolve) => writes.push(resolve));
-  for (const word of [" one", " two", " three"]) {
-    bob.type(word);
-    bob.client.completeWriters();
-  }
+  for (const word of [" one", " two", " three"]) bob.type(word);
   writes[0]?.();
   await tick();
   expect(bob.link.deltas.map(({ number }) => number)).toEqual([1n, 2n]);
@@ -236,6 +276,12 @@ test("every letter lands where it was typed, through slow links, reopenings, clo
       const { access, document, version } = tab.conversation;
       if (access === "open" && step % 5 === 0)
         expect(document?.withoutUnsaved().content()).toEqual(host.contents.get(version));
+      for (const { writer } of tab.stored.slice(-1)) {
+        const own = tab.stored.filter((it) => it.writer === writer);
+        own.sort((a, b) => a.number - b.number);
+        const shown = tab.conversation.typingOf(writer, own[0]?.number ?? 0);
+        if (shown) expect({ seed, text: typedText(own) }).toEqual({ seed, text: shown.text });
+      }
     }
     eager = false;
     for (let round = 0; round < 3; round++) {

@@ -30,8 +30,6 @@ export class Session {
   readonly connection = signal<ConnectionState>("connecting");
   /** Conversations that were left with unsaved edits, and how to stop watching each. */
   private readonly draining = new Map<Conversation, () => void>();
-  /** One entry for each change that only this tab knows of, and that has yet to become an edit. */
-  private readonly waiting: Conversation[] = [];
   private readonly closing = new AbortController();
 
   static async start(credentials: Credentials): Promise<Session> {
@@ -73,13 +71,9 @@ export class Session {
       store.tabs.wants.subscribe(({ conversation, tab }) => this.handOver(conversation, tab)),
     ])
       signal.addEventListener("abort", unsubscribe);
-    const hidden = () => {
-      this.client.completeWriters();
-      store.writeNow();
-    };
-    addEventListener("pagehide", hidden, { signal });
+    addEventListener("pagehide", () => store.writeNow(), { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
-    const isAtRisk = () => this.typing.atRisk || this.waiting.length > 0;
+    const isAtRisk = () => this.typing.atRisk;
     addEventListener("beforeunload", (event) => isAtRisk() && event.preventDefault(), { signal });
     this.inbox.refresh();
   }
@@ -122,17 +116,6 @@ export class Session {
     if (this.draining.has(conversation)) this.store.tabs.greet();
   }
 
-  /** Keeps it open, even if it is left, until a change that must wait has been made or given up. */
-  async keepOpen(conversation: Conversation, change: Promise<void>): Promise<void> {
-    this.waiting.push(conversation);
-    try {
-      await change;
-    } finally {
-      this.waiting.splice(this.waiting.indexOf(conversation), 1);
-      if (this.draining.has(conversation)) this.releaseIfSaved(conversation);
-    }
-  }
-
   /** This browser stops using the sign-in at once. The server ends it as soon as it can be told. */
   signOut(): void {
     endSignIn(this.credentials);
@@ -148,7 +131,7 @@ export class Session {
   }
 
   private releaseIfSaved(conversation: Conversation): void {
-    if (conversation.saveState !== "saved" || this.waiting.includes(conversation)) return;
+    if (conversation.saveState !== "saved") return;
     this.stopDraining(conversation);
     this.client.release(conversation);
   }
@@ -161,7 +144,7 @@ export class Session {
   /** Only the tab that has a writer's deltas can show them in place, and type after them. */
   private handOver(id: string, tab: string): void {
     const left = [...this.draining.keys()].find((conversation) => conversation.id === id);
-    if (left && !this.waiting.includes(left)) {
+    if (left) {
       this.stopDraining(left);
       this.client.release(left);
     }

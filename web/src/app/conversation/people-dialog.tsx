@@ -5,12 +5,10 @@ import { type Session, useSession } from "../account/session";
 import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
 import { describe } from "../ui/explanations";
-import { toastError } from "../ui/toasts";
 import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
 import { findMistake, HISTORY_WARNING, parseAddresses } from "./addresses";
 import { PeopleField } from "./people-field";
 import { parentOf } from "./private-replies";
-import { changeRole } from "./role-changes";
 import { useLive } from "./use-changes";
 
 const ROLE_NAMES: Readonly<Record<Role, string>> = {
@@ -29,7 +27,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   const absences = absencesIn(conversation);
   const [error, setError] = useState<string>();
   const [filter, setFilter] = useState("");
-  const [wanted, setWanted] = useState<ReadonlyMap<string, Role>>(new Map());
+  const wanted = conversation.waitingRoles;
   const participants = conversation.document?.participants ?? new Map<string, Role>();
   const here = new Set([me, ...conversation.presence.peers.map((peer) => peer.author)]);
   const roles: Role[] =
@@ -54,6 +52,9 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     if (known) return `${known} is in this conversation already.`;
     const owner = addresses.find((address) => !roles.includes(participants.get(address) ?? role));
     if (owner) return `${owner} was invited as an owner, so only an owner can invite them again.`;
+    // The host might take that change after this invitation.
+    const changing = addresses.find((address) => wanted.has(address));
+    if (changing) return `A change to the role of ${changing} has to be saved first.`;
     const mistake =
       (await findMistake(session, addresses)) ??
       (await findOutsider(session, conversation, addresses));
@@ -62,13 +63,8 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     return mistake;
   };
   const setRole = (address: string, role: Role) => {
-    setWanted((all) => new Map(all).set(address, role));
-    void session
-      .keepOpen(conversation, changeRole(conversation, address, role))
-      .catch(toastError)
-      .then(() =>
-        setWanted((all) => new Map([...all].filter(([it, to]) => it !== address || to !== role))),
-      );
+    if (conversation.canEdit && conversation.document?.lists(address))
+      conversation.changeRole(address, role);
   };
   const add = submitted((field, form) => {
     const { addresses, error } = parseAddresses(field("people"), me);

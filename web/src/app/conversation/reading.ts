@@ -3,6 +3,7 @@ import { useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import type { Conversation } from "../../client";
 import { parseParent, type Route } from "../shell/route";
+import { isPassing } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 import { bestMatches } from "./signposts";
 import type { Stage } from "./stage";
@@ -24,7 +25,9 @@ export function useStartingPoint(
     const interrupted = shown.current === stage ? undefined : shown.current.lastUsed;
     shown.current = stage;
     if (interrupted) {
-      if (stage.document.message(interrupted.id)) stage.focus(interrupted.id);
+      const message = stage.document.message(interrupted.id);
+      const place = conversation.interruptedAt;
+      if (message) stage.focus(message.id, place?.message === message ? place : undefined);
       else stage.actions.write(0);
       return;
     }
@@ -75,11 +78,14 @@ export function useMarkRead(stage: Stage, conversation: Conversation): void {
     const throttle = new Throttle(MARK_READ_GAP_MS, async () => {
       if (conversation.document !== stage.document) return;
       const version = seen;
-      // A failure is tried again with the next change.
-      await session.api.markRead(conversation.id, version).then(
-        () => (marked = version),
-        () => undefined,
-      );
+      try {
+        await session.api.markRead(conversation.id, version);
+        marked = version;
+      } catch (error) {
+        // Also once the conversation has been left, since it was read all the same.
+        if (isPassing(error)) throttle.request();
+        return;
+      }
       session.inbox.refresh();
     });
     const look = () => {

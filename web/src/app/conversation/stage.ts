@@ -102,9 +102,11 @@ export class Stage implements EditorHost {
     if (topPx < top || topPx > bottom - height / 8) scroller.scrollTop += topPx - top - height / 2;
   }
 
-  focus(id: number): void {
+  /** Without a place, the caret goes to the message's end. */
+  focus(id: number, place?: Place): void {
     this.list?.reveal(id);
-    this.editors.get(id)?.focusAtEnd();
+    if (place) this.editors.get(id)?.focusAt(place);
+    else this.editors.get(id)?.focusAtEnd();
   }
 
   /** Applies a change, or says why not. */

@@ -110,7 +110,7 @@ export function Notices({ conversation }: { conversation: Conversation }) {
           Correct it under People.
         </Notice>
       )}
-      {access === "removed" && (
+      {conversation.isRemoved && (
         <Notice title="You are no longer in this conversation." kind="danger">
           You will not see later changes.
         </Notice>

@@ -46,7 +46,11 @@ export function useChanges(conversation: Conversation, show: () => void): void {
       revisionOf(conversation).value++;
       show();
     };
+    let { document } = conversation;
     const changed = () => {
+      // Editors of the old document take no keys, so these cannot wait for a frame.
+      if (document !== conversation.document) revisionOf(conversation).value++;
+      ({ document } = conversation);
       if (state === "idle") frame = requestAnimationFrame(draw);
       state = "again";
     };

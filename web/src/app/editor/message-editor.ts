@@ -166,6 +166,16 @@ export class MessageEditor {
     });
   }
 
+  focusAt({ anchor, head }: Place): void {
+    this.catchUp();
+    const [from = 1, to = from] = [anchor, head].map((it) => this.projection.positionAfter(it));
+    if (!this.view.editable) this.view.dom.focus();
+    this.run(({ tr }, dispatch) => {
+      dispatch?.(tr.setSelection(TextSelection.create(tr.doc, from, to)).scrollIntoView());
+      return true;
+    });
+  }
+
   perform(action: Action): void {
     if (action !== "undo" && action !== "redo") {
       this.host.perform(action, this);

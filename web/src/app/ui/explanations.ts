@@ -17,6 +17,11 @@ export function isUnanswered(error: unknown): boolean {
   return !(error instanceof HttpError) || error.status === 0 || error.status >= 500;
 }
 
+/** Whether the same call may succeed later. */
+export function isPassing(error: unknown): boolean {
+  return isUnanswered(error) || (error instanceof HttpError && error.status === 429);
+}
+
 export function explainRefusal(reason: string): string {
   return PROTOCOL_TERMS.test(reason)
     ? "It did not fit the conversation as its host has it."

@@ -4,7 +4,7 @@ import { type Item, itemsOf, Masks } from "./item-list";
 import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limits";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
-import { randomId, type Role, type Span, type Step } from "./ops";
+import { randomId, type Role, ROLE_CHANGE_MARK, type Span, type Step } from "./ops";
 
 const ROLES: readonly Role[] = ["reader", "editor", "owner"];
 
@@ -68,9 +68,10 @@ export class Edits {
     this.ops.push({ op: { kind: "deleteMessage", id: message.id } });
   }
 
+  /** If the document lists them and they have been removed meanwhile, the host refuses this. */
   setParticipant(address: string, role: Role): void {
-    checkAddress(address);
-    if (!ROLES.includes(role)) throw new RangeError(`A role is one of ${ROLES.join(", ")}.`);
+    checkParticipant(address, role);
+    if (address !== this.author && this.document.lists(address)) this.set({ op: ROLE_CHANGE_MARK });
     this.set({ op: { kind: "setParticipant", address, role } });
   }
 
@@ -193,6 +194,11 @@ export class Edits {
       this.ops.push({ op: { kind: "edit", message: message.id, steps }, marked });
     }
   }
+}
+
+export function checkParticipant(address: string, role: Role): void {
+  checkAddress(address);
+  if (!ROLES.includes(role)) throw new RangeError(`A role is one of ${ROLES.join(", ")}.`);
 }
 
 function checkAddress(address: string): void {

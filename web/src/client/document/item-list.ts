@@ -54,6 +54,12 @@ export class Item {
   }
 }
 
+/** Items that another writer inserted at once. */
+export interface Arrival {
+  readonly first: Item;
+  readonly count: number;
+}
+
 class Chunk {
   saved = 0;
   live = 0;
@@ -95,6 +101,9 @@ export class ItemList {
   length = 0;
   /** The number of items, deleted ones included. */
   size = 0;
+  /** What came while this list had unsaved items, until its writer takes note. See shifts.ts. */
+  readonly arrivals: Arrival[] = [];
+  private unsavedCount = 0;
   private readonly chunks: Chunk[] = [new Chunk(this, [])];
   private readonly allAnchors: Item[] = [];
   private readonly allFirstMarkers: Item[] = [];
@@ -206,6 +215,7 @@ export class ItemList {
   markSaved(item: Item): void {
     item.unsaved = false;
     if (item.chunk) item.chunk.saved++;
+    if (--this.unsavedCount === 0) this.arrivals.length = 0;
   }
 
   /** Applies another writer's edit. Returns the item on the left of where it ended. */
@@ -322,12 +332,15 @@ export class ItemList {
     } else {
       throw new RangeError("An insert lies past its message's end.");
     }
+    const [first] = items;
+    if (first && this.unsavedCount > 0) this.arrivals.push({ first, count: items.length });
   }
 
   private insertAt(chunk: Chunk, index: number, items: readonly Item[]): void {
     this.size += items.length;
     for (const item of items) {
       if (!item.deleted) this.length++;
+      if (item.unsaved) this.unsavedCount++;
       if (item.char === ANCHOR_MARKER) this.allAnchors.push(item);
       if (item.isFirstMarker) this.allFirstMarkers.push(item);
     }

@@ -34,7 +34,9 @@ export class LocalDocument {
   private readonly unsavedDeletions = new Set<Message>();
   private savedSettings = new Settings();
   private readonly unsavedSettings: Op[] = [];
-  /** The two together. Made when it is next read, since one delta may change thousands. */
+  /** The last of those for each participant. */
+  private readonly unsavedByAddress = new Map<string, Op>();
+  /** The saved and the unsaved settings together. Made when it is next read, since one delta may change thousands. */
   private merged: Settings | undefined;
 
   /** Reads a lattice.document.Content. */
@@ -61,9 +63,15 @@ export class LocalDocument {
     return this.byId.get(id);
   }
 
-  /** Whether an op on participants or attributes, made here, has yet to come back from the host. */
-  awaits(op: Op): boolean {
-    return this.unsavedSettings.includes(op);
+  /** As `participants.has`, but quick amid many changes. */
+  lists(address: string): boolean {
+    const op = this.unsavedByAddress.get(address);
+    return op ? op.kind === "setParticipant" : this.savedSettings.participants.has(address);
+  }
+
+  /** Whether an op on this participant, made here, has yet to come back from the host. */
+  awaits(address: string): boolean {
+    return this.unsavedByAddress.has(address);
   }
 
   /** Applies another writer's change. Returns where its last edit ended. */
@@ -105,7 +113,9 @@ export class LocalDocument {
       } else if (op.kind === "deleteMessage") {
         this.unsavedDeletions.delete(this.require(op.id));
       } else {
-        this.unsavedSettings.shift();
+        const confirmed = this.unsavedSettings.shift();
+        if ("address" in op && this.unsavedByAddress.get(op.address) === confirmed)
+          this.unsavedByAddress.delete(op.address);
         this.savedSettings.apply(op);
       }
     }
@@ -195,6 +205,7 @@ export class LocalDocument {
 
   setUnsaved(op: Op): void {
     this.unsavedSettings.push(op);
+    if ("address" in op) this.unsavedByAddress.set(op.address, op);
     this.settingsChanged();
   }
 

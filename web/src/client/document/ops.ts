@@ -19,6 +19,16 @@ export type Op =
   | { readonly kind: "setStanding"; readonly address: string }
   | { readonly kind: "setAttribute"; readonly key: string; readonly value: string };
 
+/**
+ * Tells the host that the `setParticipant` after it changes a role, and must not add anyone. It
+ * removes an attribute that nobody sets, so it changes nothing.
+ */
+export const ROLE_CHANGE_MARK = { kind: "setAttribute", key: "role-change", value: "" } as const;
+
+export function isRoleChangeMark(op: Op | undefined): boolean {
+  return op?.kind === "setAttribute" && op.key === ROLE_CHANGE_MARK.key && op.value === "";
+}
+
 /** One version of a history, rebased so that it applies to the version before. */
 export interface Change {
   readonly author: string;

@@ -52,6 +52,13 @@ export class UnsavedDeltas {
     return edits.ops;
   }
 
+  /** After the last delta: what that one had not seen arrives now, as far as its writer knows. */
+  noteArrivals(): void {
+    for (const [message, { baseVersion }] of this.seen)
+      for (const [first, version] of this.versions.get(message) ?? [])
+        if (version > baseVersion) message.items.arrivals.push({ first, count: 1 });
+  }
+
   private edit(edits: Edits, message: Message, baseVersion: number, steps: readonly Step[]): void {
     const seen = this.seenAt(message, baseVersion);
     let position = 0;

@@ -2,6 +2,7 @@ import { Goodbye_Cause } from "../generated/lattice/client_pb";
 import { domainOf, isConversation } from "../names";
 import { Connection, type ConnectionState, type Endpoint, type Incoming } from "./connection";
 import { Conversation } from "./conversation";
+import { EarlyRefusals } from "./early-refusals";
 import { Announcer, Listeners } from "./listeners";
 import { Outbox, type Refusal, type SaveState, type SubmissionStore, type Wait } from "./outbox";
 import { type AboutConversation, Subscriptions } from "./subscriptions";
@@ -29,6 +30,12 @@ export class Client {
   private readonly outbox: Outbox;
   private readonly announcer = new Announcer();
   private readonly subscriptions = new Subscriptions((message) => this.connection.send(message));
+  private readonly earlyRefusals = new EarlyRefusals({
+    isEarly: ({ conversation, writer, number }) =>
+      this.conversations.get(conversation)?.awaitsBefore(Number(writer), Number(number)) === true,
+    isConnected: () => this.state === "connected",
+    deliver: (refused) => this.announcer.during(() => this.outbox.refused(refused)),
+  });
   /** The conversations with a refusal that no listener was there to hear. */
   private readonly unheard = new Set<string>();
 
@@ -98,6 +105,7 @@ export class Client {
     if (this.conversations.get(conversation.id) !== conversation) return;
     this.conversations.delete(conversation.id);
     conversation.release();
+    this.earlyRefusals.deliverDue();
   }
 
   /** Sends an earlier writer's stored deltas, unchanged. Give them in order. */
@@ -112,11 +120,6 @@ export class Client {
   /** Stops sending the deltas of a conversation that is not open, for another client to `resend`. */
   withdraw(id: string): Submission[] {
     return this.conversations.has(id) ? [] : this.outbox.withdraw(id);
-  }
-
-  /** Call it when the program may be about to end. The next one can then type after unsaved text. */
-  completeWriters(): void {
-    for (const conversation of this.conversations.values()) conversation.completeWriter();
   }
 
   retryNow(): void {
@@ -171,7 +174,7 @@ export class Client {
         this.outbox.saved(Number(message.value.writer), Number(message.value.number));
         break;
       case "refused":
-        this.outbox.refused(message.value);
+        this.earlyRefusals.receive(message.value);
         break;
       case "deferred":
         this.outbox.deferred(message.value);
@@ -191,6 +194,7 @@ export class Client {
       default:
         this.route(message);
     }
+    this.earlyRefusals.deliverDue();
   }
 
   private route(message: AboutConversation): void {

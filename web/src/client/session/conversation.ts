@@ -1,14 +1,15 @@
 import { loadAuthorships, noteAuthorship } from "../document/authorship";
 import { decodeChange } from "../document/codec";
-import { Edits } from "../document/edits";
+import { checkParticipant, Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
-import type { Change } from "../document/ops";
+import type { Change, Role } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
 import { EarlierWriters } from "./earlier-writers";
 import { type Announcer, Listeners } from "./listeners";
 import type { Backlog, Outbox, Refusal, SaveState } from "./outbox";
-import { type Place, Presence, samePlace } from "./presence";
+import { type Place, placeIn, Presence, samePlace } from "./presence";
+import { RoleChanges } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
@@ -53,7 +54,12 @@ export class Conversation {
   document: LocalDocument | undefined;
   /** The last version of the host's that the document holds. */
   head: Head = { version: 0, hash: new Uint8Array() };
+  /** Where the cursor belongs in a document that a refusal has made. */
+  interruptedAt: Place | undefined;
+  /** Whether the server's last answer was a removal. It lasts while `reopen` asks again. */
+  isRemoved = false;
   private writer: Writer;
+  private readonly roleChanges: RoleChanges;
   /** Set while it waits for the changes that it needs. */
   private takeover: Takeover | undefined;
   private readonly earlierWriters = new EarlierWriters();
@@ -79,6 +85,7 @@ export class Conversation {
     create: boolean,
   ) {
     this.writer = new Writer(id, parts.address);
+    this.roleChanges = new RoleChanges(id, parts.address, parts.outbox);
     if (create) {
       this.document = new LocalDocument();
       this.head = firstHead(id);
@@ -137,10 +144,31 @@ export class Conversation {
         edits.end();
         const deltas = outbox.isGathering(writer.id)
           ? writer.extend(edits.ops, head, edits.document)
-          : writer.write(edits.ops, head);
+          : writer.edit(edits.ops, head, edits.document);
         for (const delta of deltas) outbox.submit(delta);
       }
     });
+  }
+
+  /**
+   * As `setParticipant` for someone who is listed, but if they have been removed meanwhile, no other
+   * edit is refused with it. So it is in `waitingRoles`, not the document, until it is saved.
+   */
+  changeRole(address: string, role: Role): void {
+    checkParticipant(address, role);
+    this.edit((edits) => {
+      const { document } = edits;
+      if (!document.lists(address)) throw new RangeError(`${address} is not a participant.`);
+      // It must not overtake the edit that adds them, or that gives this account its role.
+      const dependsOnEdit = document.awaits(address) || document.awaits(this.parts.address);
+      if (dependsOnEdit && !this.waitingRoles.has(address)) edits.setParticipant(address, role);
+      else this.roleChanges.send(address, role, this.head);
+    });
+  }
+
+  /** By address: what `changeRole` has asked for, in this client or an earlier one. */
+  get waitingRoles(): ReadonlyMap<string, Role> {
+    return this.roleChanges.waiting;
   }
 
   /** Shows others where this writer is. They infer moves that come with an edit. */
@@ -191,8 +219,9 @@ export class Conversation {
     return typingInDocument(this.document, this.writer.opsFrom(number));
   }
 
-  completeWriter(): void {
-    this.parts.outbox.complete(this.writer.id);
+  /** Whether this document's writer is that one, and has yet to get back a delta before the number. */
+  awaitsBefore(writer: number, number: number): boolean {
+    return this.access === "open" && writer === this.writer.id && this.writer.awaitsBefore(number);
   }
 
   receiveSnapshot({ version, hash, content, authorships }: wire.Snapshot): void {
@@ -301,6 +330,7 @@ export class Conversation {
     if (cause === wire.Closed_Cause.TOO_MANY) this.access = "tooMany";
     else
       this.access = cause === wire.Closed_Cause.REMOVED || this.document ? "removed" : "notFound";
+    this.isRemoved = this.access === "removed";
   }
 
   /** The document holds edits that will never be saved, so it starts again without them. */
@@ -313,14 +343,16 @@ export class Conversation {
       this.reload();
       return;
     }
+    const { place } = this;
+    const rest = document.withoutUnsaved();
     this.stop();
     this.writer = new Writer(this.id, this.parts.address);
-    this.show(document.withoutUnsaved());
+    this.interruptedAt = place && placeIn(rest, place);
+    this.show(rest);
     this.sendOpen();
   }
 
   release(): void {
-    this.completeWriter();
     this.stop();
     this.parts.subscriptions.close(this.id);
     this.access = "released";
@@ -341,7 +373,9 @@ export class Conversation {
   }
 
   private earlierBacklogs(): Readonly<Backlog>[] {
-    return this.parts.outbox.of(this.id).filter(({ writer }) => writer !== this.writer.id);
+    return this.parts.outbox
+      .of(this.id)
+      .filter(({ writer, submissions }) => writer !== this.writer.id && !submissions[0]?.roleOf);
   }
 
   private apply(document: LocalDocument, change: Change, byVersion: number): void {
@@ -412,12 +446,12 @@ export class Conversation {
   private show(document: LocalDocument): void {
     this.document = document;
     this.access = "open";
+    this.isRemoved = false;
     this.scheduleCursor(0);
     this.parts.announcer.tell(this.changes);
   }
 
   private reload(): void {
-    this.completeWriter();
     this.stop();
     this.writer = new Writer(this.id, this.parts.address);
     this.access = "loading";
@@ -428,7 +462,7 @@ export class Conversation {
     this.takeover = undefined;
     this.snapshotFor = undefined;
     clearTimeout(this.cursorTimer);
-    this.place = undefined;
+    this.place = this.interruptedAt = undefined;
     this.presence.clear();
   }
 

@@ -6,9 +6,6 @@ import { Pacing } from "./pacing";
 import { isDeparture, type Typing, typingInDeltas } from "./typed-text";
 import type { Submission } from "./writer";
 
-/** A writer whose deltas have waited this long without typing is stored as complete. */
-const IDLE_MS = 1000;
-
 /**
  * Where the least advanced edit is: on this device, held by the user's server, or saved. Once all
  * have their answers, it is "refused" if any was.
@@ -42,8 +39,8 @@ export interface SubmissionStore {
   /** The rest of the writer's deltas will never be saved. */
   refused(refusal: Refusal): void;
   /**
-   * Settles once all that was added is durable, or has failed. A store that has this is also given
-   * deltas again, to replace them, so that the next client can type after their text.
+   * Settles once all that was added is durable, or has failed. With a store that has this, the next
+   * client can type after unsaved text. It is also given deltas again, to replace them.
    */
   written?(): Promise<void>;
 }
@@ -64,13 +61,12 @@ export interface Backlog {
   readonly writer: number;
   readonly submissions: Submission[];
   heldNumber: number;
-  /** Whether the newest delta is stored as `last`. */
+  /** Whether the writer has sent nothing after these. */
   isComplete: boolean;
   /** Deltas from the first of these numbers on are not sent yet: they are gathering, or being stored. */
   awaited: number[];
   /** Set while the newest delta is gathering. */
   gatherTimer?: ReturnType<typeof setTimeout>;
-  idleTimer?: ReturnType<typeof setTimeout>;
   /** Set while the server has asked for a pause. */
   deferral?: {
     readonly reason: string;
@@ -133,39 +129,30 @@ export class Outbox {
     return this.backlogs.get(writer)?.gatherTimer !== undefined;
   }
 
-  /** Takes a writer's next delta, or a fuller form of the one that is gathering. */
+  /**
+   * Takes a writer's next delta, or a fuller form of the one that is gathering. One that follows an
+   * unsaved delta is stored before it is sent, so that even after a crash the store has the last.
+   */
   submit(submission: Submission): void {
     const { store } = this.parts;
     const backlog = this.backlogOf(submission);
-    const canReplace = !store || store.written !== undefined;
+    const isDurable = store?.written !== undefined;
+    const canReplace = !store || isDurable;
     const waitMs = canReplace && !backlog.gatherTimer ? this.pacing.book(backlog.conversation) : 0;
-    const { number } = submission;
-    const followsLast = backlog.isComplete && store?.written !== undefined;
-    const mustWait = !backlog.gatherTimer && (waitMs > 0 || followsLast);
-    if (mustWait) backlog.awaited.push(number);
+    const followsUnsaved = isDurable && backlog.submissions.length > 0;
+    const mustWait = !backlog.gatherTimer && (waitMs > 0 || followsUnsaved);
+    if (mustWait) backlog.awaited.push(submission.number);
     if (waitMs > 0) backlog.gatherTimer = setTimeout(() => this.sendOnceStored(backlog), waitMs);
-    this.resume(submission);
-    this.keep(submission);
+    this.resume({ ...submission, last: true });
+    this.keep(isDurable ? { ...submission, last: true } : submission);
     if (mustWait && !backlog.gatherTimer) this.sendOnceStored(backlog);
-    if (!store?.written) return;
-    clearTimeout(backlog.idleTimer);
-    backlog.idleTimer = setTimeout(() => this.complete(backlog.writer), IDLE_MS);
-  }
-
-  /** Records that the writer has sent nothing after the deltas that are here. */
-  complete(writer: number): void {
-    const backlog = this.backlogs.get(writer);
-    const newest = backlog?.submissions.at(-1);
-    if (!backlog || !newest || backlog.isComplete) return;
-    backlog.isComplete = true;
-    if (this.parts.store?.written) this.keep({ ...newest, last: true });
   }
 
   /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
   claim(writer: number): void {
     const { store } = this.parts;
     const submissions = store?.written ? (this.backlogs.get(writer)?.submissions ?? []) : [];
-    for (const it of submissions) this.keep({ ...it, last: it === submissions.at(-1) });
+    for (const it of submissions) this.keep(it);
   }
 
   /** Takes over a delta that is already in the store. */
@@ -188,9 +175,7 @@ export class Outbox {
     const backlogs = this.of(conversation);
     for (const backlog of backlogs) this.forget(backlog);
     this.tryNext();
-    return backlogs.flatMap(({ submissions, isComplete }) =>
-      submissions.map((it) => ({ ...it, last: isComplete && it === submissions.at(-1) })),
-    );
+    return backlogs.flatMap(({ submissions }) => submissions);
   }
 
   resendAll(): void {
@@ -343,8 +328,7 @@ function firstNotHeld({ submissions, heldNumber }: Backlog): Submission | undefi
   return submissions[Math.max(0, heldNumber + 1 - (submissions[0]?.number ?? 0))];
 }
 
-function stopTimers({ deferral, idleTimer, gatherTimer }: Backlog): void {
+function stopTimers({ deferral, gatherTimer }: Backlog): void {
   clearTimeout(deferral?.timer);
-  clearTimeout(idleTimer);
   clearTimeout(gatherTimer);
 }

@@ -88,6 +88,17 @@ export class Presence {
   }
 }
 
+/** The same place in the copy that `withoutUnsaved` has just made, if its message is there. */
+export function placeIn(copy: LocalDocument, { message, anchor, head }: Place): Place | undefined {
+  const target = copy.message(message.id);
+  const all = message.items.all();
+  const itemFor = (item: Item | undefined) => {
+    const upToIt = item ? all.slice(0, all.indexOf(item) + 1) : [];
+    return target?.items.beforeSaved(upToIt.filter(({ unsaved }) => !unsaved).length);
+  };
+  return target && { message: target, anchor: itemFor(anchor), head: itemFor(head) };
+}
+
 export function samePlace(a: Place | undefined, b: Place | undefined): boolean {
   return a?.message === b?.message && a?.anchor === b?.anchor && a?.head === b?.head;
 }

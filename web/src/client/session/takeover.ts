@@ -46,12 +46,15 @@ export class Takeover {
     return changes.slice(known);
   }
 
-  /** Whether the deltas are of this history, and are the writer's last in it. */
+  /**
+   * Whether the deltas are of this history, and the last is not in it. A writer whose deltas were all
+   * saved may have sent one more before it was stored.
+   */
   fits(author: string): boolean {
     const { base, head, submissions } = this;
     const isSameHistory =
       base.version < head.version || base.hash.every((byte, i) => byte === head.hash[i]);
-    return isSameHistory && this.savedNumber(author) <= (submissions.at(-1)?.number ?? 0);
+    return isSameHistory && this.savedNumber(author) < (submissions.at(-1)?.number ?? 0);
   }
 
   /** Shows the deltas that the document lacks, and returns their writer. */
@@ -67,6 +70,7 @@ export class Takeover {
       const isSaved = submission.number <= savedNumber;
       writer.follow(submission, isSaved ? undefined : unsaved.apply(delta));
     }
+    unsaved.noteArrivals();
     return writer;
   }
 

@@ -5,7 +5,7 @@ import { stretchesOf } from "../document/edits";
 import { Item, itemsOf } from "../document/item-list";
 import type { LocalDocument, LocalOp } from "../document/local-document";
 import { markedText } from "../document/marked-text";
-import type { Op, Step } from "../document/ops";
+import { isRoleChangeMark, type Op, type Step } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./writer";
 
@@ -48,9 +48,9 @@ export function typingInDocument(document: LocalDocument, locals: readonly Local
 }
 
 /**
- * For when the document is not at hand. Positions compare only between deltas with the same base
- * version. So a backspace removes a letter only within one base, and across bases text is kept in
- * the order typed: nothing is ever dropped.
+ * For when the document is not at hand. Positions compare between deltas with the same base version,
+ * or by their shifts. Across bases without those, text is kept in the order typed, and a backspace
+ * removes no letter: nothing is ever dropped.
  */
 export function typingInDeltas(submissions: readonly Submission[]): Typing {
   const settled = new Map<number, Item[]>();
@@ -65,9 +65,12 @@ export function typingInDeltas(submissions: readonly Submission[]): Typing {
     passages = new Map();
   };
   let baseVersion: bigint | undefined;
-  for (const { bytes } of submissions) {
+  for (const { bytes, shifts } of submissions) {
     const delta = fromBinary(DeltaSchema, bytes);
-    if (delta.baseVersion !== baseVersion) settle();
+    if (!shifts && delta.baseVersion !== baseVersion) settle();
+    for (const { message, position, count } of shifts ?? [])
+      for (const passage of passages.get(message) ?? [])
+        if (passage.position >= position) passage.position += count;
     baseVersion = delta.baseVersion;
     for (const op of delta.ops.map(decodeOp)) {
       if (op.kind === "edit") {
@@ -98,7 +101,8 @@ function typingOf(messages: readonly Item[][], ops: readonly Op[]): Typing {
     .filter((part) => part !== "")
     .join("\n\n")
     .trim();
-  return { text, others: ops.filter((op) => op.kind !== "addMessage" && !isTitle(op)) };
+  const isTold = (op: Op) => op.kind !== "addMessage" && !isTitle(op) && !isRoleChangeMark(op);
+  return { text, others: ops.filter(isTold) };
 }
 
 /** The live items, with a sign of each gap between them. */

@@ -4,7 +4,8 @@ import { encodeOp } from "../document/codec";
 import { currentOps } from "../document/current-ops";
 import { LIMITS } from "../document/limits";
 import type { LocalDocument, LocalOp } from "../document/local-document";
-import { randomId } from "../document/ops";
+import { isRoleChangeMark, randomId } from "../document/ops";
+import { type Arrivals, type Shift, shiftsBefore, takeArrivals } from "../document/shifts";
 import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
 
 const LINK_BYTES = 16;
@@ -25,8 +26,12 @@ export interface Submission {
   readonly writer: number;
   readonly number: number;
   readonly bytes: Uint8Array;
-  /** On a writer's newest stored delta: no later one was sent, so another client may carry on. */
+  /** While this is unsaved, no later one is sent before it is stored. So another client may carry on. */
   readonly last?: boolean;
+  /** Since the writer's last edits of the same messages. With them its text can be read exactly. */
+  readonly shifts?: readonly Shift[];
+  /** Set if its writer does nothing but change this address's role. */
+  readonly roleOf?: string;
 }
 
 export function firstHead(conversation: string): Head {
@@ -48,6 +53,8 @@ export class Writer {
   /** What the newest delta links to, if it was made here and so can be made again. */
   private beforeNewest: typeof this.previous | undefined;
   private readonly unconfirmed = new Map<number, LocalOp[]>();
+  /** Those that the newest delta tells of. */
+  private arrivals: Arrivals = new Map();
 
   constructor(
     private readonly conversation: string,
@@ -60,6 +67,12 @@ export class Writer {
     return this.unconfirmed.size === 0;
   }
 
+  /** Writes ops that the document has just taken. */
+  edit(ops: readonly LocalOp[], base: Head, document: LocalDocument): Submission[] {
+    if (ops.length > 0) this.arrivals = new Map();
+    return this.writeWithShifts(ops, base, document);
+  }
+
   /** One delta, unless the ops are too large for one. */
   write(ops: readonly LocalOp[], base: Head): Submission[] {
     const batches: { local: LocalOp[]; encoded: Op[]; bytes: number }[] = [];
@@ -67,7 +80,8 @@ export class Writer {
       const encoded = encodeOp(local.op);
       const bytes = toBinary(OpSchema, encoded).length;
       let batch = batches.at(-1);
-      if (!batch || batch.bytes + bytes > LIMITS.opBytes) {
+      const followsMark = isRoleChangeMark(batch?.local.at(-1)?.op);
+      if (!batch || (batch.bytes + bytes > LIMITS.opBytes && !followsMark)) {
         batch = { local: [], encoded: [], bytes: 0 };
         batches.push(batch);
       }
@@ -81,15 +95,15 @@ export class Writer {
     });
   }
 
-  /** As `write`, but makes the newest delta again with these ops too. It must not have been sent. */
+  /** As `edit`, but makes the newest delta again with these ops too. It must not have been sent. */
   extend(ops: readonly LocalOp[], base: Head, document: LocalDocument): Submission[] {
     const all = [...(this.unconfirmed.get(this.lastNumber) ?? []), ...ops];
     const items = all.reduce((sum, { marked }) => sum + (marked?.length ?? 1), 0);
     if (ops.length === 0 || items > MOST_GATHERED_ITEMS || !this.beforeNewest)
-      return this.write(ops, base);
+      return this.edit(ops, base, document);
     this.lastNumber--;
     this.previous = this.beforeNewest;
-    return this.write(currentOps(document, all), base);
+    return this.writeWithShifts(currentOps(document, all), base, document);
   }
 
   /** Carries on after a delta that this writer made earlier. `ops` are given while it is unsaved. */
@@ -121,6 +135,15 @@ export class Writer {
   confirmUpTo(number: number): LocalOp[] {
     const due = [...this.unconfirmed.keys()].filter((waiting) => waiting <= number);
     return due.flatMap((waiting) => this.confirm(waiting));
+  }
+
+  private writeWithShifts(ops: readonly LocalOp[], base: Head, document: LocalDocument) {
+    if (ops.length === 0) return [];
+    takeArrivals(document, ops, this.arrivals);
+    const shifts = shiftsBefore(document, ops, this.arrivals);
+    const deltas = this.write(ops, base);
+    if (deltas.length > 1) this.arrivals = new Map();
+    return deltas.map((delta, index) => ({ ...delta, shifts: index === 0 ? shifts : [] }));
   }
 
   private submission(ops: Op[], base: Head): Submission {

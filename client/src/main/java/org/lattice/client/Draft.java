@@ -10,6 +10,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.EncodedOp;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
+import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Step;
 
 /**
@@ -62,7 +63,9 @@ final class Draft {
     baseHash = hash;
     for (int i = 0; i < encoded.length; i++) {
       long items = touchedItems(edit.get(i));
-      if (!fits(encoded[i].bytes(), items, MAX_BYTES)) {
+      // A mark must stay with the operation after it.
+      boolean isMark = i + 1 < encoded.length && edit.get(i).equals(RoleChangeMark.OP);
+      if (!fits(encoded[i].bytes() + (isMark ? encoded[i + 1].bytes() : 0), items, MAX_BYTES)) {
         seal();
       }
       ops.add(encoded[i]);

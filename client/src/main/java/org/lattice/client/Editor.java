@@ -12,6 +12,7 @@ import org.lattice.document.Limits;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.RoleChangeMark;
 
 /**
  * Changes a document at once and collects the operations to send. Valid only inside {@link
@@ -80,7 +81,14 @@ public final class Editor {
     return this;
   }
 
+  /**
+   * Adds someone, or changes the role of someone whom the document lists. The host refuses that
+   * change if they have been removed meanwhile.
+   */
   public Editor setParticipant(String address, Role role) {
+    if (document().listsAnother(address)) {
+      setAttribute(RoleChangeMark.OP.key(), RoleChangeMark.OP.value());
+    }
     ops.add(document().setParticipant(address, role));
     return this;
   }

@@ -9,8 +9,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.proto.DocumentProto;
@@ -32,6 +34,10 @@ public final class LocalConversation extends Document {
   private static final int BACKLOG_OPS = 32;
 
   private final String author;
+
+  /** Whom this writer has given a role. It spares a long list of invitations a search for each. */
+  private final Set<String> everSet = new HashSet<>(0);
+
   private final Map<String, Role> savedRoles = new TreeMap<>();
   private final Deque<Op> unsaved = new ArrayDeque<>(0);
   private final List<Anchor> anchors = new ArrayList<>();
@@ -137,6 +143,13 @@ public final class LocalConversation extends Document {
     return own(new Op.SetParticipant(address, role));
   }
 
+  /** Whether the address takes part, and is not this writer's own. */
+  public boolean listsAnother(String address) {
+    return !address.equals(author)
+        && (savedRoles.containsKey(address) || everSet.contains(address))
+        && role(address) != null;
+  }
+
   public Op removeParticipant(String address) {
     return own(new Op.RemoveParticipant(address));
   }
@@ -166,7 +179,8 @@ public final class LocalConversation extends Document {
             messageCount(), new Message(new MessageInfo(add.id(), add.parent(), author, 0, false)));
       }
       case Op.DeleteMessage delete -> get(delete.id()).markDeleted();
-      case Op.SetParticipant _, Op.RemoveParticipant _, Op.SetAttribute _ -> {
+      case Op.SetParticipant set -> everSet.add(set.address());
+      case Op.RemoveParticipant _, Op.SetAttribute _ -> {
         // Readers lay these over the saved state.
       }
       case Op.SetStanding _ -> throw new IllegalArgumentException("only a server sets a standing");

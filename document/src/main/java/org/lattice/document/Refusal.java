@@ -11,6 +11,9 @@ public final class Refusal extends Exception {
   /** The delta would add an address of the host's domain that has no account. */
   public static final String UNKNOWN_ACCOUNT = "unknown_account";
 
+  /** The delta would change the role of someone who is no longer a participant. */
+  public static final String REMOVED = "removed";
+
   /** The author's role does not allow an operation. */
   public static final String FORBIDDEN = "forbidden";
 

@@ -46,6 +46,23 @@ final class InvitationTest extends Story {
   }
 
   @Test
+  void aRoleChangeThatCrossesARemovalAddsNobodyButALaterInvitationDoes() {
+    Told told = new Told();
+    OpenConversation bob = federation.user(BOB).open(PAD, told);
+    federation.await("bob has it", bob::isEditable);
+    alice.edit(edit -> edit.removeParticipant(CAROL));
+    bob.edit(edit -> edit.setParticipant(CAROL, Role.READER));
+    federation.runFor(ofSeconds(3));
+
+    assertThat(alice.document().role(CAROL)).isNull();
+    assertThat(told.refusals).containsExactly(Refusal.REMOVED);
+
+    bob.edit(edit -> edit.setParticipant(CAROL, Role.EDITOR).setParticipant(CAROL, Role.READER));
+    federation.await("carol reads", () -> alice.document().role(CAROL) == Role.READER);
+    assertThat(alice.document().attributes()).isEmpty();
+  }
+
+  @Test
   void everyMemberLearnsWithinSecondsOfInvitationsThatReachNobody() {
     invite(alice, TYPO, Role.EDITOR);
     invite(alice, "alice@betta.test", Role.EDITOR);

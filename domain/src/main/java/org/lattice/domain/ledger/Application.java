@@ -20,6 +20,7 @@ import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
+import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Append;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -139,6 +140,7 @@ final class Application {
         checkAccounts(document, delta);
         if (format >= 3) {
           checkDomains(document, delta);
+          checkRoleChanges(document, delta);
         }
         entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
       }
@@ -205,6 +207,12 @@ final class Application {
       throw new Refusal(
           Refusal.TOO_LARGE,
           "A conversation may have had participants of at most " + Members.MOST + " domains.");
+    }
+  }
+
+  private void checkRoleChanges(Conversation document, Delta delta) throws Refusal {
+    if (delta.ops().contains(RoleChangeMark.OP) && mayInvite(document, delta)) {
+      RoleChangeMark.check(document, delta);
     }
   }
 

@@ -13,11 +13,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
+import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.Version;
@@ -306,6 +308,15 @@ public final class History {
                   op instanceof Op.SetParticipant set
                       && Names.domainOf(set.address()).equals(Names.hostOf(id))
                       && !hasAccount.test(set.address()));
+    }
+    if (code.equals(Refusal.REMOVED)) {
+      List<Op> ops = delta.ops();
+      return IntStream.range(1, ops.size())
+          .anyMatch(
+              i ->
+                  ops.get(i - 1).equals(RoleChangeMark.OP)
+                      && ops.get(i) instanceof Op.SetParticipant set
+                      && document.role(set.address()) == null);
     }
     if (code.equals(Refusal.EXISTS)) {
       return delta.creates() && document.version() > 0;
