@@ -5,14 +5,19 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Conversation;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.Reads;
 import org.lattice.domain.service.Services;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
@@ -95,6 +100,39 @@ class CopyStateTest extends CallStory {
     assertThat(state()).isNotEqualTo(Status.State.LIVE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5})
+  void aCopyThatHasJustCaughtUpIsLive(int slowSeconds) {
+    returnOverAThinLink();
+    // The want that is under way left before this node's question, so it cannot answer that.
+    SimulatedNode second = federation.domain(B).leader();
+    Reads reads = new Reads(second.domain(), BOB);
+    await(reads.prepare(PAD));
+    federation.runFor(ofSeconds(slowSeconds));
+    setRelay(100, Double.POSITIVE_INFINITY);
+    Services services = requireNonNull(second.domain().services());
+    federation.await("it has all", () -> services.ledger().conversation(PAD).version() == 21);
+
+    await(reads.prepare(PAD));
+    assertThat(state(second)).isEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  void aReadWaitsForTheWordOfADistantHost() {
+    setRelay(700, Double.POSITIVE_INFINITY);
+    federation.runFor(ofSeconds(60));
+    assertThat(stateOfRead()).isEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  void aCopyIsCatchingUpWhileALargeBlockCrossesAThinLink() {
+    returnOverAThinLink();
+    assertThat(statesFor(15)).containsOnly(Status.State.CATCHING_UP);
+
+    federation.linkDown(B);
+    federation.await("it is noticed", () -> state() == Status.State.HOST_UNREACHABLE);
+  }
+
   @Test
   @ExpectedToFail("the inbox does not ask the host, which gathers unwatched changes for about 2 s")
   void anInboxEntryThatIsLiveHasWhatTheHostHad() {
@@ -108,6 +146,24 @@ class CopyStateTest extends CallStory {
         .isTrue();
   }
 
+  /** Returns once a read says that the copy is catching up. */
+  private void returnOverAThinLink() {
+    federation.linkDown(B);
+    federation.await("it is noticed", () -> state() == Status.State.HOST_UNREACHABLE);
+    Random random = new Random(1);
+    byte[] noise = new byte[30_000];
+    for (int i = 0; i < 20; i++) {
+      random.nextBytes(noise);
+      await(post(ALICE, "post " + i, Base64.getEncoder().encodeToString(noise)));
+    }
+    federation.runFor(ofSeconds(5));
+    setRelay(20, 0.1);
+    federation.heal(B);
+    while (stateOfRead() != Status.State.CATCHING_UP) {
+      federation.runFor(ofMillis(100));
+    }
+  }
+
   private Set<Status.State> statesFor(int seconds) {
     Set<Status.State> states = new HashSet<>();
     for (int i = 0; i < 10 * seconds; i++) {
@@ -117,10 +173,18 @@ class CopyStateTest extends CallStory {
     return states;
   }
 
+  private Status.State stateOfRead() {
+    await(reads(BOB).prepare(PAD));
+    return state();
+  }
+
   private Status.State state() {
+    return state(nodeOf(BOB));
+  }
+
+  private Status.State state(SimulatedNode node) {
     return await(
-        nodeOf(BOB)
-            .domain()
+        node.domain()
             .call(
                 services ->
                     services

@@ -19,6 +19,9 @@ public final class HostStates {
   /** As long as a silent link takes to be called lost, and longer than a failover. */
   public static final long GRACE_NANOS = 3 * SECOND;
 
+  /** On a thin link nothing is heard for as long as one block of history takes to cross. */
+  private static final long BLOCK_NANOS = 10 * SECOND;
+
   private final Loop loop;
   private final Ledger ledger;
   private final Leadership leadership;
@@ -26,6 +29,9 @@ public final class HostStates {
 
   /** When each host that is no longer confirmed last was, with nothing lacking. */
   private final Map<String, Long> lapsedNanos = new HashMap<>();
+
+  /** When each of the others last was. */
+  private final Map<String, Long> stalledNanos = new HashMap<>();
 
   private Set<String> confirmed = Set.of();
   private Set<String> lacking = Set.of();
@@ -41,17 +47,26 @@ public final class HostStates {
     for (String host : confirmed) {
       if (!now.contains(host) && !lacking.contains(host)) {
         lapsedNanos.put(host, loop.nanos());
+      } else if (!now.contains(host)) {
+        stalledNanos.put(host, loop.nanos());
       }
     }
     confirmed = now;
     lacking = Set.copyOf(health.getLackingList());
     unreachable.removeAll(confirmed);
+    stalledNanos.keySet().removeAll(confirmed);
     unreachable.addAll(health.getUnreachableList());
     lapsedNanos.keySet().removeIf(host -> confirmed.contains(host) || unreachable.contains(host));
   }
 
   public boolean isUnreachable(String host) {
     return unreachable.contains(host) || !ledger.trusts(host);
+  }
+
+  /** Whether the host fell silent just now, while it was sending history that may still come. */
+  public boolean mayBeSending(String host) {
+    Long stalled = stalledNanos.get(host);
+    return stalled != null && loop.nanos() - stalled < BLOCK_NANOS && ledger.trusts(host);
   }
 
   /** Whether only the leader can tell how the copy of one of this host's conversations stands. */

@@ -35,12 +35,7 @@ public final class Reads {
 
   /** Completes once the copy is as fresh as a short wait can make it, and its status is known. */
   public CompletableFuture<Void> prepare(String conversation) {
-    return domain.call(
-        services -> {
-          CompletableFuture<Void> prepared = services.calls().start();
-          services.views().prepareRead(conversation, address, () -> prepared.complete(null));
-          return prepared.thenCompose(_ -> services.learnTargets(List.of(conversation)));
-        });
+    return domain.call(services -> Confirmation.of(services, address, List.of(conversation)));
   }
 
   /** The reader must not keep or change the document. What it throws fails the result. */

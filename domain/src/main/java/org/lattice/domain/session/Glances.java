@@ -3,7 +3,9 @@ package org.lattice.domain.session;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.lattice.domain.lead.HostHeads;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.platform.Loop;
@@ -18,12 +20,20 @@ final class Glances {
   private static final long WATCHED_NANOS = 10 * SECOND;
 
   private static final long PATIENCE_NANOS = SECOND;
+
+  /** By then a silent host has been called unreachable. */
+  private static final long ANSWER_NANOS = 3 * SECOND;
+
+  /** An answer comes after the history, and after all that the link has lost on the way. */
+  private static final long ANSWER_AFTER_HISTORY_NANOS = 10 * SECOND;
+
   private static final long LOOK_NANOS = 5 * MILLI;
   private static final int MOST_REMEMBERED = 16_384;
 
   private final Loop loop;
   private final Ledger ledger;
   private final HostHeads hostHeads;
+  private final Predicate<String> watched;
   private final Map<String, Glance> glances = new LruMap<>(MOST_REMEMBERED);
 
   private final class Glance {
@@ -31,10 +41,18 @@ final class Glances {
     final long startNanos = loop.nanos();
     final HostHeads.Question question;
     long readNanos = startNanos;
+    long dueNanos = startNanos + ANSWER_NANOS;
+    long seenVersion;
+    boolean seenBehind;
 
     Glance(String conversation, String address) {
       this.conversation = conversation;
-      this.question = hostHeads.ask(conversation, address, this::isOpen, () -> {});
+      this.seenVersion = version();
+      this.question = hostHeads.ask(conversation, address, this::isWanted, () -> {});
+    }
+
+    long version() {
+      return ledger.conversation(conversation).version();
     }
 
     boolean isRecent() {
@@ -42,38 +60,78 @@ final class Glances {
     }
 
     boolean isOpen() {
-      return isRecent() && !question.endsBy(ledger.conversation(conversation).version());
+      return isRecent() && !question.endsBy(version());
+    }
+
+    boolean isWanted() {
+      if (isRecent() && watched.test(conversation)) {
+        readNanos = loop.nanos();
+      }
+      return isOpen();
+    }
+
+    boolean isAwaited() {
+      return loop.nanos() - startNanos < PATIENCE_NANOS && isOpen();
     }
   }
 
-  Glances(Loop loop, Ledger ledger, HostHeads hostHeads) {
+  /** {@code watched} says whether a conversation is open, so that its host holds nothing back. */
+  Glances(Loop loop, Ledger ledger, HostHeads hostHeads, Predicate<String> watched) {
     this.loop = loop;
     this.ledger = ledger;
     this.hostHeads = hostHeads;
+    this.watched = watched;
   }
 
-  /** Runs {@code done} once the copy has what the host had, or that has taken too long. */
-  void catchUp(String conversation, String address, Runnable done) {
+  /** Runs {@code done} once each copy has what its host had, or that has taken too long. */
+  void catchUp(List<String> conversations, String address, Runnable done) {
+    for (String conversation : conversations) {
+      Glance glance = glances.get(conversation);
+      if (glance != null && glance.isRecent()) {
+        glance.readNanos = loop.nanos();
+      } else if (!watched.test(conversation)) {
+        glances.put(conversation, new Glance(conversation, address));
+      }
+    }
+    await(conversations, done);
+  }
+
+  /** Whether the host has been asked, and may have had more than this version. */
+  boolean mayLack(String conversation, long version) {
+    Glance glance = glances.get(conversation);
+    return glance != null && glance.isRecent() && !glance.question.endsBy(version);
+  }
+
+  /**
+   * Whether the host's word on a copy that is not live can be expected soon. It cannot while the
+   * copy is known to be {@code behind}.
+   */
+  boolean isAnswerDue(String conversation, boolean behind) {
     Glance glance = glances.get(conversation);
     if (glance == null || !glance.isRecent()) {
-      glance = new Glance(conversation, address);
-      glances.put(conversation, glance);
+      return false;
     }
+    if (!behind
+        && (glance.seenBehind || (glance.isOpen() && glance.version() > glance.seenVersion))) {
+      glance.dueNanos = loop.nanos() + ANSWER_AFTER_HISTORY_NANOS;
+    }
+    glance.seenBehind = behind;
+    glance.seenVersion = glance.version();
     glance.readNanos = loop.nanos();
-    await(glance, done);
+    return !behind && loop.nanos() - glance.dueNanos < 0;
   }
 
-  /** Whether the host has been asked, and the copy may lack what it has. */
-  boolean isOpen(String conversation) {
-    Glance glance = glances.get(conversation);
-    return glance != null && glance.isOpen();
-  }
-
-  private void await(Glance glance, Runnable done) {
-    if (glance.isOpen() && loop.nanos() - glance.startNanos < PATIENCE_NANOS) {
-      loop.schedule(LOOK_NANOS, () -> await(glance, done));
-    } else {
+  private void await(List<String> conversations, Runnable done) {
+    List<String> awaited = conversations.stream().filter(this::isAwaited).toList();
+    if (awaited.isEmpty()) {
       done.run();
+    } else {
+      loop.schedule(LOOK_NANOS, () -> await(awaited, done));
     }
+  }
+
+  private boolean isAwaited(String conversation) {
+    Glance glance = glances.get(conversation);
+    return glance != null && glance.isAwaited();
   }
 }

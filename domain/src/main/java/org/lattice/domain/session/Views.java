@@ -78,7 +78,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
             new Loads(loop));
     this.hosts = new HostStates(loop, ledger, leadership);
     this.hostHeads = new HostHeads(loop, leadership);
-    this.glances = new Glances(loop, ledger, hostHeads);
+    this.glances = new Glances(loop, ledger, hostHeads, this::isWatched);
     this.targets = new Targets(loop, leadership, hosts);
     this.targetCheck = new Alarm(loop, this::checkTargets);
     this.checkedNanos = loop.nanos() - TARGET_GAP_NANOS;
@@ -103,19 +103,45 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     return hostHeads;
   }
 
-  /** Runs {@code done} once the account may read the head, and {@link #status} is true of that. */
-  public void prepareRead(String conversation, String account, Runnable done) {
+  /** Runs {@code done} once the hosts have sent what they held back, or that has taken too long. */
+  public void prepareRead(List<String> conversations, String account, Runnable done) {
+    List<ConversationCopy> copies =
+        conversations.stream()
+            .map(ledger::conversation)
+            .filter(copy -> isFollowed(copy, account))
+            .toList();
+    glances.catchUp(copies.stream().map(ConversationCopy::id).toList(), account, done);
+  }
+
+  /** Whether the copy lacks only its host's word to be live, and that can be expected soon. */
+  public boolean isAnswerDue(String conversation, String account) {
     ConversationCopy copy = ledger.conversation(conversation);
+    return isFollowed(copy, account)
+        && (isBehind(copy)
+            || isUnconfirmed(copy, copy.version())
+            || hosts.isUnreachable(copy.host()))
+        && glances.isAnswerDue(conversation, isBehind(copy));
+  }
+
+  private boolean isBehind(ConversationCopy copy) {
+    return targets.of(copy.id()) > copy.version();
+  }
+
+  private boolean isFollowed(ConversationCopy copy, String account) {
+    return !copy.hosted()
+        && copy.stop() == null
+        && (!hosts.isUnreachable(copy.host()) || hosts.mayBeSending(copy.host()))
+        && ledger.access().lists(copy, account);
+  }
+
+  private boolean isUnconfirmed(ConversationCopy copy, long shown) {
+    return targets.isUnconfirmed(copy.id())
+        || (!copy.pinned() && glances.mayLack(copy.id(), shown));
+  }
+
+  private boolean isWatched(String conversation) {
     View view = views.get(conversation);
-    if (copy.hosted()
-        || copy.stop() != null
-        || hosts.isUnreachable(copy.host())
-        || (view != null && view.hasViewers())
-        || !ledger.access().lists(copy, account)) {
-      done.run();
-    } else {
-      glances.catchUp(conversation, account, done);
-    }
+    return view != null && view.hasViewers();
   }
 
   /** Why the account cannot open the conversation now, or null if it can. */
@@ -277,11 +303,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     if (stop != null) {
       return status.setState(Status.State.STOPPED).setReason(stop.getReason()).build();
     }
-    if (!copy.hosted() && status.getState() == Status.State.LIVE) {
+    if (!copy.hosted()
+        && (status.getState() == Status.State.LIVE
+            || (isBehind(copy) && hosts.mayBeSending(copy.host())))) {
       long target = Math.max(copy.version(), targets.of(copy.id()));
-      if (target > shown
-          || targets.isUnconfirmed(copy.id())
-          || (!copy.pinned() && glances.isOpen(copy.id()))) {
+      if (target > shown || isUnconfirmed(copy, shown)) {
         status.setState(Status.State.CATCHING_UP).setVersion(shown).setTarget(target);
       }
     }
