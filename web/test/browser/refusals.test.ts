@@ -87,3 +87,23 @@ test("the notice of a removal stays while the page asks for the conversation aga
   bob.hear({ case: "inboxChanged", value: alice.id });
   await expect(notice.waitFor({ state: "detached", timeout: 1000 })).rejects.toThrow();
 });
+
+test.each(["Title", "Search"])("a refusal leaves the focus in the %s field", async (label) => {
+  const { alice, bob } = await neighbours("Text");
+  await bob.point(0, "Text");
+  bob.linked = false;
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter");
+  await bob.button(`Remove ${CAROL}`).waitFor();
+  await bob.press("Escape");
+  const field = bob.page.getByLabel(label, { exact: true });
+  await field.click();
+  alice.edit((edits) => edits.setParticipant(CAROL, "owner"));
+  await saved(alice);
+  bob.linked = true;
+  await bob.reads("Only an owner may");
+  await bob.type("secret");
+  expect(await field.inputValue()).toContain("secret");
+  await bob.sees("Text");
+});

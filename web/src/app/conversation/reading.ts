@@ -1,6 +1,6 @@
 // Hooks that tie a conversation on screen to the inbox.
 import { useComputed } from "@preact/signals";
-import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import { useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Conversation } from "../../client";
 import { parseParent, type Route } from "../shell/route";
 import { isPassing } from "../ui/explanations";
@@ -20,11 +20,17 @@ export function useStartingPoint(
   { message, query }: Route,
 ): void {
   const shown = useRef(stage);
+  // Read while the last stage's editors are still in the page.
+  const wasInMessage = useMemo(
+    () => [...shown.current.editors.values()].some(({ view }) => view.hasFocus()),
+    [stage],
+  );
   useLayoutEffect(() => {
-    // A refusal replaces the document under someone who is typing.
-    const interrupted = shown.current === stage ? undefined : shown.current.lastUsed;
+    // A refusal replaces the document under someone who may be typing, here or in another field.
+    const isReplaced = shown.current !== stage;
+    const interrupted = isReplaced ? shown.current.lastUsed : undefined;
     shown.current = stage;
-    if (interrupted) {
+    if (interrupted && wasInMessage) {
       const message = stage.document.message(interrupted.id);
       const place = conversation.interruptedAt;
       if (message) stage.focus(message.id, place?.message === message ? place : undefined);
@@ -32,15 +38,17 @@ export function useStartingPoint(
       return;
     }
     const target = message ?? bestMatches(stage.rows, query ?? "")[0];
-    if (target) stage.reveal(target);
+    if (interrupted && stage.document.message(interrupted.id)) stage.list?.reveal(interrupted.id);
+    else if (target) stage.reveal(target);
     else stage.list?.scrollToEnd();
-    if (stage.document.messages.length === 0 && stage.canEdit()) stage.actions.write(0);
-    else if (!document.activeElement?.matches("input"))
+    const isEmpty = stage.document.messages.length === 0;
+    if (!isReplaced && isEmpty && stage.canEdit()) stage.actions.write(0);
+    else if (!document.activeElement?.matches(isReplaced ? ":not(body)" : "input"))
       stage.list?.scroller.focus({ preventScroll: true, focusVisible: false });
     void findUnread(stage, conversation).then(() => {
       const first = stage.rows.find((row) => stage.unread.value.has(row.message.id));
       const untouched = !stage.active.value && stage.list?.atEnd;
-      if (first && !target && untouched) stage.list?.reveal(first.message.id);
+      if (first && !target && !interrupted && untouched) stage.list?.reveal(first.message.id);
       for (const id of stage.unread.value) stage.signposts.news.ids.add(id);
       stage.signposts.update();
     });
