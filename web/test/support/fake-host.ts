@@ -20,6 +20,7 @@ export class FakeHost {
   /** The content at each version. */
   readonly contents = new Map<number, Uint8Array>();
   gatherMs = 0;
+  private readonly deltas = new Map<string, string>();
   private readonly refused = new Set<number>();
   private readonly origins = new Map<Item, { version: number; writer: number }>();
 
@@ -49,7 +50,7 @@ export class FakeHost {
     return this.changes.findLast((change) => change.writer === writer)?.number ?? 0;
   }
 
-  /** Saves a delta, unless it has been saved, or changes the role of someone who has been removed. */
+  /** Saves a delta, unless its number is taken, or it changes the role of someone who has been removed. */
   order(bytes: Uint8Array): { writer: bigint; number: bigint; isRefused?: boolean } {
     const delta = fromBinary(DeltaSchema, bytes);
     const by = { author: delta.author, writer: Number(delta.writer) };
@@ -65,7 +66,10 @@ export class FakeHost {
     }
     if (number > this.lastNumber(by.writer) + 1) throw new Error("A delta came out of turn.");
     if (number > 1 !== delta.previous.length > 0) throw new Error("A delta has a wrong link.");
-    if (number <= this.lastNumber(by.writer)) return delta;
+    const key = `${by.writer}:${number}`;
+    if (number <= this.lastNumber(by.writer))
+      return { ...delta, isRefused: this.deltas.get(key) !== bytes.join() };
+    this.deltas.set(key, bytes.join());
     const after = Number(delta.baseVersion);
     const history = { after, changes: this.changes.slice(after - 1) };
     const rebased = new UnsavedDeltas(this.document, history, by).apply({

@@ -178,6 +178,27 @@ test("a writer whose stored deltas are all saved is not carried on, since it may
   await expectSaved("So: Start here one two", other);
 });
 
+test("typing under a number that a failed store did not know to be taken is kept, not called saved", async () => {
+  const other = await anotherTab();
+  other.mayBeRefused = true;
+  other.cut();
+  bob.type(" one");
+  other.adopt([...bob.stored]);
+  bob.written = () => Promise.reject(new Error("The disk is full."));
+  bob.type(" two");
+  other.type("!");
+  await settle(bob);
+  // The update comes before any answer.
+  other.link.upload();
+  await tick();
+  const submits = other.link.received.filter((kind) => kind.case === "submit");
+  for (const kind of submits) other.link.received.splice(other.link.received.indexOf(kind), 1);
+  await settle(other);
+  other.link.received.push(...submits);
+  await settle(other);
+  expect([other.conversation.refusal?.text, other.message.text]).toEqual(["!", host.text]);
+});
+
 test("stored typing reads as it stood, though others typed meanwhile and the page was reloaded", async () => {
   const hearAnn = async (tab: Tab) => {
     ann.type("So: ", 0);

@@ -215,7 +215,8 @@ export class Conversation {
 
   /** What a writer's deltas from a number on do, if the document shows them. */
   typingOf(writer: number, number: number): Typing | undefined {
-    if (!this.document || writer !== this.writer.id) return undefined;
+    if (!this.document || writer !== this.writer.id || !this.writer.awaits(number))
+      return undefined;
     return typingInDocument(this.document, this.writer.opsFrom(number));
   }
 
@@ -284,7 +285,7 @@ export class Conversation {
       return;
     }
     try {
-      this.parts.outbox.saved(writer.id, Number(number));
+      this.parts.outbox.cameBack(writer.id, Number(number));
       const edited = document.leap(content, unseen, writer.confirmUpTo(Number(number)));
       loadAuthorships(document, authorships);
       for (const id of edited) this.parts.announcer.tell(this.othersEdits, id);
@@ -338,8 +339,9 @@ export class Conversation {
     const { document } = this;
     if (writer === this.takeover?.writer) this.abandon(this.takeover);
     if (writer !== this.writer.id || !document || this.access !== "open") return;
-    // Edits that are saved, and have not come back yet, would be missing from what is left.
-    if (this.version === 0 || this.writer.awaitsBefore(number)) {
+    // Edits that are saved, and have not come back yet, would be missing from what is left. And if this
+    // number has come back, the document took another delta for the refused one.
+    if (this.version === 0 || this.writer.awaitsBefore(number) || !this.writer.awaits(number)) {
       this.reload();
       return;
     }
@@ -380,7 +382,7 @@ export class Conversation {
 
   private apply(document: LocalDocument, change: Change, byVersion: number): void {
     const mine = change.author === this.parts.address;
-    if (mine) this.parts.outbox.saved(change.writer, change.number);
+    if (mine) this.parts.outbox.cameBack(change.writer, change.number);
     if (mine && change.writer === this.writer.id) {
       document.confirm(this.writer.confirm(change.number), change.timeMs);
       return;

@@ -81,6 +81,11 @@ export class Outbox {
   readonly pacing = new Pacing();
   private readonly backlogs = new Map<number, Backlog>();
   private readonly sinceMs = new WeakMap<Submission, number>();
+  /**
+   * By writer that is carried on here: its last stored number, until a later one is answered. If its
+   * store had failed, the next number may be taken, and only the server can tell by which delta.
+   */
+  private readonly carriedOnFrom = new Map<number, number>();
   /** By conversation: the latest that has not been dismissed. */
   private readonly refusals = new Map<string, Refusal>();
   /**
@@ -150,9 +155,10 @@ export class Outbox {
 
   /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
   claim(writer: number): void {
-    const { store } = this.parts;
-    const submissions = store?.written ? (this.backlogs.get(writer)?.submissions ?? []) : [];
-    for (const it of submissions) this.keep(it);
+    const submissions = this.backlogs.get(writer)?.submissions ?? [];
+    if (!this.carriedOnFrom.has(writer))
+      this.carriedOnFrom.set(writer, submissions.at(-1)?.number ?? 0);
+    if (this.parts.store?.written) for (const it of submissions) this.keep(it);
   }
 
   /** Takes over a delta that is already in the store. */
@@ -191,8 +197,14 @@ export class Outbox {
     this.parts.changed(backlog.conversation);
   }
 
+  /** The history has the writer's deltas up to this number. */
+  cameBack(writer: number, number: number): void {
+    this.saved(writer, Math.min(number, this.carriedOnFrom.get(writer) ?? Infinity));
+  }
+
   /** The host takes a writer's deltas in order, so this answers the earlier ones too. */
   saved(writer: number, number: number): void {
+    if (number > (this.carriedOnFrom.get(writer) ?? Infinity)) this.carriedOnFrom.delete(writer);
     const backlog = this.backlogs.get(writer);
     const first = backlog?.submissions[0];
     if (!backlog || !first || number < first.number) return;

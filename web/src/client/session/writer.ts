@@ -121,6 +121,11 @@ export class Writer {
     return ops;
   }
 
+  /** Whether this delta has yet to come back. */
+  awaits(number: number): boolean {
+    return this.unconfirmed.has(number);
+  }
+
   /** Whether a delta before this number has yet to come back. */
   awaitsBefore(number: number): boolean {
     return [...this.unconfirmed.keys()].some((waiting) => waiting < number);
