@@ -5,7 +5,6 @@ const PATIENCE_MS = 90_000;
 
 const inBrowser = {
   globalSetup: "test/support/federation-setup.ts",
-  fileParallelism: false,
   testTimeout: 6 * PATIENCE_MS,
   hookTimeout: 2 * PATIENCE_MS,
   provide: { patienceMs: PATIENCE_MS },
@@ -23,8 +22,24 @@ export default defineConfig({
   test: {
     projects: [
       { test: { name: "unit", include: ["test/unit/*.test.ts"], testTimeout: 60_000 } },
-      { test: { name: "browser", include: ["test/browser/*.test.ts"], ...inBrowser } },
-      { test: { name: "measure", include: ["test/measure/*.test.ts"], ...inBrowser } },
+      {
+        test: {
+          name: "browser",
+          include: ["test/browser/*.test.ts"],
+          maxWorkers: process.env.LATTICE_DIR ? 1 : 2,
+          sequence: { groupOrder: 1 },
+          ...inBrowser,
+        },
+      },
+      {
+        test: {
+          name: "measure",
+          include: ["test/measure/*.test.ts"],
+          maxWorkers: 1,
+          sequence: { groupOrder: 2 },
+          ...inBrowser,
+        },
+      },
     ],
   },
 });

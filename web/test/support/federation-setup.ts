@@ -1,4 +1,5 @@
-// Starts one federation for a whole run. With LATTICE_DIR set, uses the one running in that folder.
+// Starts a federation for each worker, since tests freeze its nodes and share its accounts.
+// With LATTICE_DIR set, there is one worker, which uses the federation running in that folder.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -19,19 +20,34 @@ export interface Domain {
 
 declare module "vitest" {
   interface ProvidedContext {
-    domains: Domain[];
+    federations: Domain[][];
     patienceMs: number;
   }
 }
 
 export default async function setup(project: TestProject): Promise<() => Promise<void>> {
-  const dir = process.env.LATTICE_DIR ?? mkdtempSync(join(tmpdir(), "lattice-web-"));
-  const stop = process.env.LATTICE_DIR ? () => Promise.resolve() : await up(dir);
-  const { domains } = JSON.parse(readFileSync(join(dir, "federation.json"), "utf8")) as {
-    domains: Domain[];
-  };
-  project.provide("domains", domains);
-  return stop;
+  const given = process.env.LATTICE_DIR;
+  const dirs = given ? [given] : [];
+  const stops: (() => Promise<void>)[] = [];
+  const stopAll = async () => void (await Promise.all(stops.map((stop) => stop())));
+  try {
+    // One after another, so that each finds the last one's ports taken.
+    while (dirs.length < project.config.maxWorkers) {
+      const dir = mkdtempSync(join(tmpdir(), "lattice-web-"));
+      dirs.push(dir);
+      stops.push(await up(dir));
+    }
+  } catch (error) {
+    await stopAll();
+    throw error;
+  }
+  project.provide("federations", dirs.map(domainsIn));
+  return stopAll;
+}
+
+function domainsIn(dir: string): Domain[] {
+  const text = readFileSync(join(dir, "federation.json"), "utf8");
+  return (JSON.parse(text) as { domains: Domain[] }).domains;
 }
 
 async function up(dir: string): Promise<() => Promise<void>> {

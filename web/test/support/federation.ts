@@ -18,7 +18,8 @@ export const CAROL = "carol@gamma.test";
 const signIns = new Map<string, Promise<Credentials>>();
 
 export function homeOf(address: string): Domain {
-  return inject("domains").find(({ name }) => name === domainOf(address)) ?? expect.unreachable();
+  const domains = inject("federations")[Number(process.env.VITEST_POOL_ID) - 1];
+  return domains?.find(({ name }) => name === domainOf(address)) ?? expect.unreachable();
 }
 
 export function passwordOf(address: string): string {
