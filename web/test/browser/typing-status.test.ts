@@ -174,3 +174,28 @@ test("through an outage no socket is dialled until a node answers a plain reques
   down = false;
   await bob.sees("Start.");
 });
+
+test("refused text does not hide where later typing is", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  await typeOffline(bob, " Refused.");
+  conversation.edit((edits) => edits.removeParticipant(BOB));
+  await saved(conversation);
+  bob.linked = true;
+  await bob.hasStatus("Not all saved");
+  conversation.edit((edits) => edits.setParticipant(BOB, "editor"));
+  await bob.composer.waitFor();
+
+  const wake = freeze(homeOf(ALICE).pids);
+  await typeOffline(bob, " Later.");
+  await bob.hasStatus("Not all saved · On this device");
+  bob.linked = true;
+  await bob.hasStatus("Not all saved · Held by your server");
+  await inspectWideAndNarrow(bob, "refused-and-held");
+  wake();
+  await bob.hasStatus("Not all saved");
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. Later.");
+  await bob.button("Discard").click();
+  await bob.button("Discard for good").click();
+  await bob.hasStatus("Saved");
+});

@@ -4,7 +4,11 @@ import { type Session, useSession } from "../account/session";
 import { type TypingPlace, type TypingState, worstOf } from "../account/typing-state";
 import { hrefOf } from "./route";
 
-type Shown = Omit<TypingState, "place"> & { readonly place: TypingPlace | "refused" };
+type Shown = Omit<TypingState, "place"> & {
+  readonly place: TypingPlace | "refused";
+  /** Refused text stays until it is discarded, and must not hide where other typing is. */
+  readonly waiting?: TypingState;
+};
 
 /** The worst of all that the account has typed on this device. Of equals, the open conversation's. */
 export function statusOf({ typing, refused }: Session, open?: string): Shown {
@@ -15,15 +19,12 @@ export function statusOf({ typing, refused }: Session, open?: string): Shown {
   const kept =
     refused.all.value.find(({ conversation }) => conversation === open) ??
     refused.onDevice.value[0];
-  return kept
-    ? { ...worst, place: "refused", moving: false, conversation: kept.conversation }
-    : worst;
+  if (!kept) return worst;
+  const waiting = worst.place === "saved" ? undefined : worst;
+  return { ...worst, place: "refused", moving: false, conversation: kept.conversation, waiting };
 }
 
-export function AccountStatus({ open }: { open?: string }) {
-  const session = useSession();
-  const { place, moving, conversation, inAnotherTab } = statusOf(session, open);
-  const own = domainOf(session.address);
+function describe({ place, moving, conversation, inAnotherTab }: Shown, own: string) {
   const host = conversation ? hostOf(conversation) : "its host";
   const labels = {
     saved: [CloudCheck, "Saved", "All that you have typed on this device is saved."],
@@ -46,12 +47,25 @@ export function AccountStatus({ open }: { open?: string }) {
     refused: [TriangleAlert, "Not all saved", `${host} refused some of your text.`],
   } as const;
   const [Icon, label, detail] = labels[place];
+  return { Icon, label: moving ? `${label}…` : label, detail };
+}
+
+export function AccountStatus({ open }: { open?: string }) {
+  const session = useSession();
+  const status = statusOf(session, open);
+  const { place, conversation, waiting } = status;
+  const own = domainOf(session.address);
+  const { Icon, label, detail } = describe(status, own);
+  const rest = waiting && describe(waiting, own);
   const elsewhere = place !== "saving" && conversation && conversation !== open;
   return (
     <>
-      <span class="save-status" data-state={place} title={detail}>
-        <Icon /> {label}
-        {moving && "…"}
+      <span
+        class="save-status"
+        data-state={place}
+        title={rest ? `${detail} ${rest.detail}` : detail}
+      >
+        <Icon /> {rest ? `${label} · ${rest.label}` : label}
       </span>
       {elsewhere && (
         <a class="status-link" href={hrefOf({ conversation })}>
