@@ -1,6 +1,7 @@
 // What one person does while another types in the same place.
 import { expect, test } from "vitest";
 import { attributesOf, NO_ATTRIBUTES } from "../../src/client";
+import { typeAt } from "../support/documents";
 import { ALICE, BOB, saved } from "../support/federation";
 import { inputMethodOf, neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
@@ -218,13 +219,32 @@ test("an inline reply that is never written leaves the message untouched", async
   expect(message.editors).not.toContain(BOB);
 });
 
-// Deleting an anchor counts as an edit, on servers too, and stored histories depend on that.
-test.fails("so does one that is written and erased", async () => {
+test("so does one that is written and erased", async () => {
   const { alice, bob, message } = await neighbours("Do NOT pay");
   await bob.point(0, "NOT");
   await bob.press("Control+Alt+m", "x", "Backspace", "Escape");
   await expect.poll(() => alice.document?.messages[1]?.gone).toBe(true);
   expect(message.editors).not.toContain(BOB);
+  await expect.poll(() => bob.page.locator(".anchor").count()).toBe(0);
+});
+
+test("a deleted inline reply's anchor takes no key, and returns with the reply", async () => {
+  const { alice, bob, message } = await neighbours("Do NOT pay");
+  const anchors = () => bob.page.locator(".anchor").count();
+  await bob.point(0, "NOT");
+  await bob.press("Control+Alt+m", "x");
+  await bob.choose(1, "Delete");
+  await bob.button("Delete").click();
+  await expect.poll(() => alice.document?.messages[1]?.gone).toBe(true);
+  expect(message.editors).not.toContain(BOB);
+  await expect.poll(anchors).toBe(0);
+
+  await bob.point(0, "NOT ");
+  await bob.press("Backspace", "Backspace", "W", "Space");
+  await expect.poll(() => message.text).toMatch(/^Do NOW\ufffc? \ufffc?pay$/);
+  const reply = alice.document?.messages[1] ?? expect.unreachable();
+  alice.edit((edits) => typeAt(0, "Why?")(edits, reply));
+  await expect.poll(anchors).toBe(1);
 });
 
 test("a heading that crosses a message's deletion leaves no empty message, but words do", async () => {

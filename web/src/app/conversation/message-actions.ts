@@ -50,14 +50,12 @@ export class MessageActions {
     if (place && parent && !isGone(parent)) edits.insert(parent, place.left, [anchor]);
   }
 
+  /** An inline reply's anchor is only hidden, since deleting it would count as an edit of the parent. */
   delete(message: Message): void {
     const { document } = this.stage;
     const id = String(message.id);
     this.stage.change((edits) => {
       edits.deleteMessage(message);
-      const parent = document.message(message.parent);
-      const anchors = parent?.items.anchors.filter((item) => item.attributes.get("reply") === id);
-      if (parent && anchors) edits.delete(parent, anchors);
       if (document.attributes.get("summary") === id) edits.setAttribute("summary", "");
     });
   }

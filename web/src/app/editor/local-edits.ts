@@ -127,7 +127,13 @@ export class LocalEdits {
       : projection.leftOf(count, (item) => item.char === LINE_MARKER);
     const gone = projection.slice(0, count).filter((item) => !isPhantom(item) && item !== kept);
     const hidden = this.hasOwnMarkerAt(count) ? message.items.firstMarkers : [];
-    edits.delete(message, [...new Set([...gone, ...hidden])]);
+    // A hidden anchor that stayed at the start would keep a blank line there.
+    const [next] = projection.slice(count, count + 1).filter((item) => !isPhantom(item));
+    const { items } = message;
+    const anchors = [...projection.hiddenAnchors].filter(
+      (item) => next && items.positionAfter(item) < items.positionAfter(next),
+    );
+    edits.delete(message, [...gone, ...hidden, ...anchors]);
     if (kept) projection.splice(0, count + 1, [kept]);
     else projection.splice(0, count, []);
   }

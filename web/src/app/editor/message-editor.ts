@@ -90,6 +90,7 @@ export class MessageEditor {
     this.history = histories.get(message) ?? new UndoHistory(message);
     histories.set(message, this.history);
     this.projection = new Projection(message, host.showAuthors);
+    this.projection.hiddenAnchors = new Set(this.anchorsWithoutReply());
     this.shownRevision = this.wholeRevision = message.revision;
     const plugins = [
       ...markdownTyping(() => this.perform("undo")),
@@ -195,6 +196,7 @@ export class MessageEditor {
     return (
       this.needsAllLines ||
       this.shownRevision !== this.message.revision ||
+      this.hidesOtherAnchors() ||
       this.view.editable !== this.host.canEdit() ||
       cursors.length !== this.shownCursors.length ||
       cursors.some((peer, i) => !samePlace(peer.place, this.shownCursors[i]?.place))
@@ -211,6 +213,8 @@ export class MessageEditor {
     if (mend) host.edit(this.message, mend);
     if (!this.linked?.masks) this.linked = undefined;
     this.shownCursors = chooseCursors(peers, this.shownCursors);
+    this.needsAllLines ||= this.hidesOtherAnchors();
+    this.projection.hiddenAnchors = new Set(this.anchorsWithoutReply());
     const isWhole = this.needsAllLines || this.message.items.length < LARGE_MESSAGE_ITEMS;
     // One's own typing puts the far lines off. Others' must not, or they would never come.
     if (isWhole || this.wholeRevision === this.message.revision) {
@@ -245,6 +249,19 @@ export class MessageEditor {
   destroy(): void {
     clearTimeout(this.farLinesTimer);
     this.view.destroy();
+  }
+
+  private anchorsWithoutReply(): Item[] {
+    const { message, host } = this;
+    return message.items.anchors.filter(
+      ({ attributes }) =>
+        attributes.has("reply") && !host.isReplyTo(message, Number(attributes.get("reply"))),
+    );
+  }
+
+  private hidesOtherAnchors(): boolean {
+    const [due, hidden] = [this.anchorsWithoutReply(), this.projection.hiddenAnchors];
+    return due.length !== hidden.size || due.some((item) => !hidden.has(item));
   }
 
   private catchUp(): void {

@@ -37,6 +37,8 @@ class Line {
  * the segments of a long line, the marker is a phantom.
  */
 export class Projection {
+  /** The live anchors that `rebuild` leaves out, because their replies have gone. */
+  hiddenAnchors: ReadonlySet<Item> = new Set();
   private lines: Line[] = [];
   /** The items that end segments. They keep doing so, which keeps the text from jumping. */
   private readonly breaks = new WeakSet<Item>();
@@ -51,10 +53,11 @@ export class Projection {
   /** Brings some lines, or all, up to date with the message. Returns the nodes that replace them. */
   rebuild(from = 0, to = this.lines.length): Node[] {
     this.vacated = undefined;
-    const items = this.liveItemsFor(from, to).filter(
+    const shown = this.liveItemsFor(from, to).filter(
       (item, i) => !item.isFirstMarker || (from === 0 && i === 0),
     );
-    if (items[0]?.char !== LINE_MARKER) items.unshift(phantomMarker());
+    if (shown[0]?.char !== LINE_MARKER) shown.unshift(phantomMarker());
+    const items = shown.filter((item) => !this.hiddenAnchors.has(item));
     const fresh = splitAtMarkers(items).flatMap((line) => this.segments(line));
     let marker =
       this.lines.findLast((line, i) => i < from && line.items.slice(0, 1).some(isReal))?.items[0] ??
@@ -137,7 +140,15 @@ export class Projection {
 
   /** Where a caret that stood after this item belongs, unless that is in text not shown yet. */
   positionAfter(item: Item | undefined): number | undefined {
-    return this.find(item) ?? this.find(this.message.items.liveAtOrBefore(item));
+    return this.find(item) ?? this.find(this.visibleAtOrBefore(item));
+  }
+
+  private visibleAtOrBefore(item: Item | undefined): Item | undefined {
+    const { items } = this.message;
+    let found = items.liveAtOrBefore(item);
+    while (found && this.hiddenAnchors.has(found))
+      found = items.before(items.visiblePositionAfter(found) - 1);
+    return found;
   }
 
   private find(item: Item | undefined, skipsBreak = true): number | undefined {
