@@ -77,6 +77,39 @@ test.each(["150", "0", "100"])(
   },
 );
 
+test.each(["five", "5"])("words added after %s stay after its replacement", async (word) => {
+  const { alice, bob, message } = await neighbours(`Due in ${word}`);
+  const offline = await Person.arrive(ALICE, alice.id, { cuttable: true });
+  await offline.point(0, word);
+  offline.linked = false;
+  await offline.type(" days");
+  await bob.point(0, word, "select");
+  await bob.type("ten");
+  await expect.poll(() => message.text).toBe("Due in ten");
+  offline.linked = true;
+  await offline.sees("Due in ten days");
+  await offline.type("!");
+  await bob.sees("Due in ten days!");
+  // A key that replaces several letters is undone by itself.
+  await bob.press("Control+z", "Control+z");
+  await offline.sees(`Due in ${word} days!`);
+});
+
+test("undo reaches one's words that someone else deleted and restored", async () => {
+  const { alice: conversation, bob, becomes } = await neighbours("Start here");
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await bob.point(0, "here");
+  await bob.paste({ "text/plain": " now" });
+  await alice.sees("Start here now");
+  await alice.point(0, "here now", "select");
+  await alice.press("Backspace");
+  await bob.sees("Start ");
+  await alice.press("Control+z");
+  await bob.sees("Start here now");
+  await bob.press("Control+z");
+  await becomes("Start here");
+});
+
 test("a selection does not take in what someone types before it", async () => {
   const { bob, aliceTypes, becomes } = await neighbours("Status: unknown");
   await bob.point(0, "unknown", "select");

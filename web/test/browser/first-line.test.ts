@@ -78,7 +78,9 @@ test.each(["before", "after"])(
   (when) => headingCrossesEnter(when, ["Plan"]),
 );
 
-test.fails("so does one on a later line", () => headingCrossesEnter("before", ["Intro", "Plan"]));
+test.each(["before", "after"])("so does one on a later line, made %s", (when) =>
+  headingCrossesEnter(when, ["Intro", "Plan"]),
+);
 
 test("undoing one's first line leaves it blank, and the next words out of someone's item", async () => {
   const { alice, bob, bothSee } = await pair("I", "I");

@@ -2,7 +2,6 @@
 import { expect, test } from "vitest";
 import { ALICE, freeze, homeOf } from "../support/federation";
 import { neighbours } from "../support/neighbours";
-import { Person } from "../support/person";
 
 test.fails("a second tab shows what is held of the first tab's typing", async () => {
   const { alice, bob } = await neighbours("Text");
@@ -25,18 +24,4 @@ test("Enter at a line's start leaves another's keys in the line above", async ()
   bob.linked = true;
   await expect.poll(() => message.text.split("\n").length).toBe(3);
   expect(message.text).toBe("Pay 1500\n\nNext");
-});
-
-test.fails("words added after a word that another replaces stay after it", async () => {
-  const { alice, bob, message } = await neighbours("Due in five");
-  const offline = await Person.arrive(ALICE, alice.id, { cuttable: true });
-  await offline.point(0, "five");
-  offline.linked = false;
-  await offline.type(" days");
-  await bob.point(0, "five", "select");
-  await bob.type("ten");
-  await expect.poll(() => message.text).toBe("Due in ten");
-  offline.linked = true;
-  await expect.poll(() => message.text).toContain("days");
-  expect(message.text).toBe("Due in ten days");
 });

@@ -1,22 +1,24 @@
 // Known issues. Each test fails at its last line, and passes only while it does.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { UndoHistory } from "../../src/client";
-import { typeAt } from "../support/documents";
+import { splitLine } from "../../src/app/editor/commands";
+import { FORMATS } from "../../src/app/editor/formats";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
+import { backspace, exchange, keys, ViewlessEditor } from "../support/viewless-editor";
 
 const ANN = "ann@a.example";
 const BOB = "bob@b.example";
 
 let host: FakeHost;
-let ann: Tab;
-let bob: Tab;
+let ann: ViewlessEditor;
+let bob: ViewlessEditor;
 
 beforeEach(async () => {
   vi.useFakeTimers();
-  host = new FakeHost("Start here", [ANN, BOB]);
-  [ann, bob] = [new Tab(host, ANN), new Tab(host, BOB)];
-  await settle(ann, bob);
+  host = new FakeHost("Due in 5\nPlan", [ANN, BOB]);
+  const tabs = [new Tab(host, ANN), new Tab(host, BOB)] as const;
+  await settle(...tabs);
+  [ann, bob] = [new ViewlessEditor(tabs[0]), new ViewlessEditor(tabs[1])];
 });
 
 afterEach(() => {
@@ -24,37 +26,37 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
-/** Deletes a range, and returns its undo. */
-function erase({ conversation, message }: Tab, from: number, to: number): () => void {
-  const history = new UndoHistory(message);
-  conversation.edit((edits) => {
-    edits.delete(message, message.items.slice(from, to));
-    history.record(edits.effects, false);
-  });
-  return () => void conversation.edit((edits) => history.undo(edits));
+/** The host takes Bob's edits after Ann's, and he never hears of hers. */
+async function bobSendsAndCloses(): Promise<void> {
+  await settle(ann.tab);
+  while (bob.tab.link.upload());
+  bob.tab.close();
+  await exchange(ann);
 }
 
-test.fails("text that two people deleted comes back once, also after a leap", async () => {
-  const undos = [erase(ann, 5, 10), erase(bob, 5, 10)];
-  for (const letter of "abc") ann.type(letter, 0);
-  await settle(ann);
-  while (bob.link.upload());
-  bob.cut();
-  await settle(ann, bob);
-  for (const undo of undos) undo();
-  await settle(ann, bob);
-  expect(host.text).toBe("cbaStart here");
+test.fails("words stay after a replaced character, though their page has closed", async () => {
+  ann.at("5").run(...keys("7"));
+  bob.at("5", "end").run(...keys(" days"));
+  await bobSendsAndCloses();
+  expect(ann.lines[0]).toBe("Due in 7 days");
 });
 
-test.fails("undo reaches one's words that someone else deleted and restored", async () => {
-  const history = new UndoHistory(bob.message);
-  bob.conversation.edit((edits) => {
-    typeAt(10, " now")(edits, bob.message);
-    history.record(edits.effects, false);
-  });
-  await settle(ann, bob);
-  erase(ann, 10, 14)();
-  await settle(ann, bob);
-  bob.conversation.edit((edits) => history.undo(edits));
-  expect(bob.message.text).toBe("Start here");
+test.fails(
+  "a heading stays with its words across the Enter of a page that has closed",
+  async () => {
+    ann.at("Plan").run(FORMATS.h1.command);
+    bob.at("Plan", "start").run(splitLine);
+    await bobSendsAndCloses();
+    expect(ann.lines.at(-1)).toBe("h1 Plan");
+  },
+);
+
+test.fails("undo reaches one's words that were deleted and restored within a leap", async () => {
+  bob.at("Plan", "end").run(...keys(" now"));
+  await exchange(bob, ann);
+  bob.tab.cut();
+  ann.at(" now").run(backspace).perform("undo").perform("redo").perform("undo");
+  await exchange(ann, bob);
+  bob.perform("undo");
+  expect(bob.lines.at(-1)).toBe("Plan");
 });

@@ -142,9 +142,9 @@ export class LocalEdits {
     const { edits, message, projection } = this;
     const spans = spansOf(fresh.filter(isWritable));
     const removed = projection.slice(from, to).filter((item) => !isPhantom(item));
-    // Beside what it replaces, for someone may have typed on the left of that.
+    // Inside what it replaces, for someone may have typed on either side of that.
     const inserted =
-      spans.length > 0 ? edits.insert(message, removed.at(-1) ?? this.leftOf(from), spans) : [];
+      spans.length > 0 ? edits.insert(message, removed[0] ?? this.leftOf(from), spans) : [];
     if (removed.length > 0) edits.delete(message, removed);
     projection.splice(from, to, shownAs(fresh, inserted));
   }

@@ -10,6 +10,7 @@ import {
   samePlace,
   UndoHistory,
 } from "../../client";
+import { REPLACEMENT_PAUSE_MS } from "../../client/document/mending";
 import { mendLink } from "./address-links";
 import { copying } from "./copying";
 import type { Action } from "./formats";
@@ -77,6 +78,7 @@ export class MessageEditor {
   private farLinesTimer: ReturnType<typeof setTimeout> | undefined;
   private farLinesMs = FAR_LINES_MS;
   private needsAllLines = false;
+  private pauseTimer: ReturnType<typeof setTimeout> | undefined;
   /** An item of an address edited here, while someone else's edit of it may yet turn out to cross. */
   private linked: Item | undefined;
   /** When typing last left the caret, and after which item. */
@@ -206,9 +208,8 @@ export class MessageEditor {
   refresh(peers: readonly Peer[]): void {
     // The caret may have moved without ProseMirror having heard yet, and must not be put back.
     if (this.view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
-    const { history, host } = this;
-    if (history.needsReconciling(host.author))
-      host.edit(this.message, (edits) => history.reconcile(edits, host.author));
+    const { host } = this;
+    const caret = this.reconcile();
     const mend = this.linked && mendLink(this.message, this.linked);
     if (mend) host.edit(this.message, mend);
     if (!this.linked?.masks) this.linked = undefined;
@@ -222,7 +223,7 @@ export class MessageEditor {
       this.farLinesTimer = undefined;
     }
     this.needsAllLines = false;
-    this.show({ range: isWhole ? undefined : linesInUse(this.view), byOthers: true });
+    this.show({ caret, range: isWhole ? undefined : linesInUse(this.view), byOthers: true });
     if (!isWhole) this.farLinesTimer ??= setTimeout(() => this.showAllLines(), this.farLinesMs);
   }
 
@@ -248,7 +249,26 @@ export class MessageEditor {
 
   destroy(): void {
     clearTimeout(this.farLinesTimer);
+    clearTimeout(this.pauseTimer);
     this.view.destroy();
+  }
+
+  /** Returns the item that the caret belongs after, if the text that it was in has moved. */
+  private reconcile(): Item | undefined {
+    const { history, host } = this;
+    let caret: Item | undefined;
+    if (history.needsReconciling(host.author))
+      host.edit(this.message, (edits) => {
+        const { head } = this.place;
+        const moved = history.reconcile(edits, host.author);
+        caret = head && moved.get(head);
+        if (this.typing?.caret === head && this.typing && caret) this.typing.caret = caret;
+        this.needsAllLines ||= moved.size > 0;
+      });
+    clearTimeout(this.pauseTimer);
+    if (history.awaitsPause && host.canEdit())
+      this.pauseTimer = setTimeout(() => this.showAllLines(), REPLACEMENT_PAUSE_MS);
+    return caret;
   }
 
   private anchorsWithoutReply(): Item[] {

@@ -42,7 +42,7 @@ export class Projection {
   private lines: Line[] = [];
   /** The items that end segments. They keep doing so, which keeps the text from jumping. */
   private readonly breaks = new WeakSet<Item>();
-  /** The last item that was deleted here since the view caught up, and the one shown on its left. */
+  /** The start of the last deletion made here since the view caught up, and what is shown on its left. */
   private vacated: { item: Item; left: Item | undefined } | undefined;
 
   constructor(
@@ -83,7 +83,7 @@ export class Projection {
   splice(from: number, to: number, items: readonly Item[]): void {
     const { first, last, start } = this.linesAround(from, to);
     const old = this.flatten(first, last);
-    const item = old.slice(from - start, to - start).findLast(isReal);
+    const item = old.slice(from - start, to - start).find(isReal);
     if (items.length > 0) this.vacated = undefined;
     else if (item) this.vacated = { item, left: this.leftOf(from) };
     const fresh = splitAtMarkers(old.slice(0, from - start).concat(items, old.slice(to - start)));

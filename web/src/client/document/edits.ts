@@ -5,6 +5,7 @@ import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limi
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
 import { randomId, type Role, ROLE_CHANGE_MARK, type Span, type Step } from "./ops";
+import { RESTORED } from "./restorations";
 
 const ROLES: readonly Role[] = ["reader", "editor", "owner"];
 
@@ -145,7 +146,15 @@ export class Edits {
       item.attributes = apply(item.attributes);
       for (const key of patch.keys()) item.masks.set(key, (item.masks.get(key) ?? 0) + 1);
     }
+    message.items.crossings.formattedHere(items);
     this.document.edited(message, message.gone);
+  }
+
+  /** Says that the next insert is a copy of these deleted items. */
+  announceCopy(message: Message, items: readonly Item[]): void {
+    this.checkOwn(message, items);
+    if (!items.every((item) => item.deleted)) throw new RangeError("That item is not deleted.");
+    this.addRanges(message, items, RESTORED);
   }
 
   /** The ops have been taken, so a later call would never be sent. */

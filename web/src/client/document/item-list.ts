@@ -6,7 +6,9 @@ import {
   patcher,
   sameAttributes,
 } from "./attributes";
+import { Crossings } from "./crossings";
 import type { Run, Span, Step } from "./ops";
+import { announcesCopy, Restorations } from "./restorations";
 
 /** Starts a line, and carries the line's attributes. */
 export const LINE_MARKER = "\n";
@@ -97,6 +99,8 @@ function itemsOfRuns(runs: readonly Run[]): Item[] {
 
 /** The items of one message, deleted ones included, in counted chunks. */
 export class ItemList {
+  readonly crossings = new Crossings(this);
+  readonly restorations = new Restorations();
   /** The number of live items. */
   length = 0;
   /** The number of items, deleted ones included. */
@@ -158,6 +162,20 @@ export class ItemList {
     return this.slice(position - 1, position)[0];
   }
 
+  /** The nearest item on the left (-1) or the right (1) that passes the test, deleted or not. */
+  next(item: Item, side: -1 | 1, test: (item: Item) => boolean = () => true): Item | undefined {
+    const place = this.placeOf(item);
+    let chunk: Chunk | undefined = place.chunk;
+    let index = place.index + side;
+    while (chunk) {
+      for (let other = chunk.items[index]; other; other = chunk.items[(index += side)])
+        if (test(other)) return other;
+      chunk = this.chunks[this.chunks.indexOf(chunk) + side];
+      index = side > 0 ? 0 : (chunk?.items.length ?? 0) - 1;
+    }
+    return undefined;
+  }
+
   /** The number of live items up to and including this one. */
   visiblePositionAfter(item: Item | undefined): number {
     if (!item) return 0;
@@ -203,6 +221,7 @@ export class ItemList {
   insertAfter(left: Item | undefined, items: readonly Item[]): void {
     const { chunk, index } = left ? this.placeOf(left) : { chunk: this.chunks[0], index: -1 };
     if (chunk) this.insertAt(chunk, index + 1, items);
+    this.crossings.insertedHere(left, items);
   }
 
   delete(item: Item): void {
@@ -227,13 +246,16 @@ export class ItemList {
         const items = itemsOf(step);
         for (const item of items) item.author = author;
         this.insertBeforeSaved(position, items);
+        this.crossings.insertedByOther(items);
+        this.restorations.inserted(author, items);
         position += items.length;
         continue;
       }
       const items = this.savedRange(position, step.count);
       if (items.length < step.count) throw new RangeError("An edit runs past its message's end.");
       if (step.kind === "delete") for (const item of items) this.deleteRemotely(item);
-      else formatUnmasked(items, step.attributes);
+      else this.formatRemotely(items, step.attributes);
+      if (announcesCopy(step)) this.restorations.announce(author, items);
       position += step.count;
     }
     return this.beforeSaved(position);
@@ -244,11 +266,15 @@ export class ItemList {
    * and how many it lacks. Returns whether anything changed.
    */
   leap(runs: readonly Run[], counts: readonly number[]): boolean {
+    this.restorations.expectNone();
     const theirs = itemsOfRuns(runs);
     let position = 0;
     for (const [index, count] of counts.entries()) {
-      if (index % 2 === 1)
-        this.insertBeforeSaved(position, theirs.slice(position, position + count));
+      if (index % 2 === 1) {
+        const unseen = theirs.slice(position, position + count);
+        this.insertBeforeSaved(position, unseen);
+        this.crossings.insertedByOther(unseen);
+      }
       position += count;
     }
     const saved = this.savedRange(0, theirs.length + 1);
@@ -260,7 +286,8 @@ export class ItemList {
       const { masks } = item;
       if (deleted) this.deleteRemotely(item);
       else if (sameAttributes(masks?.saved ?? item.attributes, attributes)) continue;
-      else if (masks) formatUnmasked([item], difference(masks.saved, attributes));
+      else if (masks || item.char === LINE_MARKER)
+        this.formatRemotely([item], difference(masks?.saved ?? item.attributes, attributes));
       else item.attributes = attributes;
       changed = true;
     }
@@ -284,7 +311,13 @@ export class ItemList {
     );
   }
 
+  private formatRemotely(items: readonly Item[], patch: Attributes): void {
+    this.crossings.formattedByOther(items, patch);
+    formatUnmasked(items, patch);
+  }
+
   private deleteRemotely(item: Item): void {
+    this.crossings.deletedByOther(item);
     if (item.deletion === "unsaved") item.deletion = "repeated";
     this.delete(item);
   }

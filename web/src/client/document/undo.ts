@@ -9,7 +9,10 @@ import {
   NOT_FIRST,
 } from "./first-line";
 import { type Item, LINE_MARKER } from "./item-list";
+import { checkRoom } from "./limits";
+import { dueMoves, followText } from "./mending";
 import type { Message } from "./message";
+import { NOT_RESTORED } from "./restorations";
 
 const MAX_GROUPS = 200;
 
@@ -27,6 +30,10 @@ export class UndoHistory {
   private readonly undone: Effect[][] = [];
   /** A deleted item never comes back. Undo inserts a copy, which older effects then refer to. */
   private readonly copies = new WeakMap<Item, Item>();
+  /** The deleted items on the right and the left of text that was typed in their place. */
+  private readonly parted = new WeakMap<Item, Item>();
+  /** Those that had no style when they were inserted. */
+  private readonly plainMarkers = new WeakSet<Item>();
   private readonly carets = new WeakMap<readonly Effect[], Item>();
 
   /** Brought back while their delete was unsaved, so it may yet turn out to be a repeat. */
@@ -47,6 +54,8 @@ export class UndoHistory {
     // The first line's marker stays once it is there, since others may have styled it too.
     const own = effects.filter(({ kind, items }) => kind !== "insert" || !isStandIn(items[0]));
     if (own.length === 0) return;
+    for (const { kind, items } of own) if (kind === "insert") this.noteParting(items);
+    this.notePlainMarkers(own);
     const last = join ? this.done.pop() : undefined;
     const group = [...(last ?? []), ...own];
     this.done.push(group);
@@ -61,7 +70,9 @@ export class UndoHistory {
     const { items } = this.message;
     const [start] = items.slice(0, 1);
     const size = items.size;
+    const earlier = edits.effects.length;
     const caret = this.revert(edits, this.done, this.undone);
+    this.keepStyles(edits, edits.effects.slice(earlier));
     // A first line without a marker would go with its last character, and the next take its place.
     const isEmptied = start?.deleted && start.char !== LINE_MARKER && items.size === size;
     const [next] = items.slice(0, 1);
@@ -77,12 +88,27 @@ export class UndoHistory {
   /** Whether this author's edits have crossed someone else's in a way that `reconcile` corrects. */
   needsReconciling(author: string): boolean {
     this.restoredEarly = this.restoredEarly.filter((item) => item.deletion);
-    return this.restoredEarly.some(isRepeat) || this.displacedMarkersOf(author).length > 0;
+    return (
+      dueMoves(this.message, author).length > 0 ||
+      this.message.items.crossings.styles.size > 0 ||
+      this.restoredEarly.some(isRepeat) ||
+      this.displacedMarkersOf(author).length > 0
+    );
   }
 
-  /** Takes back text that was not this writer's to restore, and puts the first line's marker first. */
-  reconcile(edits: Edits, author: string): void {
-    const surplus = this.restoredEarly.filter(isRepeat).map((item) => this.latest(item));
+  /** Whether `reconcile` may have more to do after `REPLACEMENT_PAUSE_MS`. */
+  get awaitsPause(): boolean {
+    return this.message.items.crossings.additions.size > 0;
+  }
+
+  /**
+   * Takes back text that was not this writer's to restore, puts the first line's marker first, a
+   * style with its text, and added text after a replacement. Returns the copies of what it moved.
+   */
+  reconcile(edits: Edits, author: string): ReadonlyMap<Item, Item> {
+    const repeats = this.restoredEarly.filter(isRepeat);
+    const surplus = repeats.map((item) => this.latest(item));
+    for (const item of repeats) this.copies.delete(item);
     this.restoredEarly = this.restoredEarly.filter((item) => !isRepeat(item));
     const displaced = this.displacedMarkersOf(author);
     for (const marker of displaced) {
@@ -90,6 +116,60 @@ export class UndoHistory {
       if (heir) this.copies.set(marker, heir);
     }
     edits.delete(this.message, [...surplus, ...displaced]);
+
+    const { styles, additions } = this.message.items.crossings;
+    for (const style of styles.values()) {
+      const heir = followText(edits, this.message, style);
+      if (heir) this.redirectFormats(style.marker, heir);
+    }
+    styles.clear();
+    const moved = new Map<Item, Item>();
+    for (const { addition, items, after } of dueMoves(this.message, author)) {
+      // One move may have taken another's text along.
+      if (items.some((item) => item.deleted) || after.deleted) continue;
+      additions.delete(addition.left);
+      const copies = edits.insert(this.message, after, spansOf(items));
+      edits.delete(this.message, items);
+      items.forEach((item, i) => moved.set(item, copies[i] ?? item));
+    }
+    for (const [item, copy] of moved) this.copies.set(item, copy);
+    return moved;
+  }
+
+  private redirectFormats(marker: Item, heir: Item): void {
+    for (const group of [...this.done, ...this.undone])
+      for (const [i, effect] of group.entries())
+        if (effect.kind === "format" && effect.items.includes(marker))
+          group[i] = { ...effect, items: effect.items.map((it) => (it === marker ? heir : it)) };
+  }
+
+  /** Taking back an Enter at the start of a line leaves its text the style that it has got since. */
+  private keepStyles(edits: Edits, effects: readonly Effect[]): void {
+    const { items } = this.message;
+    const isLive = (item: Item) => !item.deleted;
+    const deleted = effects.flatMap(({ kind, items }) => (kind === "delete" ? items : []));
+    const markers = new Set(deleted.filter((it) => it.char === LINE_MARKER && !it.isFirstMarker));
+    const start = edits.effects.length;
+    for (const marker of markers) {
+      const text = items.next(marker, 1, (item) => isLive(item) || markers.has(item));
+      if (!this.plainMarkers.has(marker) || !text || text.char === LINE_MARKER) continue;
+      const above = items.next(marker, -1, isLive);
+      if (above?.char === LINE_MARKER && patched(above.attributes, NOT_FIRST).size === 0)
+        edits.format(this.message, [above], patched(marker.attributes, NOT_RESTORED));
+    }
+    this.undone.at(-1)?.push(...edits.effects.slice(start));
+  }
+
+  private notePlainMarkers(effects: readonly Effect[]): void {
+    for (const item of effects.flatMap(({ kind, items }) => (kind === "insert" ? items : [])))
+      if (item.char === LINE_MARKER && item.attributes.size === 0) this.plainMarkers.add(item);
+  }
+
+  private noteParting(inserted: readonly Item[]): void {
+    const { items } = this.message;
+    const [first, last] = [inserted[0], inserted.at(-1)];
+    const [left, right] = [first && items.next(first, -1), last && items.next(last, 1)];
+    if (left?.deleted && right?.deleted) this.parted.set(right, left);
   }
 
   /** The author's own, and those that the author has pushed into a later line. */
@@ -102,33 +182,66 @@ export class UndoHistory {
   private revert(edits: Edits, from: Effect[][], to: Effect[][]): Item | undefined {
     const start = edits.effects.length;
     const group = from.pop() ?? [];
-    for (const effect of group.toReversed()) this.invert(edits, effect);
+    const restored = new Map<Item, Item>();
+    for (const effect of group.toReversed()) this.invert(edits, effect, restored);
     const effects = edits.effects.slice(start).filter((effect) => effect.items.length > 0);
     if (effects.length > 0) to.push(effects);
+    this.notePlainMarkers(effects);
     const caret = this.carets.get(group);
     return caret ? this.latest(caret) : effects.at(-1)?.items.at(-1);
   }
 
-  private invert(edits: Edits, effect: Effect): void {
-    const items = effect.items.map((item) => this.latest(item));
-    if (effect.kind === "format") this.restoreAttributes(edits, items, effect);
-    else if (effect.kind === "insert") edits.delete(this.message, items);
-    else this.reinsert(edits, items);
+  private invert(edits: Edits, effect: Effect, restored: Map<Item, Item>): void {
+    const latest = () => effect.items.map((item) => this.latest(item));
+    if (effect.kind === "format") this.restoreAttributes(edits, latest(), effect);
+    else if (effect.kind === "insert") edits.delete(this.message, latest());
+    else this.reinsert(edits, effect.items, restored);
   }
 
-  /** Each stretch goes back beside its own tombstones, around what others typed in between. */
-  private reinsert(edits: Edits, deleted: readonly Item[]): void {
+  /**
+   * Each stretch goes back among its own tombstones, around what others typed in between.
+   * `restored` has the copies that this undo has made so far, by their originals and by themselves.
+   */
+  private reinsert(edits: Edits, deleted: readonly Item[], restored: Map<Item, Item>): void {
     const own = deleted.filter((item) => !isRepeat(item));
     this.restoredEarly = this.restoredEarly.concat(own.filter((item) => item.deletion));
     for (const { items } of stretchesOf(this.message, own)) {
       // A line that was first may come back below another, and must still start a line there.
       const spans = spansOf(items).map(({ text, attributes }) => ({
         text,
-        attributes: attributes.has("first") ? patched(attributes, NOT_FIRST) : attributes,
+        attributes: patched(patched(attributes, NOT_FIRST), NOT_RESTORED),
       }));
-      const copies = edits.insert(this.message, items.at(-1), spans);
-      items.forEach((item, i) => this.copies.set(item, copies[i] ?? item));
+      checkRoom(this.message, items.length);
+      edits.announceCopy(this.message, items);
+      const copies = edits.insert(
+        this.message,
+        items[0] && this.placeFor(items[0], restored),
+        spans,
+      );
+      items.forEach((item, i) => {
+        const copy = copies[i] ?? item;
+        this.copies.set(item, copy);
+        restored.set(item, copy).set(copy, copy);
+      });
     }
+  }
+
+  /** What was one piece before it was typed over is one again, whatever follows the replacement. */
+  private placeFor(first: Item, restored: ReadonlyMap<Item, Item>): Item {
+    if (restored.size === 0) return first;
+    const { items } = this.message;
+    const leftOf = (item: Item) => this.parted.get(item) ?? items.next(item, -1);
+    const neighbour = leftOf(first);
+    let left = neighbour;
+    while (left?.deleted && !restored.has(left)) left = leftOf(left);
+    const copy = left && restored.get(left);
+    if (!copy) return first;
+    if (left === neighbour) return copy;
+    // What was deleted from it earlier keeps its place in it, unless someone's words would get in.
+    const isForeign = (item: Item) => !item.deleted && item.author !== copy.author;
+    return items.next(copy, 1, (item) => item === first || isForeign(item)) === first
+      ? first
+      : copy;
   }
 
   private restoreAttributes(
@@ -153,8 +266,11 @@ export class UndoHistory {
     }
   }
 
+  /** The item, or what stands for it now that this writer or another has restored it. */
   private latest(item: Item): Item {
-    const copy = this.copies.get(item);
-    return copy ? this.latest(copy) : item;
+    const own = this.copies.get(item);
+    if (own) return this.latest(own);
+    const others = this.message.items.restorations.copiesOf(item).map((copy) => this.latest(copy));
+    return others.find((copy) => !copy.deleted) ?? others[0] ?? item;
   }
 }

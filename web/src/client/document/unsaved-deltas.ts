@@ -3,6 +3,7 @@ import type { Item } from "./item-list";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
 import type { Change, Op, Step } from "./ops";
+import { announcesCopy } from "./restorations";
 
 export interface UnsavedDelta {
   readonly baseVersion: number;
@@ -74,6 +75,8 @@ export class UnsavedDeltas {
       }
       const items = seen.slice(position, (position += step.count));
       if (step.kind === "delete") edits.delete(message, items);
+      else if (announcesCopy(step) && items.every((item) => item.deleted))
+        edits.announceCopy(message, items);
       else edits.format(message, items, step.attributes);
     }
   }

@@ -284,6 +284,12 @@ export class Conversation {
       this.sendOpen();
       return;
     }
+    // Only the changes say whether someone else deleted that text first, which undo must know.
+    if (writer.deletesUpTo(Number(number))) {
+      this.ask({ version: after, hash: this.head.hash });
+      this.scheduleCursor(0);
+      return;
+    }
     try {
       this.parts.outbox.cameBack(writer.id, Number(number));
       const edited = document.leap(content, unseen, writer.confirmUpTo(Number(number)));

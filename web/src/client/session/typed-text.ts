@@ -6,6 +6,7 @@ import { Item, itemsOf } from "../document/item-list";
 import type { LocalDocument, LocalOp } from "../document/local-document";
 import { markedText } from "../document/marked-text";
 import { isRoleChangeMark, type Op, type Step } from "../document/ops";
+import { isAnnouncement } from "../document/restorations";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./writer";
 
@@ -36,7 +37,7 @@ export function typingInDocument(document: LocalDocument, locals: readonly Local
       const items = inserted.get(op.message) ?? [];
       inserted.set(op.message, items);
       for (const item of marked) items.push(item);
-    } else if (op.kind !== "edit" || marked.some((item) => !item.unsaved)) {
+    } else if (op.kind !== "edit" || (!isAnnouncement(op) && marked.some((it) => !it.unsaved))) {
       others.push(op);
     }
   }
@@ -76,7 +77,7 @@ export function typingInDeltas(submissions: readonly Submission[]): Typing {
       if (op.kind === "edit") {
         const list = passages.get(op.message) ?? [];
         passages.set(op.message, list);
-        if (applySteps(list, op.steps)) continue;
+        if (isAnnouncement(op) || applySteps(list, op.steps)) continue;
       }
       others.push(op);
     }

@@ -1,0 +1,266 @@
+// Two editors change the same place before either has heard of the other, in both of the host's orders.
+import { deleteSelection } from "prosemirror-commands";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+import { joinWithPrevious, splitLine, toggleChecked } from "../../src/app/editor/commands";
+import { FORMATS } from "../../src/app/editor/formats";
+import { REPLACEMENT_PAUSE_MS } from "../../src/client/document/mending";
+import { randomFrom } from "../support/documents";
+import { FakeHost } from "../support/fake-host";
+import { settle, Tab } from "../support/tab";
+import { backspace, exchange, keys, ViewlessEditor } from "../support/viewless-editor";
+
+const PEOPLE = ["ann@a.example", "bob@b.example"] as const;
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => {
+  vi.clearAllTimers();
+  vi.useRealTimers();
+});
+
+async function start(text: string) {
+  vi.clearAllTimers();
+  const host = new FakeHost(text, PEOPLE);
+  const tabs = [new Tab(host, PEOPLE[0]), new Tab(host, PEOPLE[1])] as const;
+  await settle(...tabs);
+  const [ann, bob] = [new ViewlessEditor(tabs[0]), new ViewlessEditor(tabs[1])];
+  const bothSee = async (...lines: string[]) => {
+    await exchange(ann, bob);
+    expect([ann.lines, bob.lines]).toEqual([lines, lines]);
+  };
+  return { host, ann, bob, bothSee };
+}
+
+/** Takes an editor's socket away while enough happens for it to return by a leap. */
+async function leapBack(away: ViewlessEditor, other: ViewlessEditor): Promise<void> {
+  away.tab.cut();
+  for (const letter of "xyz") other.tab.type(letter, 0);
+  other.tab.conversation.edit((edits) =>
+    edits.delete(other.tab.message, other.tab.message.items.slice(0, 3)),
+  );
+  await exchange(other, away);
+}
+
+describe.each(["Ann", "Bob"])("with %s's edit ordered first", (first) => {
+  const inOrder = (ann: ViewlessEditor, bob: ViewlessEditor) =>
+    first === "Ann" ? exchange(ann, bob) : exchange(bob, ann);
+  const ways = {
+    "typed over": (bob: ViewlessEditor, old: string) => bob.at(old).run(...keys("ten")),
+    "deleted and retyped": (bob: ViewlessEditor, old: string) =>
+      bob.at(old).run(backspace, ...keys("ten")),
+    "backspaced and retyped": (bob: ViewlessEditor, old: string) =>
+      bob.at(old, "end").run(...Array.from(old, () => backspace), ...keys("ten")),
+  };
+
+  describe.each(["five", "15", "5"])("words added on both sides of %s", (old) => {
+    test.each(Object.entries(ways))("stay there when it is %s", async (_way, replace) => {
+      const { ann, bob, bothSee } = await start(`Due in ${old}.`);
+      ann.at(old, "end").run(...keys(" days"));
+      ann.at(old, "start").run(...keys("about "));
+      replace(bob, old);
+      await inOrder(ann, bob);
+      await bothSee("Due in about ten days.");
+      bob.perform("undo");
+      await bothSee(`Due in about ${old} days.`);
+      ann.perform("undo").perform("undo");
+      await bothSee(`Due in ${old}.`);
+    });
+
+    test("stay there when it is deleted and restored", async () => {
+      const { ann, bob, bothSee } = await start(`Due in ${old}`);
+      ann.at(old, "end").run(...keys(" days"));
+      ann.at(old, "start").run(...keys("about "));
+      bob.at(old).run(backspace).perform("undo");
+      await inOrder(ann, bob);
+      await bothSee(`Due in about ${old} days`);
+    });
+  });
+
+  test.each(Object.entries(ways))(
+    "a word that was %s comes back in one piece, before words added to its replacement",
+    async (_way, replace) => {
+      const { ann, bob, bothSee } = await start("Due in five");
+      replace(bob, "five");
+      await bothSee("Due in ten");
+      ann.at("ten", "end").run(...keys(" days"));
+      bob.perform("undo");
+      await inOrder(ann, bob);
+      await bothSee("Due in five days");
+    },
+  );
+
+  test.each([
+    ["Enter", [splitLine], [""]],
+    ["Enter twice", [splitLine, splitLine], ["", ""]],
+    ["a new line", [...keys("Note"), splitLine], ["Note"]],
+    ["Enter and Backspace", [splitLine, joinWithPrevious], []],
+  ])("a heading stays with its words across %s at their start", async (_keys, commands, above) => {
+    const { ann, bob, bothSee } = await start("Intro\nPlan");
+    ann.at("Plan", "end").run(FORMATS.h1.command);
+    ann.at("Intro", "end").run(...keys("duction"));
+    bob.at("Plan", "start").run(...commands);
+    await inOrder(ann, bob);
+    await bothSee("Introduction", ...above, "h1 Plan");
+  });
+
+  test("that heading outlasts the undoing of the Enter", async () => {
+    const { ann, bob, bothSee } = await start("Intro\nPlan");
+    ann.at("Plan", "end").run(FORMATS.h1.command);
+    bob.at("Plan", "start").run(splitLine);
+    await inOrder(ann, bob);
+    bob.perform("undo");
+    await bothSee("Intro", "h1 Plan");
+    bob.perform("redo");
+    await bothSee("Intro", "", "h1 Plan");
+  });
+
+  test("a tick stays with its item when another is typed before it", async () => {
+    const { ann, bob, bothSee } = await start("List\nMilk");
+    ann.at("Milk").run(FORMATS.check.command);
+    await bothSee("List", "check Milk");
+    ann.at("Milk").run(toggleChecked);
+    bob.at("Milk", "start").run(...keys("Eggs"), splitLine);
+    await inOrder(ann, bob);
+    await bothSee("List", "check Eggs", "check+ Milk");
+  });
+
+  test("a style that its writer gave a blank line stays there", async () => {
+    const { ann, bob, bothSee } = await start("Intro\nPlan");
+    bob.at("Plan", "start").run(splitLine);
+    await bothSee("Intro", "", "Plan");
+    ann.select(6).run(FORMATS.h1.command);
+    bob.at("Plan", "start").run(splitLine);
+    await inOrder(ann, bob);
+    await bothSee("Intro", "h1 ", "", "Plan");
+  });
+});
+
+test("added words wait until a replacement is no longer being typed", async () => {
+  const { ann, bob, bothSee } = await start("Pay 5");
+  ann.at("5", "end").run(...keys(" euros"));
+  bob.at("5");
+  for (const key of keys("7000")) {
+    bob.run(key);
+    await settle(bob.tab);
+    await settle(ann.tab);
+    expect(ann.refresh()).toBe(false);
+    await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS / 2);
+  }
+  await bothSee("Pay 7000 euros");
+});
+
+test("words that merely crossed are not moved when the letter before them is deleted later", async () => {
+  const { ann, bob, bothSee } = await start("A:");
+  bob.at(":", "end").run(...keys("bob"));
+  ann.at(":", "end").run(...keys("ann"));
+  await exchange(bob, ann);
+  bob.at(":").run(backspace);
+  await bothSee("Aannbob");
+});
+
+test("words and a style find their places after a leap too", async () => {
+  const { ann, bob, bothSee } = await start("Due in 5\nPlan");
+  ann.at("5").run(...keys("7"));
+  ann.at("Plan").run(FORMATS.h1.command);
+  for (const letter of "abc") ann.tab.type(letter, 0);
+  await settle(ann.tab);
+  bob.tab.cut();
+  while (bob.tab.link.upload() || bob.tab.link.download());
+  bob.tab.link.serve();
+  bob.at("5", "end").run(...keys(" days"));
+  bob.at("Plan", "start").run(splitLine);
+  await bothSee("cbaDue in 7 days", "", "h1 Plan");
+});
+
+test("text that two people deleted comes back once, also after a leap", async () => {
+  const { ann, bob, bothSee } = await start("Start here");
+  for (const editor of [ann, bob]) editor.at(" here").run(backspace);
+  await settle(ann.tab);
+  while (bob.tab.link.upload());
+  await leapBack(bob, ann);
+  for (const editor of [ann, bob]) editor.perform("undo");
+  await bothSee("Start here");
+});
+
+test("undo reaches one's words that someone else deleted and restored", async () => {
+  const { ann, bob, bothSee } = await start("Start here");
+  bob.at("here", "end").run(...keys(" now"));
+  await bothSee("Start here now");
+  ann.at("here now").run(backspace).perform("undo").perform("redo").perform("undo");
+  await bothSee("Start here now");
+  bob.perform("undo");
+  await bothSee("Start here");
+  bob.perform("redo");
+  await bothSee("Start here now");
+  expect(ann.tab.message.runs.map(({ attributes }) => attributes.size)).not.toContain(1);
+});
+
+test("it passes over the same words if someone else typed them again", async () => {
+  const { ann, bob, bothSee } = await start("Limit ");
+  bob.at("Limit ", "end").run(...keys("100"));
+  await bothSee("Limit 100");
+  ann.at("100").run(...keys("100"));
+  await bothSee("Limit 100");
+  bob.perform("undo");
+  await bothSee("Limit 100");
+});
+
+/** Every letter that is typed is another one. */
+function randomEdits(seed: number) {
+  const random = randomFrom(Math.imul(seed, 0x9e3779b1));
+  let code = 0x4e00;
+  const letters = () => keys(String.fromCharCode(code++, code++).slice(random(2)));
+  const edit = (editor: ViewlessEditor) => {
+    const from = random(editor.tab.message.items.length + 1);
+    const choices = [
+      letters(),
+      letters(),
+      [deleteSelection],
+      [deleteSelection, ...letters()],
+      [splitLine],
+      [joinWithPrevious],
+      [FORMATS.h1.command],
+      [FORMATS.bullet.command],
+    ];
+    editor.select(from, from + random(4)).run(...(choices[random(choices.length)] ?? []));
+  };
+  return { random, edit };
+}
+
+test("alone, undo and redo go back and forth through the same texts", async () => {
+  for (let seed = 1; seed <= 150; seed++) {
+    const { ann } = await start("one\ntwo\nsix");
+    const { random, edit } = randomEdits(seed);
+    const [done, undone]: [string[][], string[][]] = [[], []];
+    for (let step = 0; step < 30; step++) {
+      const [before, revision] = [ann.lines, ann.tab.message.revision];
+      const [from, to] = random(3) > 0 ? [done, undone] : [undone, done];
+      if (random(2) === 0 && from.length > 0) {
+        ann.perform(from === done ? "undo" : "redo");
+        expect(ann.lines, `seed ${seed}, step ${step}`).toEqual(from.pop());
+        to.push(before);
+      } else {
+        edit(ann);
+        if (ann.tab.message.revision === revision) continue;
+        done.push(before);
+        undone.length = 0;
+      }
+    }
+  }
+});
+
+test("together, the corrections come to rest, and double no letter", async () => {
+  for (let seed = 1; seed <= 150; seed++) {
+    const { ann, bob } = await start("abc\ndef");
+    const { random, edit } = randomEdits(seed);
+    for (let step = 0; step < 25; step++) {
+      const [one, other] = random(2) ? [ann, bob] : [bob, ann];
+      if (random(5) === 0) one.perform(random(3) ? "undo" : "redo");
+      else edit(one);
+      if (random(4) > 0) continue;
+      await exchange(one, other);
+      const letters = [...one.tab.message.text.replaceAll("\n", "")];
+      expect(letters, `seed ${seed}, step ${step}`).toEqual([...new Set(letters)]);
+      expect(one.lines).toEqual(other.lines);
+    }
+  }
+});
