@@ -4,6 +4,6 @@
 
 **Cause.** Since the fix of 4.11, Enter at the start of a plain line inserts a marker after the last item of the line above. If it is ordered after keys typed there, it lands before them, and their typist's caret follows them.
 
-**Fix.** That part of 4.11's fix is undone for plain lines after the first, since split words are worse than a misplaced heading, which is a known issue again. A marker can go before the line's own only by following that item. Inserting after the line's own marker, as 0.2.0 did, avoids this, but a style that crosses the Enter then lands on the blank line.
+**Fix.** That part of 4.11's fix is undone for plain lines after the first, since split words are worse than a misplaced heading. That is now put right afterwards: see 4.11. A marker can go before the line's own only by following that item. Inserting after the line's own marker, as 0.2.0 did, avoids this, but a style that crosses the Enter then lands on the blank line.
 
 **Test.** "Enter at a line's start" in the browser's tests, which failed before, and finds/clients/enter_splits_a_word_in_the_line_above.mjs.

@@ -4,6 +4,12 @@
 
 **Cause.** Since the fix of 4.15, a replacement follows the last item that it replaces. An insert after that item which is ordered later lands before it. Release 0.2.0 had the mirror image, for words added on the left.
 
-**Open.** Following the first replaced item would be right on both sides for two characters or more, but undo would then have to restore the word in one piece.
+**Fix.** A replacement follows the first item that it replaces, and so does the copy that undo makes, which had the same fault. For two characters or more that is right on both sides, in either order. Undo joins the word again across its replacement, so words added after the replacement stay after the word.
 
-**Test.** finds/clients/correction_lands_after_words_added_meanwhile.mjs.
+One character has only two gaps, and each is wrong in one of the host's orders. The writer who is ordered later can tell, since the replacement arrives while the added text is unsaved. That editor moves its text behind the replacement, once the replacement has not grown for a second: moved at once, it could cut into a number that is still being typed.
+
+Joining across text that had been deleted earlier put that text back in the wrong place at a later undo. A random test of undo found it, and now it is done only where someone's words would otherwise get in.
+
+**Still open.** For one character, if the page that added the words is closed or reloaded before it hears of the replacement. No placement avoids that, and the merge rule is frozen. A test marked to fail shows it.
+
+**Test.** crossings.test.ts, beside-others.test.ts, "words added after", and finds/clients/correction_lands_after_words_added_meanwhile.mjs. **Cost.** A weak map entry for each key, and a look at the neighbour of each incoming insert.

@@ -6,6 +6,8 @@
 
 **Fix.** A line whose text outlasts a change keeps its marker, on any line. A marker that is pushed down loses `first`, and undo never sets it again. A style that crosses Enter is handed to the line that holds the text, in either order. Undoing a first line's last word leaves that line blank.
 
-The change for plain lines after the first was undone: see 13.3.
+For plain lines after the first, inserting above the line split words there, and was undone: see 13.3. There Enter gives the text a new marker, and whoever is ordered later hands the style to it. That writer can tell, since the other's edit arrives while its own is unsaved. This also keeps a tick with its item when another is typed in front of it. Undoing the Enter leaves the text its style.
 
-**Test.** first-line.test.ts. **Cost.** Enter at the start of a plain line now inserts at the end of the line above, as for styled lines, so a key typed there in the same round trip can land in the new blank line.
+**Still open.** If that writer's page closes before it hears of the other edit, the style stays on the blank line. A marker cannot go before the line's own without following the last item above it. A test marked to fail shows it.
+
+**Test.** first-line.test.ts and crossings.test.ts. **Cost.** Enter at the start of a styled line inserts at the end of the line above, so a key typed there in the same round trip can land in the new blank line.

@@ -4,6 +4,6 @@
 
 **Cause.** A replacement went after the left neighbour in a view that is frozen during a composition.
 
-**Fix.** It goes after the last item that it replaces, also when the delete and the insert are two steps. The first item was considered, but undo would then restore the word in two pieces, around whatever was typed after the replacement.
+**Fix.** It goes after an item that it replaces, also when the delete and the insert are two steps. That was the last at first, so that undo would restore the word in one piece, which caused 13.5. Now it is the first.
 
 **Test.** beside-others.test.ts and random-neighbours.test.ts. **Cost.** None.

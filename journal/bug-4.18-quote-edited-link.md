@@ -6,8 +6,8 @@
 
 **Fix.** A row is drawn again when its quote differs. The anchor comes with the reply's first text. Whoever's edit of an address turns out to have crossed stores the merged one, and a link whose parts disagree is shown leading to its text. Showing every address-like link so failed the random editor test, and would override deliberate links.
 
-**Still open.** A reply that had text and is erased or deleted still removes its anchor, which counts. Changing that rule would make stored and replayed documents differ. A test marked to fail shows it.
+A reply that had text and was erased or deleted still removed its anchor, which counts. Changing that rule would make stored and replayed documents differ. So the anchor now stays, and editors leave it out while its reply is gone. It returns if the reply does.
 
 A style or anchor that crosses a message's deletion no longer leaves an empty message on the screen.
 
-**Test.** beside-others.test.ts. In conversations.test.ts, the reply that is left empty now types and erases a key, since an untouched one is never stored. **Cost.** None.
+**Test.** beside-others.test.ts. In conversations.test.ts, the reply that is left empty now types and erases a key, since an untouched one is never stored. **Cost.** A message's `text` keeps the U+FFFC of a deleted reply, as it does when a program deletes one.
