@@ -199,17 +199,30 @@ test.each([
   const alice = await Person.arrive(ALICE, conversation.id);
   await alice.point(0, words);
   await alice.press(...moves);
-  const caretsLine = () =>
-    bob.page
-      .locator(".remote-caret")
-      .evaluate((it) => [it.previousSibling?.textContent ?? "", it.nextSibling?.textContent ?? ""]);
   const isEnter = moves[0] === "Enter";
   await expect
-    .poll(caretsLine)
+    .poll(() => bob.aroundCaret())
     .toEqual(isEnter ? ["", ""] : moves.length ? ["", "delta echo"] : ["delta echo", ""]);
   await bob.point(0, words);
   await bob.press(...(isEnter ? ["ArrowRight"] : moves), ...keys, "X");
   await becomes(expected);
+});
+
+// Firefox types into any element among the text, even an empty one.
+test("someone's caret adds nothing to the editor, and stays with its letter", async () => {
+  const { alice, bob, message } = await neighbours(`${"word ".repeat(12)}here`);
+  const shown = () => bob.editor(0).innerHTML();
+  const plain = await shown();
+  const item = message.items.before(message.items.length - 2);
+  alice.moveCursor({ message, anchor: item, head: item });
+  const ends = async () => (await bob.aroundCaret())?.map((text) => text.slice(-3));
+  await expect.poll(ends).toEqual([" he", "re"]);
+  expect(await shown()).toBe(plain);
+  await bob.point(0, "word");
+  await bob.type("iness");
+  await expect.poll(ends).toEqual([" he", "re"]);
+  await bob.page.setViewportSize({ width: 375, height: 700 });
+  await expect.poll(ends).toEqual([" he", "re"]);
 });
 
 test("the quote above an inline reply follows the words", async () => {

@@ -264,8 +264,7 @@ test("the page holds still", async () => {
 
   await carol.point(last, "Line 70.");
   const caret = bob.page.locator(".remote-caret[data-name=carol]");
-  const caretLine = () => caret.evaluate((element) => element.parentElement?.textContent);
-  await expect.poll(caretLine).toBe("Line 70.");
+  await expect.poll(() => bob.aroundCaret("carol")).toEqual(["Line 70.", ""]);
   conversation.edit((edits) => {
     const { messages } = edits.document;
     const [first, long] = [messages[0], messages.at(-1)];
@@ -281,7 +280,7 @@ test("the page holds still", async () => {
 
   expect(await topOf()).toBe(top);
   expect(await bob.page.evaluate(() => getSelection()?.toString())).toBe("mine");
-  expect(await caretLine()).toBe("Line 70.");
+  await expect.poll(() => bob.aroundCaret("carol")).toEqual(["Line 70.", ""]);
   carol.linked = false;
   await caret.waitFor({ state: "detached" });
   expect(await topOf()).toBe(top);

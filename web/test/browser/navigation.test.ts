@@ -114,7 +114,7 @@ test("300 editors in one message show as 12 cursors", async () => {
     }
     return bob.editor(0).evaluate((editor) => ({
       allHaveTyped: editor.textContent.length >= 305,
-      cursors: editor.querySelectorAll(".remote-caret").length,
+      cursors: document.querySelectorAll(".remote-caret").length,
     }));
   };
   await expect.poll(typeAndCount, { interval: 2000 }).toEqual({ allHaveTyped: true, cursors: 12 });

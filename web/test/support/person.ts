@@ -179,6 +179,22 @@ export class Person {
     );
   }
 
+  /** The text of a line on the left and the right of where someone else's caret is drawn. */
+  async aroundCaret(name?: string): Promise<string[] | undefined> {
+    const caret = this.page.locator(name ? `.remote-caret[data-name="${name}"]` : ".remote-caret");
+    return caret.evaluate((caret) => {
+      const { x, y, width, height } = caret.getBoundingClientRect();
+      const place = document.caretPositionFromPoint(x + width / 2, y + height / 2);
+      const node = place?.offsetNode;
+      const line = (node instanceof Element ? node : node?.parentElement)?.closest(".line");
+      if (!place || !line) return undefined;
+      const left = new Range();
+      left.setStart(line, 0);
+      left.setEnd(place.offsetNode, place.offset);
+      return [left.toString(), line.textContent.slice(left.toString().length)];
+    });
+  }
+
   /** Clicks one of the buttons that show when the pointer is over a message. */
   async click(index: number, name: string): Promise<void> {
     await this.message(index).hover();

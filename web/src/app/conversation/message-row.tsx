@@ -104,9 +104,10 @@ export function MessageRow(props: RowProps) {
 
 function Editor({ stage, message, label }: { stage: Stage; message: Message; label: string }) {
   const ref = useRef<HTMLDivElement>(null);
+  const carets = useRef<HTMLDivElement>(null);
   useLayoutEffect(() => {
-    if (!ref.current) return;
-    const editor = new MessageEditor(ref.current, message, stage);
+    if (!ref.current || !carets.current) return;
+    const editor = new MessageEditor(ref.current, carets.current, message, stage);
     stage.editors.set(message.id, editor);
     return () => {
       stage.editors.delete(message.id);
@@ -114,7 +115,12 @@ function Editor({ stage, message, label }: { stage: Stage; message: Message; lab
       editor.destroy();
     };
   }, []);
-  return <div ref={ref} aria-label={label} />;
+  return (
+    <>
+      <div ref={carets} class="remote-carets" aria-hidden="true" />
+      <div ref={ref} aria-label={label} />
+    </>
+  );
 }
 
 function Actions({ stage, message, isSummary, canEdit }: RowProps) {

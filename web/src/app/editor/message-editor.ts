@@ -23,7 +23,8 @@ import { isRule, markdownTyping, OTHERS } from "./markdown-rules";
 import { pasting } from "./pasting";
 import { pointer } from "./pointer";
 import { Projection } from "./projection";
-import { chooseCursors, cursorDecorations } from "./remote-cursors";
+import { RemoteCarets } from "./remote-carets";
+import { chooseCursors, selectionDecorations } from "./remote-cursors";
 import { schema } from "./schema";
 
 /** Typing is undone in one piece unless it pauses this long. */
@@ -70,6 +71,7 @@ export class MessageEditor {
   readonly view: EditorView;
   readonly history: UndoHistory;
   private readonly projection: Projection;
+  private readonly carets: RemoteCarets;
   private shownRevision: number;
   private shownCursors: readonly Peer[] = [];
   private decorations = DecorationSet.empty;
@@ -86,6 +88,7 @@ export class MessageEditor {
 
   constructor(
     element: HTMLElement,
+    caretLayer: HTMLElement,
     readonly message: Message,
     private readonly host: EditorHost,
   ) {
@@ -141,6 +144,7 @@ export class MessageEditor {
         },
       },
     );
+    this.carets = new RemoteCarets(caretLayer, this.view);
   }
 
   get place(): Place {
@@ -250,6 +254,7 @@ export class MessageEditor {
   destroy(): void {
     clearTimeout(this.farLinesTimer);
     clearTimeout(this.pauseTimer);
+    this.carets.destroy();
     this.view.destroy();
   }
 
@@ -312,6 +317,7 @@ export class MessageEditor {
     }
 
     this.decorations = this.decorations.map(tr.mapping, tr.doc);
+    if (tr.docChanged) this.carets.map(tr.mapping);
     this.view.updateState(this.view.state.apply(tr));
     this.host.used(this, tr.docChanged);
   }
@@ -357,9 +363,8 @@ export class MessageEditor {
     if (tr.docChanged && anchor && head)
       tr.setSelection(TextSelection.create(tr.doc, anchor, head));
     tr.setMeta(OTHERS, byOthers);
-    this.decorations = cursorDecorations(tr.doc, projection, this.shownCursors, (address) =>
-      this.host.nameOf(address),
-    );
+    this.decorations = selectionDecorations(tr.doc, projection, this.shownCursors);
+    this.carets.show(this.shownCursors, projection, (address) => this.host.nameOf(address));
     view.updateState(tr.docChanged ? view.state.apply(tr.setStoredMarks(storedMarks)) : view.state);
   }
 }

@@ -14,37 +14,17 @@ export function chooseCursors(peers: readonly Peer[], shown: readonly Peer[]): P
   return peers.toSorted((a, b) => rank(a) - rank(b)).slice(0, MAX_CURSORS);
 }
 
-export function cursorDecorations(
+export function selectionDecorations(
   doc: Node,
   projection: Projection,
   peers: readonly Peer[],
-  nameOf: (address: string) => string,
 ): DecorationSet {
-  const decorations = peers.flatMap(({ author, writer, place, movedMs }) => {
-    const head = projection.positionAfter(place?.head);
-    const anchor = place?.anchor === place?.head ? head : projection.positionAfter(place?.anchor);
-    if (head === undefined) return [];
-    const caret = Decoration.widget(head, () => caretElement(author, nameOf(author)), {
-      // A new element for each move shows the name again.
-      key: `${writer} ${movedMs}`,
-      side: 1,
-      ignoreSelection: true,
-      // Otherwise it is made uneditable, and Chromium's own caret does not pass it at a line's edge.
-      raw: true,
-    });
-    if (anchor === head || anchor === undefined) return [caret];
+  const decorations = peers.flatMap(({ author, place }) => {
+    if (place?.anchor === place?.head) return [];
+    const [anchor, head] = [place?.anchor, place?.head].map((it) => projection.positionAfter(it));
+    if (anchor === head || anchor === undefined || head === undefined) return [];
     const attrs = { class: "remote-selection", style: `--hue:${hueOf(author)}` };
-    return [caret, Decoration.inline(Math.min(anchor, head), Math.max(anchor, head), attrs)];
+    return Decoration.inline(Math.min(anchor, head), Math.max(anchor, head), attrs);
   });
   return DecorationSet.create(doc, decorations);
-}
-
-/** The name is drawn by CSS, so that it is never selected, copied or read out as text. */
-function caretElement(author: string, name: string): HTMLElement {
-  const caret = document.createElement("span");
-  caret.className = "remote-caret";
-  caret.ariaHidden = "true";
-  caret.dataset.name = name;
-  caret.style.setProperty("--hue", String(hueOf(author)));
-  return caret;
 }
