@@ -6,9 +6,12 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import org.lattice.document.Delta;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.crypto.Hashes;
+import org.lattice.trust.proto.TrustProto.ClockCorrection;
 
 /** The statements that domains sign, each as a 32-byte leaf for a Merkle batch. */
 public final class Leaves {
@@ -44,6 +47,15 @@ public final class Leaves {
   /** A host: in our conversations, this root speaks for this domain. */
   static ByteString root(String domain, ByteString der) {
     return leaf("root", domain, der);
+  }
+
+  /** A host: our clock was ahead at these times. */
+  static ByteString corrections(List<ClockCorrection> corrections) {
+    List<Object> fields = new ArrayList<>(List.of("clock"));
+    for (ClockCorrection next : corrections) {
+      fields.addAll(List.of(next.getFromKeyMs(), next.getToKeyMs(), next.getMostLagMs()));
+    }
+    return leaf(fields.toArray());
   }
 
   /** Fields are text, numbers and hashes. */

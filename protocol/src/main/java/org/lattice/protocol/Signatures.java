@@ -31,11 +31,6 @@ public final class Signatures {
    * @param head whether it is the host's signature of the history, or an author's of a delta
    */
   public record Claim(String domain, Proof proof, Version version, boolean head) {
-    /** When it was made, if the host is to be believed. Keys in stored history are judged then. */
-    public long writtenMillis(long nowMillis) {
-      return Math.min(nowMillis, version.entry().keyTimeMillis());
-    }
-
     /** Checks that the key is the right domain's, and had not ended by that time. */
     public void checkKey(Signer signer, Trust trust, long atMillis) throws BadHistoryException {
       check(signer, trust.vouches(signer, atMillis - GRACE_MILLIS));

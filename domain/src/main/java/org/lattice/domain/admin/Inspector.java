@@ -194,6 +194,10 @@ public final class Inspector {
             after,
             (ledger, copy, at) -> {
               Segment block = Stored.segment(ledger.histories().blockAfter(copy, at).bytes());
+              if (segments.isEmpty()) {
+                vouchings.computeIfAbsent(
+                    ByteString.EMPTY, _ -> ledger.hostClocks().statement(copy.host()));
+              }
               segments.add(block.bytes());
               for (ByteString id : block.signers()) {
                 Signer signer = ledger.signers().find(id);

@@ -3,6 +3,7 @@ package org.lattice.domain.follow;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.lattice.document.Entry;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
@@ -79,7 +80,7 @@ final class Screening {
     boolean continues = inStep && !copy.locals().isEmpty() && copy.stop() == null;
     for (Signatures.Claim claim : Signatures.claims(received.segment())) {
       ByteString id = claim.proof().getSigner();
-      long at = judgedMillis(claim, continues, now, steady);
+      long at = judgedMillis(copy, claim.version().entry(), continues, now, steady);
       if (claim.head() || copy.hosted() || trust.domains().contains(claim.domain())) {
         Signer signer = signerGate.find(id);
         if (signer == null) {
@@ -118,12 +119,15 @@ final class Screening {
   }
 
   /** An entry is live if it came to a copy that was complete, or is dated about now. */
-  private static long judgedMillis(
-      Signatures.Claim claim, boolean continues, long now, long steady) {
-    long written = claim.writtenMillis(Math.max(now, steady));
-    boolean live =
-        continues
-            || Math.abs(now - claim.version().entry().timeMillis()) <= Signatures.GRACE_MILLIS;
+  private long judgedMillis(
+      ConversationCopy copy, Entry entry, boolean continues, long now, long steady) {
+    // A restore may have lost the corrections of our own clock.
+    long made =
+        copy.hosted()
+            ? entry.keyTimeMillis()
+            : signerGate.clockOf(copy.host()).madeMillis(entry, signerGate.trust());
+    long written = Math.min(made, Math.max(now, steady));
+    boolean live = continues || Math.abs(now - entry.timeMillis()) <= Signatures.GRACE_MILLIS;
     return live ? Math.max(steady, written) : written;
   }
 

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
+import org.lattice.trust.proto.TrustProto.Vouching;
 
 /** A leader's dealings with other domains. It gives each part of a packet to whoever acts on it. */
 final class Peers implements Links.Handler {
@@ -64,6 +66,9 @@ final class Peers implements Links.Handler {
   private final IntSupplier gatherMillis;
 
   private final Map<String, Host> hosts = new LinkedHashMap<>();
+
+  /** By connected peer, the corrections of our clock that it was last sent. */
+  private final Map<String, Vouching> corrected = new HashMap<>();
 
   /** Our side of the conversations that one peer hosts. */
   record Host(
@@ -145,6 +150,8 @@ final class Peers implements Links.Handler {
   public void connected(Link link) {
     Host host = host(link.peer());
     link.out().setProvenTimeMs(ledger.keyClock().provenMillis());
+    corrected.remove(link.peer());
+    sendCorrections(link);
     publisher.connected(link);
     host.subscription().connected();
     host.submitter().connected();
@@ -154,6 +161,7 @@ final class Peers implements Links.Handler {
 
   @Override
   public void disconnected(Link link) {
+    corrected.remove(link.peer());
     publisher.disconnected(link);
     host(link.peer()).subscription().disconnected();
     recovery.disconnected(link);
@@ -168,6 +176,14 @@ final class Peers implements Links.Handler {
   @Override
   public void clock(Link link, long wallMillis) {
     time.heard(link.peer(), wallMillis);
+    sendCorrections(link);
+  }
+
+  private void sendCorrections(Link link) {
+    Vouching corrections = time.corrections();
+    if (corrections != null && !corrections.equals(corrected.put(link.peer(), corrections))) {
+      link.out().addVouchings(corrections);
+    }
   }
 
   @Override

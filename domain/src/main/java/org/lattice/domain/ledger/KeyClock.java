@@ -8,6 +8,7 @@ import org.lattice.document.Limits;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Store;
+import org.lattice.protocol.HostClock;
 import org.lattice.trust.Keyring;
 
 /**
@@ -18,17 +19,17 @@ import org.lattice.trust.Keyring;
  * <p><i>Steady</i> time closes such a gap slowly, or at once if another domain's clock agrees with
  * ours. It serves for what is decided only for now. <i>Proven</i> time takes no clock's word, since
  * two may be wrong alike: it counts on from when a key was issued, and catches up with a sibling's
- * or a peer's proven time. Only when all of them have been down does it wait for days of agreement.
+ * or a peer's proven time. It lags by any time for which all of them were down, until one has a new
+ * key. Meanwhile entries say that their shown time is {@linkplain HostClock believed}.
  */
 public final class KeyClock {
   /** How far the wall clock may jump ahead and still be believed. */
-  private static final long SLACK_MILLIS = 60_000;
+  static final long SLACK_MILLIS = 60_000;
 
   /** A gap closes by one part in this many of the time that passes. */
   private static final int SLEW = 64;
 
   private static final long SAVE_NANOS = 30 * SECOND;
-  private static final long LONG_AGREEMENT_NANOS = 3 * 24 * 3600 * SECOND;
 
   private final Loop loop;
   private final Store store;
@@ -36,10 +37,6 @@ public final class KeyClock {
   private long steadyMillis;
   private long provenMillis;
   private long readNanos;
-
-  // Since when the wall clock has run without a jump, after a peer's first agreed with it.
-  private long agreedMillis;
-  private long agreedNanos;
 
   KeyClock(Loop loop, Store store, Keyring keyring) {
     this.loop = loop;
@@ -55,7 +52,6 @@ public final class KeyClock {
       provenMillis = ByteBuffer.wrap(saved).getLong(saved.length - Long.BYTES);
     }
     readNanos = loop.nanos();
-    agreedNanos = readNanos;
     prove(keyring.own().issuedMillis());
   }
 
@@ -71,25 +67,35 @@ public final class KeyClock {
   /** Gives a delta its two times. */
   Order.Builder stamp(Order.Builder order) {
     long wall = wallMillis();
-    long time = Math.min(steadyMillis(), provenMillis());
-    return order.setTimeMs(wall).setKeyTimeMs(Math.clamp(time + SLACK_MILLIS, 1, wall));
+    if (wall <= steadyMillis() + SLACK_MILLIS) {
+      long shown = wall - wall % HostClock.SHOWN_STEP_MILLIS;
+      long key = latestKeyMillis();
+      return key < shown
+          ? order.setTimeMs(shown).setKeyTimeMs(key)
+          : order.setTimeMs(wall).setKeyTimeMs(Math.min(key, wall));
+    }
+    // The conversation may have a later key time, so the shown time alone must say that it is
+    // unsure.
+    return order
+        .setTimeMs(wall % HostClock.SHOWN_STEP_MILLIS == 0 ? wall - 1 : wall)
+        .setKeyTimeMs(Math.min(steadyMillis, provenMillis) + SLACK_MILLIS);
   }
 
-  /** Another domain's clock shows this. */
-  void witness(long theirMillis) {
+  /** No key time that this node gives out now is later. */
+  long latestKeyMillis() {
+    long step = HostClock.KEY_STEP_MILLIS;
+    return Math.ceilDiv(provenMillis() + SLACK_MILLIS, step) * step;
+  }
+
+  /** Another domain's clock shows this. Returns whether ours agrees. */
+  boolean witness(long theirMillis) {
     long wall = wallMillis();
-    if (Math.abs(theirMillis - wall) > SLACK_MILLIS) {
-      return;
+    boolean agrees = Math.abs(theirMillis - wall) <= SLACK_MILLIS;
+    if (agrees) {
+      advance();
+      steadyMillis = wall;
     }
-    advance();
-    steadyMillis = wall;
-    long agreed = loop.nanos() - agreedNanos;
-    if (Math.abs(agreedMillis + agreed / MILLI - wall) > SLACK_MILLIS) {
-      agreedMillis = wall;
-      agreedNanos = loop.nanos();
-    } else if (agreed >= LONG_AGREEMENT_NANOS) {
-      provenMillis = wall;
-    }
+    return agrees;
   }
 
   /** This time has surely come, if this node's own clock has reached it too. */
@@ -110,6 +116,11 @@ public final class KeyClock {
     return provenMillis;
   }
 
+  /** How far the wall clock is past the proven time. */
+  long lagMillis() {
+    return wallMillis() - provenMillis();
+  }
+
   private void advance() {
     long steps = (loop.nanos() - readNanos) / (SLEW * MILLI);
     if (steps > 0) {
@@ -121,7 +132,7 @@ public final class KeyClock {
     }
   }
 
-  private long wallMillis() {
+  long wallMillis() {
     return Math.clamp(loop.wallMillis(), 1, Limits.MAX_INTEGER);
   }
 }

@@ -79,6 +79,10 @@ public enum Keys {
   VOUCHED('w'),
   /** No parts: this node's {@link KeyClock}, in milliseconds. */
   KEY_CLOCK('z'),
+  /** No parts, while key time lags: since which key time, and the last shown time believed. */
+  LAG('G'),
+  /** Host: the Vouching with the corrections of its clock. Our own is not signed. */
+  CORRECTIONS('K'),
   /** No parts: RecencyRow. */
   RECENCY('Z'),
   /** No parts, if the domain was ever restored: nothing. If only overridden: the log index then. */

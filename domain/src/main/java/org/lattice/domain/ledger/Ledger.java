@@ -36,6 +36,7 @@ public final class Ledger {
   private final KeyClock keyClock;
   private final Signers signers;
   private final Vouchings vouchings;
+  private final HostClocks hostClocks;
   private final Histories histories;
   private final ConversationCache cache;
   private final Documents documents;
@@ -104,6 +105,7 @@ public final class Ledger {
     this.keyClock = new KeyClock(loop, store, keyring);
     this.signers = new Signers(store, keyring, keyClock::steadyMillis);
     this.vouchings = new Vouchings(store, keyring);
+    this.hostClocks = new HostClocks(domain, store, keyring, signers, keyClock);
     this.histories = new Histories(store, signers);
     this.cache = new ConversationCache(settings, loop, aside, store, histories, settled);
     this.documents = new Documents(store, cache, histories, signers.signatures());
@@ -281,6 +283,10 @@ public final class Ledger {
 
   public Vouchings vouchings() {
     return vouchings;
+  }
+
+  public HostClocks hostClocks() {
+    return hostClocks;
   }
 
   public KeyClock keyClock() {

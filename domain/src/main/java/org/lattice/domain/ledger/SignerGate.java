@@ -4,12 +4,14 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
+import org.lattice.protocol.HostClock;
 import org.lattice.protocol.VouchedKey;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Submission;
@@ -41,6 +43,9 @@ public final class SignerGate {
   private final Map<Offer, VouchedKey> vouched = new LruMap<>(Signers.MOST_IN_MEMORY);
   private final Map<Offer, Distrust> distrusted = new LruMap<>(Signers.MOST_IN_MEMORY);
   private final Map<Vouchings.Reliance, Boolean> relied = new LruMap<>(MOST_RELIANCES);
+
+  /** By host. Only trusted ones are heard. */
+  private final Map<String, HostClock> clocks = new HashMap<>();
 
   /** A key, as one peer presents it. */
   private record Offer(String peer, ByteString signer) {}
@@ -86,7 +91,12 @@ public final class SignerGate {
         if (vouching.getRoot().size() > Signer.MAX_INFO_BYTES) {
           throw new UntrustedException("the root that is vouched for is too large");
         }
-        take(peer, VouchedKey.parse(vouching, peer, signers.verifier));
+        VouchedKey key = VouchedKey.parse(vouching, peer, signers.verifier);
+        if (vouching.getCorrectionsCount() > 0) {
+          takeCorrections(peer, key);
+        } else {
+          take(peer, key);
+        }
       } catch (UntrustedException e) {
         turnDown(peer, vouching.getSignerInfo(), e);
       }
@@ -140,6 +150,11 @@ public final class SignerGate {
     if (relied.put(reliance, true) == null && ledger.store().get(reliance.key()) == null) {
       rounds.add(Stored.write(Stored.put(reliance.key(), ByteString.EMPTY)));
     }
+  }
+
+  /** When another host's entries were made. */
+  public HostClock clockOf(String host) {
+    return clocks.computeIfAbsent(host, ledger.hostClocks()::of);
   }
 
   /** Whom the operator trusts. */
@@ -199,6 +214,16 @@ public final class SignerGate {
       rounds.add(
           Stored.write(
               Stored.put(Keys.VOUCHING.of(host, signer.id()), key.vouching().toByteString())));
+    }
+  }
+
+  private void takeCorrections(String host, VouchedKey statement) throws UntrustedException {
+    Vouching vouching = statement.vouching();
+    if (statement.holdsAt(keyring, loop.wallMillis())) {
+      clocks.put(host, HostClock.of(statement, signers.verifier));
+      if (!vouching.equals(ledger.hostClocks().statement(host))) {
+        rounds.add(Stored.write(Stored.put(Keys.CORRECTIONS.of(host), vouching.toByteString())));
+      }
     }
   }
 

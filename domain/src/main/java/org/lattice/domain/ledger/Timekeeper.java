@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Limits;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.RecencyRow;
 import org.lattice.platform.Loop;
+import org.lattice.trust.proto.TrustProto.Vouching;
 
 /**
  * The leader's times for what it logs. Inboxes sort by <i>recency</i>, which counts milliseconds on
@@ -27,6 +29,7 @@ public final class Timekeeper {
 
   private final Loop loop;
   private final KeyClock keyClock;
+  private final ClockWatch watch;
   private final Rounds rounds;
   private final long startNanos;
   private final long startRecency;
@@ -42,6 +45,7 @@ public final class Timekeeper {
   public Timekeeper(Loop loop, Ledger ledger, Rounds rounds) {
     this.loop = loop;
     this.keyClock = ledger.keyClock();
+    this.watch = new ClockWatch(loop, ledger, rounds);
     this.rounds = rounds;
     byte[] stored = ledger.store().get(Keys.RECENCY.of());
     RecencyRow row = Stored.parse(RecencyRow.parser(), stored == null ? Keys.NOTHING : stored);
@@ -57,7 +61,9 @@ public final class Timekeeper {
     if (clockMillis <= 0 || clockMillis > Limits.MAX_INTEGER) {
       return;
     }
-    keyClock.witness(clockMillis);
+    if (keyClock.witness(clockMillis)) {
+      watch.agreed();
+    }
     long offset = now() - clockMillis;
     Long known = offsets.get(peer);
     if (known == null || offset < known || offset > known + JITTER_MILLIS) {
@@ -67,7 +73,15 @@ public final class Timekeeper {
 
   /** Gives a hosted delta its times. */
   public Order.Builder stamp(Order.Builder order) {
-    return keyClock.stamp(order).setRecency(reserve());
+    watch.stamped(keyClock.stamp(order));
+    return order.setRecency(reserve());
+  }
+
+  /**
+   * The corrections of this domain's clock, signed, or null. The same instance until they change.
+   */
+  public @Nullable Vouching corrections() {
+    return watch.statement();
   }
 
   /** Of a host's entry, on any thread. Call {@link #reserve} between this and logging it. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
@@ -26,7 +25,6 @@ class LongWrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail("after three days of agreement a wrong clock is believed")
   void norAreTheyAfterFour() {
     assertThat(keyTimeAheadAfter(4)).isLessThan(Duration.ofMinutes(2));
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.HostClock;
 import org.lattice.protocol.Replay;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -51,6 +52,7 @@ public final class ExportAudit {
 
   private final List<Long> misplaced = new ArrayList<>();
   private long read;
+  private HostClock clock = HostClock.UNCORRECTED;
 
   /**
    * The first head whose key had ended, unless a good one has followed: that vouches for the whole
@@ -154,7 +156,11 @@ public final class ExportAudit {
       }
       for (Vouching vouching : page.getVouchingsList()) {
         VouchedKey key = VouchedKey.parse(vouching, Names.hostOf(document.id()), verifier);
-        vouched.put(key.signer().id(), key);
+        if (vouching.getCorrectionsCount() > 0) {
+          clock = HostClock.of(key, verifier);
+        } else {
+          vouched.put(key.signer().id(), key);
+        }
       }
     } catch (UntrustedException e) {
       throw new BadHistoryException(String.valueOf(e.getMessage()));
@@ -208,9 +214,10 @@ public final class ExportAudit {
     if (signer == null) {
       throw new BadHistoryException(subject + "the file lacks");
     }
+    long atMillis = Math.min(nowMillis, clock.madeMillis(claim.version().entry(), trust));
     VouchedKey key = vouched.get(signer.id());
     if (key != null && !trust.domains().contains(claim.domain())) {
-      claim.checkKey(key, trust, claim.writtenMillis(nowMillis));
+      claim.checkKey(key, trust, atMillis);
       vouchedRoots.put(claim.domain(), key.rootFingerprint());
       return;
     }
@@ -220,7 +227,7 @@ public final class ExportAudit {
       throw new BadHistoryException(subject + "is not trusted: " + e.getMessage());
     }
     try {
-      claim.checkKey(signer, trust, claim.writtenMillis(nowMillis));
+      claim.checkKey(signer, trust, atMillis);
       if (claim.head()) {
         endedHead = null;
       }
