@@ -1,13 +1,16 @@
 package org.lattice.simulation;
 
-import static com.google.common.base.Verify.verify;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.document.Op;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.protocol.export.ExportPages;
@@ -15,32 +18,60 @@ import org.lattice.trust.Signer;
 
 /** A host revokes its key from before the last head that it sent. */
 class RevokedHeadTest extends CallStory {
-  @Test
-  @ExpectedToFail(
-      value = "a follower keeps the last head that it got, under a key revoked since before then",
-      withExceptions = AssertionError.class)
-  void aFollowersExportVerifiesOnceItsHostHasANewKey() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowersExportVerifiesOnceItsHostHasANewKey(boolean away) throws Exception {
     typeUpTo(3);
     federation.runFor(ofSeconds(30));
+    if (away) {
+      federation.domain(B).nodes().forEach(SimulatedNode::losePower);
+    }
+    replaceHostsKey();
+    if (away) {
+      federation.runFor(ofSeconds(30));
+      federation.domain(B).nodes().forEach(SimulatedNode::restart);
+    }
+    federation.runFor(ofMinutes(2));
+    assertThat(audit(A, PAD).document().version()).isEqualTo(3);
+
+    assertThat(audit(B, PAD).document().version()).isEqualTo(3);
+  }
+
+  @Test
+  void soDoThoseOfManyConversationsAndOfOneThatItHasLeft() throws Exception {
+    User user = federation.user(ALICE);
+    List<String> ids = new ArrayList<>(List.of(PAD));
+    for (int i = 0; i < 70; i++) {
+      ids.add(user.create("other" + i, ">", List.of(BOB)).id());
+    }
+    save(new Op.RemoveParticipant(BOB));
+    save(new Op.SetAttribute("title", "Without Bob"));
+    federation.runFor(ofSeconds(30));
+
+    replaceHostsKey();
+    federation.runFor(ofMinutes(2));
+
+    for (String id : ids) {
+      assertThat(audit(B, id).document().version()).isEqualTo(id.equals(PAD) ? 2 : 1);
+    }
+  }
+
+  private void replaceHostsKey() {
     Signer old = federation.trust().keyring(A).own();
     federation.trust().rotate(A);
     federation.trust().revoke(old, now() - ofMinutes(10).toMillis());
-    federation.runFor(ofMinutes(2));
-    verify(audit(A).document().version() == 3);
-
-    assertThatCode(() -> audit(B)).doesNotThrowAnyException();
   }
 
   private long now() {
-    return federation.domain(B).leader().process().wallMillis();
+    return federation.domain(A).leader().process().wallMillis();
   }
 
-  private ExportAudit audit(String domain) throws Exception {
+  private ExportAudit audit(String domain, String id) throws Exception {
     Inspector.Export export =
-        federation.domain(domain).call(node -> node.inspector().export(PAD, 0));
+        federation.domain(domain).call(node -> node.inspector().export(id, 0));
     byte[] file =
         ExportPages.encode(
-            PAD, export.signers(), export.vouchings(), export.segments(), export.end(), true);
+            id, export.signers(), export.vouchings(), export.segments(), export.end(), true);
     return ExportAudit.of(new ByteArrayInputStream(file), federation.trust().keyring(B), now());
   }
 }

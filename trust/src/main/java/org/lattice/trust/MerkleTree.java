@@ -124,6 +124,11 @@ public final class MerkleTree {
     return hash;
   }
 
+  /** Whether the proof's own leaf was paired with this one. It says nothing of the signature. */
+  public static boolean isPairedWith(Proof proof, ByteString leaf) {
+    return proof.getSiblings().startsWith(ByteString.copyFrom(hashLeaf(Hashes.sha256(), leaf)));
+  }
+
   static byte[] signedMessage(ByteString signerId, byte[] root) {
     return Bytes.concat(CONTEXT, signerId.toByteArray(), root);
   }

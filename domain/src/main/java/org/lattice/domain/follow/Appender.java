@@ -128,7 +128,7 @@ final class Appender {
     }
     if (!agrees && copy.hosted()) {
       term.ledger().signers().signatures().verify(segment);
-      branches.put(copy.id(), new Branch(term.ledger().histories(), 0));
+      branches.put(copy.id(), new Branch(term.ledger(), 0));
       return Outcome.KNOWN;
     }
     if (!agrees) {

@@ -3,7 +3,9 @@ package org.lattice.domain.follow;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 
@@ -13,19 +15,21 @@ import org.lattice.protocol.Segment;
  */
 final class Branch {
   private final Histories histories;
+  private final Hallmarks hallmarks;
   private long reached;
   private @Nullable Parting parting;
-  private SignedEnd end = new SignedEnd(ByteString.EMPTY, 0, ByteString.EMPTY);
+  private SignedEnd end = new SignedEnd(ByteString.EMPTY, 0, false);
 
   /** The last version that both have, and the follower's hashes of it and of the next. */
   private record Parting(long version, ByteString hash, ByteString nextHash) {}
 
-  /** The last entry that has been read, and the key that signed its head. */
-  record SignedEnd(ByteString hash, long timeMillis, ByteString signer) {}
+  /** The last entry that has been read, and whether its head has our hallmark. */
+  record SignedEnd(ByteString hash, long timeMillis, boolean hallmarked) {}
 
   /** It starts again from version 0 if the two have parted before {@code after}. */
-  Branch(Histories histories, long after) {
-    this.histories = histories;
+  Branch(Ledger ledger, long after) {
+    this.histories = ledger.histories();
+    this.hallmarks = ledger.hallmarks();
     this.reached = after;
   }
 
@@ -74,11 +78,7 @@ final class Branch {
       }
     }
     reached = segment.end();
-    end =
-        new SignedEnd(
-            segment.endHash(),
-            segment.outline().timeMillis(),
-            Screening.head(segment).getProof().getSigner());
+    end = new SignedEnd(segment.endHash(), segment.outline().timeMillis(), hallmarks.isOn(segment));
   }
 
   private boolean agrees(ConversationCopy copy, Segment segment, long version) {

@@ -5,19 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.lattice.document.Entry;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
-import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Stop;
-import org.lattice.protocol.Signatures;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
-import org.lattice.trust.Signer;
+import org.lattice.protocol.proto.FederationProto.Position;
 
 /**
  * One follower's report to a {@link Recovery}: its list, page by page, and the history that the
@@ -25,7 +25,8 @@ import org.lattice.trust.Signer;
  *
  * <p>An earlier recovery may have been ended without some follower, which then holds a branch that
  * was given up. Of two branches, the one with the later last entry is what this domain last had. It
- * replaces the other, whichever came first.
+ * replaces the other, whichever came first, if it surely is this domain's own. A signature does not
+ * show that, since the key may have been stolen. Otherwise the recovery waits for the operator.
  */
 final class Witness implements Fetcher.Owner {
   private static final int LIST_WHILE_OPEN_BELOW = 4096;
@@ -34,7 +35,6 @@ final class Witness implements Fetcher.Owner {
   final Fetcher fetcher;
 
   private final LeaderTerm term;
-  private final SignerGate signerGate;
   private final Histories histories;
 
   /** The listed heads that are not yet known to be in our history, or to have been given up. */
@@ -43,13 +43,15 @@ final class Witness implements Fetcher.Owner {
   /** Conversations that the log is cutting back for this follower's branch. */
   private final Set<String> cutting = new HashSet<>();
 
+  /** Conversations of which the operator has been told that neither branch can be chosen. */
+  private final Set<String> disputed = new HashSet<>();
+
   private String after = "";
   private boolean asking;
   private boolean listed;
 
   Witness(LeaderTerm term, FetchParts fetching, Link link) {
     this.term = term;
-    this.signerGate = fetching.signerGate();
     this.histories = term.ledger().histories();
     this.link = link;
     this.fetcher = new Fetcher(term, fetching, link, term.ledger().domain(), this);
@@ -119,17 +121,31 @@ final class Witness implements Fetcher.Owner {
       }
       if (!fetcher.hasProposed(copy)) {
         long last = Math.min(head.getVersion(), copy.version());
-        fetcher.branches().put(copy.id(), new Branch(histories, Math.max(0, last - 1)));
+        fetcher.branches().put(copy.id(), new Branch(term.ledger(), Math.max(0, last - 1)));
         var _ = fetcher.named(head, false);
       }
       return false;
     }
     long common = branch.partsAfter(copy);
-    if (common >= 0 && isLater(branch, copy)) {
-      if (!growing.test(copy.id())) {
-        cut(copy, common, head);
+    if (common >= 0) {
+      Segment ours = histories.after(copy, copy.version() - 1);
+      boolean later = branch.end().timeMillis() > ours.outline().timeMillis();
+      if (later ? !branch.end().hallmarked() : !isOwn(copy, ours)) {
+        if (disputed.add(copy.id())) {
+          link.blame(
+              copy.id()
+                  + ": holds another history after version "
+                  + common
+                  + ", and the later of the two may be a thief's");
+        }
+        return false;
       }
-      return false;
+      if (later) {
+        if (!growing.test(copy.id())) {
+          cut(copy, common, head);
+        }
+        return false;
+      }
     }
     fetcher.branches().remove(copy.id());
     if (common >= 0 || (!branch.differs() && branch.reached() <= copy.version())) {
@@ -145,14 +161,12 @@ final class Witness implements Fetcher.Owner {
             && head.getHash().equals(histories.hashAt(copy, head.getVersion())));
   }
 
-  /** A key that had ended before our last entry cannot have signed a later one. */
-  private boolean isLater(Branch branch, ConversationCopy copy) {
-    Entry ours = histories.after(copy, copy.version() - 1).versions().getLast().entry();
-    long keyMillis = Math.min(ours.keyTimeMillis(), term.loop().wallMillis());
-    Signer signer = signerGate.find(branch.end().signer());
-    return branch.end().timeMillis() > ours.timeMillis()
-        && signer != null
-        && signerGate.vouches(signer, keyMillis - Signatures.GRACE_MILLIS);
+  /** Whether the history that ends in this segment has our hallmark, or is all from the backup. */
+  private boolean isOwn(ConversationCopy copy, Segment last) {
+    byte[] epoch = term.ledger().store().get(Keys.EPOCH.of());
+    return term.ledger().hallmarks().isOn(last)
+        || (epoch != null
+            && copy.changedIndex() <= Stored.parse(Position.parser(), epoch).getIndex());
   }
 
   private void cut(ConversationCopy copy, long common, Head head) {

@@ -12,6 +12,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
 import org.lattice.domain.ledger.Signing;
@@ -140,6 +141,9 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
         feed.resendRecent(); // A new leader has ordered what quicker peers sent it again.
       }
     }
+    if (packet.getHeadRequestsCount() > 0 && !recovering) {
+      HeadRequests.answer(ledger, link, packet.getHeadRequestsList());
+    }
     if (packet.getWantsCount() > 0) {
       // The peer forgets versions beyond the heads in the answers, so no deposed leader may give
       // one.
@@ -199,12 +203,14 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   @Override
   public List<ByteString> leaves() {
-    return Lists.transform(unsigned, change -> Leaves.head(change.segment()));
+    return ledger
+        .hallmarks()
+        .leaves(Lists.transform(unsigned, change -> Leaves.head(change.segment())));
   }
 
   @Override
   public void signed(MerkleTree tree, Proof stem) {
-    List<Proof> proofs = tree.proofs(stem);
+    List<Proof> proofs = Hallmarks.ofHeads(tree.proofs(stem), unsigned.size());
     List<HistoryFeed> due = new ArrayList<>();
     for (int i = 0; i < unsigned.size(); i++) {
       Change change = unsigned.get(i);

@@ -73,6 +73,7 @@ public final class Leader implements Ledger.Listener {
         .cache()
         .restores()
         .noteOverride(environment.log().status().era(), ledger.appliedIndex(), rounds);
+    ledger.hallmarks().ensureSecret(scope.random(), rounds);
     SignerGate signerGate = new SignerGate(scope, ledger, environment.keyring(), rounds);
     Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
     Timekeeper time = new Timekeeper(scope, ledger, rounds);
@@ -271,10 +272,8 @@ public final class Leader implements Ledger.Listener {
     }
     rounds.add(Stored.write(Invitations.began(scope.wallMillis())));
     long epoch = 1 + (scope.random().nextLong() >>> 12);
-    rounds.add(
-        Stored.write(
-            Stored.put(
-                Keys.EPOCH.of(), Position.newBuilder().setEpoch(epoch).build().toByteString())));
+    Position start = Position.newBuilder().setEpoch(epoch).setIndex(ledger.appliedIndex()).build();
+    rounds.add(Stored.write(Stored.put(Keys.EPOCH.of(), start.toByteString())));
     return epoch;
   }
 

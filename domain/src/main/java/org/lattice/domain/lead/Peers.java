@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.follow.Comparisons;
 import org.lattice.domain.follow.FetchParts;
+import org.lattice.domain.follow.HeadRenewal;
 import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Recovery;
@@ -72,7 +73,17 @@ final class Peers implements Links.Handler {
 
   /** Our side of the conversations that one peer hosts. */
   record Host(
-      Link link, Submitter submitter, HostSubscription subscription, VouchingRenewal renewal) {}
+      Link link,
+      Submitter submitter,
+      HostSubscription subscription,
+      VouchingRenewal renewal,
+      HeadRenewal heads) {
+    /** A connection has begun, or the peer has shown a key. */
+    void checkKey() {
+      renewal.check();
+      heads.check();
+    }
+  }
 
   /** {@code nodes} takes a note for every node, this one included. */
   Peers(
@@ -140,7 +151,8 @@ final class Peers implements Links.Handler {
               link,
               new Submitter(term, signerGate, signing, link),
               new HostSubscription(term, fetching, link),
-              new VouchingRenewal(term.loop(), ledger.vouchings(), link));
+              new VouchingRenewal(term.loop(), ledger.vouchings(), link),
+              new HeadRenewal(term, fetching, link));
       hosts.put(peer, host);
     }
     return host;
@@ -155,7 +167,7 @@ final class Peers implements Links.Handler {
     publisher.connected(link);
     host.subscription().connected();
     host.submitter().connected();
-    host.renewal().check();
+    host.checkKey();
     recovery.connected(link);
   }
 
@@ -242,6 +254,9 @@ final class Peers implements Links.Handler {
       }
     }
     host.subscription().receive(packet);
+    if (packet.getRenewedHeadsCount() > 0) {
+      host.heads().receive(packet.getRenewedHeadsList());
+    }
     for (Refusal refusal : packet.getRefusalsList()) {
       if (!host.submitter().refused(refusal)) {
         break;
@@ -266,7 +281,7 @@ final class Peers implements Links.Handler {
     ledger.keyClock().prove(signer.issuedMillis());
     Host host = hosts.get(signer.domain());
     if (host != null) {
-      host.renewal().check();
+      host.checkKey();
     }
   }
 

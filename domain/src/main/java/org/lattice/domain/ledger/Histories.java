@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.platform.Store;
 import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.SignedHead;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -24,6 +26,7 @@ public final class Histories {
 
   private final Store store;
   private final Signers signers;
+  private final Hallmarks hallmarks;
 
   /** Decoded, newest first. Base hashes and resuming clients come back to the same few. */
   private final ArrayDeque<Segment> recent = new ArrayDeque<>();
@@ -34,9 +37,10 @@ public final class Histories {
   /** A signed segment, ready to send. */
   public record Block(long end, ByteString bytes) {}
 
-  Histories(Store store, Signers signers) {
+  Histories(Store store, Signers signers, Hallmarks hallmarks) {
     this.store = store;
     this.signers = signers;
+    this.hallmarks = hallmarks;
   }
 
   /** The segment that holds the entry after a version. */
@@ -73,6 +77,16 @@ public final class Histories {
 
   /** The block that holds the entry after a version. It may start earlier. */
   public Block blockAfter(ConversationCopy copy, long version) {
+    Block block = heldBlock(copy, version);
+    return copy.hosted() ? block : renewed(copy, block);
+  }
+
+  /** One signature for the leaves of committed, hosted heads. */
+  public List<Proof> signHeads(List<ByteString> heads) {
+    return Hallmarks.ofHeads(signers.sign(hallmarks.leaves(heads)), heads.size());
+  }
+
+  private Block heldBlock(ConversationCopy copy, long version) {
     if (version < copy.storedVersion()) {
       served.signedBy(signers.own());
       return served.after(copy, version, () -> resealed(copy, storedBlock(copy, version)));
@@ -93,7 +107,8 @@ public final class Histories {
   /** Moves the tail into blocks. */
   void flush(ConversationCopy copy, Store.Batch batch) {
     for (Segment joined : copy.tail.blocks(block -> mayJoin(copy, block))) {
-      Segment block = sealed(copy, joined);
+      // Recovered history keeps the head that it came with: a thief's must not gain a hallmark.
+      Segment block = joined.head() == null ? sealed(copy, joined) : joined;
       put(block, batch);
       if (block.isDecoded()
           && copy.document != null
@@ -158,14 +173,27 @@ public final class Histories {
   }
 
   private Segment sealed(ConversationCopy copy, Segment block) {
-    return copy.hosted() && needsHead(block.head()) ? signers.signHead(block) : block;
+    return copy.hosted() && needsHead(block.head()) ? signed(block) : block;
   }
 
   /** A node stores blocks under whatever key it has, and that may have expired or been revoked. */
   private Block resealed(ConversationCopy copy, Block stored) {
     return copy.hosted() && needsHead(Segment.headOf(stored.bytes()))
-        ? new Block(stored.end(), signers.signHead(Stored.segment(stored.bytes())).bytes())
+        ? new Block(stored.end(), signed(Stored.segment(stored.bytes())).bytes())
         : stored;
+  }
+
+  private Segment signed(Segment segment) {
+    return segment.signed(signHeads(List.of(Leaves.head(segment))).getFirst());
+  }
+
+  /** A followed history's last head may have been signed again since it came. */
+  private Block renewed(ConversationCopy copy, Block block) {
+    byte[] row = block.end() == copy.version ? store.get(Keys.RENEWED_HEAD.of(copy.id())) : null;
+    SignedHead head = row == null ? null : Stored.parse(SignedHead.parser(), row);
+    return head != null && head.getHash().equals(copy.hash())
+        ? new Block(block.end(), Stored.segment(block.bytes()).signed(head.getProof()).bytes())
+        : block;
   }
 
   private boolean needsHead(@Nullable Proof head) {

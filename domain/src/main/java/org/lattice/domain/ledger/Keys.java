@@ -37,7 +37,10 @@ public enum Keys {
   CHANGE('c'),
   /** Conversation: this node's checked document, at some version of the stored history. */
   DOCUMENT('d'),
-  /** No parts: a Position whose epoch, plus the log's era, is this domain's epoch. */
+  /**
+   * No parts: a Position whose epoch, plus the log's era, is this domain's epoch. It began after
+   * that index.
+   */
   EPOCH('e'),
   /** Host: the Position up to which we hold its changes. */
   CURSOR('f'),
@@ -83,6 +86,12 @@ public enum Keys {
   LAG('G'),
   /** Host: the Vouching with the corrections of its clock. Our own is not signed. */
   CORRECTIONS('K'),
+  /** No parts: the secret of {@link Hallmarks}. */
+  HALLMARK('H'),
+  /** Followed conversation: a SignedHead that stands in for the one stored with that version. */
+  RENEWED_HEAD('J'),
+  /** Host: the id of the last of its keys for which its conversations' heads were renewed. */
+  RENEWED_FOR('Q'),
   /** No parts: RecencyRow. */
   RECENCY('Z'),
   /** No parts, if the domain was ever restored: nothing. If only overridden: the log index then. */

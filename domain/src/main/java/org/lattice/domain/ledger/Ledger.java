@@ -37,6 +37,7 @@ public final class Ledger {
   private final Signers signers;
   private final Vouchings vouchings;
   private final HostClocks hostClocks;
+  private final Hallmarks hallmarks;
   private final Histories histories;
   private final ConversationCache cache;
   private final Documents documents;
@@ -106,7 +107,8 @@ public final class Ledger {
     this.signers = new Signers(store, keyring, keyClock::steadyMillis);
     this.vouchings = new Vouchings(store, keyring);
     this.hostClocks = new HostClocks(domain, store, keyring, signers, keyClock);
-    this.histories = new Histories(store, signers);
+    this.hallmarks = new Hallmarks(store, () -> cache().restores().any());
+    this.histories = new Histories(store, signers, hallmarks);
     this.cache = new ConversationCache(settings, loop, aside, store, histories, settled);
     this.documents = new Documents(store, cache, histories, signers.signatures());
     this.refusals = new Refusals(store);
@@ -287,6 +289,10 @@ public final class Ledger {
 
   public HostClocks hostClocks() {
     return hostClocks;
+  }
+
+  public Hallmarks hallmarks() {
+    return hallmarks;
   }
 
   public KeyClock keyClock() {

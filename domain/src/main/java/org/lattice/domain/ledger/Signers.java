@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Store;
-import org.lattice.protocol.Leaves;
-import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.MerkleTree;
@@ -122,10 +120,5 @@ public final class Signers {
     }
     Signer signer = find(proof.getSigner());
     return signer == null || keyring.replaces(own, signer);
-  }
-
-  /** Signs the head of a committed, hosted segment. */
-  Segment signHead(Segment segment) {
-    return segment.signed(sign(List.of(Leaves.head(segment))).getFirst());
   }
 }
