@@ -9,8 +9,9 @@ Their delta goes to the host whether or not the name exists. One who has left ge
 
 **What failed first.** Withholding `Status` took the progress bar from a newcomer whose invitation is at the end of a long history, and `LargeJoinTest` caught it. The follower now asks the host whether that address takes part.
 
-**What is left.** A stranger's socket delta still loads the document, and can be deferred for its size. A stopped copy answers a stranger without the round trip.
+**Two leaks were closed later.** A stranger's socket delta was charged for the document, and could be deferred for its size. It now takes the fixed amount, and is answered without the document until its author is invited.
+A stopped copy answered a stranger without the round trip: see [12.2](bug-12.2-stopped-copy-denies-a-newcomer.md).
 
-**Test.** `OutsidersTest`.
+**Test.** `OutsidersTest`, `StrangersDeltaTest`, `StoppedCopyTest`.
 
 **Cost.** While a follower catches up with a host, a stranger's calls for that host wait, or get 503. Two optional fields in the federation's packets.

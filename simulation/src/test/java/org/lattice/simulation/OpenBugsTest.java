@@ -7,8 +7,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.lattice.client.OpenConversation;
-import org.lattice.client.SaveState;
 import org.lattice.document.Attributes;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
@@ -20,35 +18,6 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** Known issues of whole domains. */
 class OpenBugsTest extends CallStory {
-  @Test
-  @ExpectedToFail(
-      value = "a stopped copy answers a stranger at once, and a name that is not held does not",
-      withExceptions = AssertionError.class)
-  void aStrangerCannotTellAStoppedCopyFromNone() {
-    federation.account("eve@b.test");
-    stopTheFollowersCopy();
-    federation.linkDown(A);
-    federation.runFor(ofSeconds(3));
-
-    assertThat(answer(write("eve@b.test", "one").apply(PAD, insertAt(1, 0))))
-        .isEqualTo(answer(write("eve@b.test", "two").apply("a.test/nothing", insertAt(1, 0))));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a stopped copy judges by the participants that it had",
-      withExceptions = AssertionError.class)
-  void aStoppedCopyDoesNotDenySomeoneWhoWasInvitedSince() {
-    federation.account("cat@b.test");
-    stopTheFollowersCopy();
-    OpenConversation restored = federation.user(ALICE).open(PAD);
-    restored.edit(editor -> editor.setParticipant("cat@b.test", Role.EDITOR));
-    federation.await("it is saved", () -> restored.saveState() == SaveState.SAVED);
-
-    assertThat(answer(write("cat@b.test", "one").apply(PAD, insertAt(1, 0))))
-        .isEqualTo("unavailable");
-  }
-
   @Test
   @ExpectedToFail(
       value = "a delete does not reach refused text that was typed on an earlier version",
@@ -71,19 +40,6 @@ class OpenBugsTest extends CallStory {
     assertThat(federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts())
         .extracting(RefusedTexts.Text::text)
         .containsExactly("word");
-  }
-
-  private void stopTheFollowersCopy() {
-    ByteString backup = backUp(A);
-    typeUpTo(4);
-    federation.runFor(ofSeconds(3));
-    federation.linkDown(B);
-    federation.domain(A).restore(backup, 3);
-    federation.domain(A).call(domain -> domain.operator().overrideRecovery());
-    federation.heal(B);
-    federation.await(
-        "the copy is stopped",
-        () -> !federation.domain(B).leader().domain().inspector().status().stopped().isEmpty());
   }
 
   private static Op edit(Step step) {

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Conversation;
@@ -48,7 +47,6 @@ class StrangersDeltaTest {
   }
 
   @Test
-  @ExpectedToFail("it is charged for the document and deferred, which shows that there is one")
   void soIsOneToALargeConversationOfOthers() {
     expectRefusal("a.test/large");
   }

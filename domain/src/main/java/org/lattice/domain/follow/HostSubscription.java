@@ -115,7 +115,7 @@ public final class HostSubscription {
         fetcher.named(head, true);
       }
     }
-    packet.getMembershipsList().forEach(inquiries::takesPart);
+    packet.getMembershipsList().forEach(inquiries::heard);
     if (packet.hasListing()) {
       Listing page = packet.getListing();
       page.getHeadsList().forEach(head -> fetcher.named(head, false));
@@ -163,7 +163,9 @@ public final class HostSubscription {
   public void inquire(ConversationCopy copy, Inquiry inquiry, Consumer<Inquiry> answer) {
     watch(copy);
     inquiries.add(copy, inquiry, answer);
-    if (target(copy.id()) > 0 && !copy.locals().contains(inquiry.getAddress())) {
+    if ((target(copy.id()) > 0 || copy.stop() != null)
+        && !term.ledger().access().lists(copy, inquiry.getAddress())) {
+      link.wantConnection();
       link.out()
           .addMembershipQuestions(
               Membership.newBuilder()

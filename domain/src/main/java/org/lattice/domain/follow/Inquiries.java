@@ -47,7 +47,9 @@ final class Inquiries {
   }
 
   void add(ConversationCopy copy, Inquiry inquiry, Consumer<Inquiry> answer) {
-    fetcher.inquire(copy);
+    if (copy.stop() == null || isListed(inquiry)) {
+      fetcher.inquire(copy);
+    }
     Fetch fetch = fetcher.find(copy.id());
     Waiter waiter =
         waiting
@@ -64,8 +66,16 @@ final class Inquiries {
     if (waiters == null) {
       return;
     }
+    Fetch fetch = fetcher.find(conversation);
+    boolean astray = isStopped(conversation) || (fetch != null && fetch.check);
+    boolean askAgain = false;
     for (var all = waiters.values().iterator(); all.hasNext(); ) {
       Waiter waiter = all.next();
+      if (astray && !isListed(waiter.inquiry)) {
+        continue; // The host's history may be another, so its length says nothing of who takes
+        // part.
+      }
+      askAgain |= !waiter.takesNextAnswer;
       if (waiter.takesNextAnswer) {
         all.remove();
         term.loop()
@@ -78,18 +88,37 @@ final class Inquiries {
     }
     if (!waiters.isEmpty()) {
       waiting.put(conversation, waiters);
+    }
+    if (askAgain) {
       term.loop().execute(() -> fetcher.inquire(term.ledger().conversation(conversation)));
     }
   }
 
-  void takesPart(Membership membership) {
+  /** For one who is outside, a stopped copy is answered as a name that the host does not have. */
+  void heard(Membership membership) {
     Waiter waiter =
         waiting.getOrDefault(membership.getConversation(), Map.of()).get(membership.getId());
-    if (waiter != null) {
-      term.loop()
-          .execute(
-              () -> waiter.answer.accept(waiter.inquiry.toBuilder().setTakesPart(true).build()));
+    if (waiter == null) {
+      return;
     }
+    ConversationCopy copy = term.ledger().conversation(membership.getConversation());
+    Inquiry.Builder answer = waiter.inquiry.toBuilder();
+    if (copy.stop() != null
+        && (membership.getOutside()
+            || term.ledger().access().isBarred(copy, answer.getAddress()))) {
+      term.loop().execute(() -> waiter.answer.accept(answer.setVersion(0).build()));
+    } else if (!membership.getOutside()) {
+      term.loop().execute(() -> waiter.answer.accept(answer.setTakesPart(true).build()));
+    }
+  }
+
+  private boolean isStopped(String conversation) {
+    return term.ledger().conversation(conversation).stop() != null;
+  }
+
+  private boolean isListed(Inquiry inquiry) {
+    ConversationCopy copy = term.ledger().conversation(inquiry.getConversation());
+    return term.ledger().access().lists(copy, inquiry.getAddress());
   }
 
   private void sweep() {

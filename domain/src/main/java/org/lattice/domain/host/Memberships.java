@@ -10,6 +10,7 @@ import org.lattice.protocol.proto.FederationProto.Membership;
 public final class Memberships {
   private Memberships() {}
 
+  /** Only a leader that is known to be still in office may answer. */
   public static void answer(Ledger ledger, Link link, Membership question) {
     String address = question.getAddress();
     if (!Names.isConversation(question.getConversation())
@@ -20,10 +21,13 @@ public final class Memberships {
       return;
     }
     ConversationCopy copy = ledger.conversation(question.getConversation());
-    if (copy.members().domains().contains(link.peer())
-        && ledger.cache().mayLoad(copy, address)
-        && ledger.documents().of(copy).role(address) != null) {
-      link.out().addMemberships(question);
+    boolean member = copy.members().domains().contains(link.peer());
+    if (member && !ledger.cache().mayLoad(copy, address)) {
+      return;
+    }
+    boolean outside = !member || ledger.documents().of(copy).role(address) == null;
+    if (!outside || !ledger.isRecovering()) {
+      link.out().addMemberships(question.toBuilder().setOutside(outside));
     }
   }
 }

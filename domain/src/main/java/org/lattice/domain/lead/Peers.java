@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ final class Peers implements Links.Handler {
   private final Exchange exchange;
   private final Signatures signaturesForAnyThread;
   private final IntSupplier gatherMillis;
+  private final Executor stillLeading;
 
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
@@ -98,6 +100,7 @@ final class Peers implements Links.Handler {
       List<Worker> spareCores,
       Consumer<Note.Builder> nodes) {
     this.term = term;
+    this.stillLeading = publishing.stillLeading();
     this.signerGate = signerGate;
     this.signing = signing;
     this.time = time;
@@ -238,9 +241,9 @@ final class Peers implements Links.Handler {
     exchangeSigners(host, packet);
     // As host.
     publisher.receive(link, packet);
-    packet
-        .getMembershipQuestionsList()
-        .forEach(question -> Memberships.answer(ledger, link, question));
+    for (var question : packet.getMembershipQuestionsList()) {
+      stillLeading.execute(link.whileConnected(() -> Memberships.answer(ledger, link, question)));
+    }
     if (submission != null) {
       reception.submit(link, submission);
     }

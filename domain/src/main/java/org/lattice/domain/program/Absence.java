@@ -14,6 +14,7 @@ import org.lattice.domain.lead.HostHeads;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 
@@ -98,12 +99,9 @@ record Absence(DomainAccess domain, String address, String conversation) {
     void look() {
       ConversationCopy copy = services.ledger().conversation(of.conversation);
       Access access = services.ledger().access();
-      if (copy.stop() != null) {
-        if (access.lists(copy, of.address)) {
-          fail("this copy is stopped, and may lack later changes: " + copy.stop().getReason());
-        } else {
-          done.complete(true);
-        }
+      Stop stop = copy.stop();
+      if (stop != null && (access.lists(copy, of.address) || question.takesPart())) {
+        fail("this copy is stopped, and may lack later changes: " + stop.getReason());
       } else if (arrived.test(copy)) {
         done.complete(false);
       } else if (question.endsBy(copy.version())

@@ -174,7 +174,8 @@ final class Admission {
     // Were a stranger to wait only for this copy, the wait would show that there is one.
     boolean sure =
         Access.isLeaving(copy, viewer.session.address())
-            || (!copy.hosted() && (copy.stop() != null || !parts.ledger().trusts(copy.host())))
+            || (!copy.hosted() && !parts.ledger().trusts(copy.host()))
+            || (!copy.hosted() && copy.stop() != null && takesPart(viewer))
             || (hostEndsBy(viewer, version) && !(stranger && targets.mayBeBehind(copy.id())));
     if (!sure) {
       admitLater.within(LOOK_AGAIN_NANOS);
@@ -185,6 +186,15 @@ final class Admission {
       boolean lost = stranger && parts.ledger().cache().restores().any();
       viewer.close(lost ? Closed.Cause.DIVERGED : Closed.Cause.REMOVED);
     }
+  }
+
+  /** Whether the viewer may know of the copy, which need not hold its invitation yet. */
+  boolean takesPart(Viewer viewer) {
+    String address = viewer.session.address();
+    return access.lists(copy, address)
+        || (viewer.question != null
+            && viewer.question.takesPart()
+            && !access.isBarred(copy, address));
   }
 
   /** One whose invitation had to be fetched starts at the host's head, not at that invitation. */

@@ -52,20 +52,21 @@ final class Submissions {
         }
       }
     }
-    SubmittedRun run = new SubmittedRun(parts, quotas, view, session, delta.writer());
-    runs.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(run);
-    session.runs.add(run);
-    retry.roughlyWithin(RETRY_NANOS);
     String refusal =
         own < MOST_RUNS_PER_WRITER
-            ? view.holders().refusal(session.address())
+            ? view.refusal(session.address())
             : "a writer's deltas must come in order";
     if (parts.ledger().access().isBarred(view.copy(), session.address())) {
       refusal = SubmittedRun.NOT_HERE;
     }
-    view.holders().add(session.address());
+    SubmittedRun run = new SubmittedRun(parts, quotas, view, session, delta.writer());
+    runs.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(run);
+    session.runs.add(run);
+    retry.roughlyWithin(RETRY_NANOS);
     if (refusal == null) {
-      view.load();
+      if (run.needsDocument()) {
+        view.load();
+      }
       run.add(delta);
     } else {
       run.defer(delta.number(), refusal);
@@ -124,7 +125,6 @@ final class Submissions {
       retry.clear();
     }
     due.remove(run);
-    view.holders().remove(run.session.address());
   }
 
   private void retry() {

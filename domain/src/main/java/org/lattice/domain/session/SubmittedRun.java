@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
+import org.lattice.domain.budget.Pool;
 import org.lattice.domain.lead.HostHeads;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
@@ -83,6 +84,9 @@ final class SubmittedRun {
   /** Null until the host is asked. */
   private HostHeads.@Nullable Question question;
 
+  /** What it takes while its author has never been invited, and so holds no document. */
+  private Pool.@Nullable Claim asStranger;
+
   private boolean searching;
   private boolean closed;
 
@@ -94,6 +98,16 @@ final class SubmittedRun {
     this.session = session;
     this.writer = writer;
     this.progressNanos = parts.loop().nanos();
+    if (parts.ledger().access().wasInvited(copy, writer.author())) {
+      view.holders().add(writer.author());
+    } else {
+      asStranger = view.holders().claimForStranger(writer.author());
+    }
+  }
+
+  /** Whether it is answered from the document. A creator's soon is. */
+  boolean needsDocument() {
+    return asStranger == null || copy.version() == 0;
   }
 
   boolean takes(long number) {
@@ -158,8 +172,19 @@ final class SubmittedRun {
       close();
       return;
     }
-    Conversation document = view.document();
-    if (document == null || copy.version() - document.version() > MOST_UNCHECKED) {
+    if (asStranger != null && parts.ledger().access().wasInvited(copy, writer.author())) {
+      String full = view.holders().refusal(writer.author());
+      if (full != null) {
+        defer(full);
+        return;
+      }
+      asStranger.set(0);
+      asStranger = null;
+      view.holders().add(writer.author());
+      view.load();
+    }
+    Conversation document = document();
+    if (document == null || copy.version() - seenVersion(document) > MOST_UNCHECKED) {
       view.submissions().postpone(this);
       return;
     }
@@ -187,6 +212,16 @@ final class SubmittedRun {
     forward(document);
   }
 
+  /** A stranger has written nothing in it, and is told nothing that depends on it. */
+  private @Nullable Conversation document() {
+    return asStranger == null ? view.document() : Conversation.empty(copy.id());
+  }
+
+  /** The version up to which the document tells what the writer has saved. */
+  private long seenVersion(Conversation document) {
+    return asStranger == null ? document.version() : copy.version();
+  }
+
   /** Gives the host, and how long one delta has been pending, as far as earlier calls have seen. */
   void reportWait(ObjLongConsumer<String> waits) {
     if (!pending.isEmpty()) {
@@ -212,8 +247,7 @@ final class SubmittedRun {
     long idle = parts.loop().nanos() - progressNanos;
     if (pending.firstKey() > known + 1
         && idle > ORPHAN_NANOS
-        && view.document() != null
-        && copy.unchecked() == 0
+        && (asStranger != null || (view.document() != null && copy.unchecked() == 0))
         && parts.ledger().refusals().covering(copy, pending.firstEntry().getValue()) == null) {
       answerOrphan(idle);
     } else if (sent > known && idle > Nanos.backoff(RESEND_NANOS, resends, LONGEST_RESEND_NANOS)) {
@@ -310,6 +344,11 @@ final class SubmittedRun {
       pending.clear();
       session.runs.remove(this);
       view.submissions().remove(this);
+      if (asStranger != null) {
+        asStranger.set(0);
+      } else {
+        view.holders().remove(writer.author());
+      }
     }
   }
 
@@ -365,7 +404,7 @@ final class SubmittedRun {
           Hold.newBuilder()
               .setDelta(delta.bytes())
               .setCommitFirst(session.isProgram())
-              .setSeenVersion(document.version())
+              .setSeenVersion(seenVersion(document))
               .setSeenNumber(document.lastNumber(writer))
               .setTimeMs(parts.loop().wallMillis()));
     }

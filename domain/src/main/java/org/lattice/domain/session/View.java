@@ -255,12 +255,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       return;
     }
     boolean entitled =
-        viewer.state != Viewer.State.WAITING
-            || viewer.resumed
-            || (viewer.question != null
-                && viewer.question.takesPart()
-                && !ledger.access().isBarred(copy, viewer.session.address()))
-            || ledger.access().lists(copy, viewer.session.address());
+        viewer.state != Viewer.State.WAITING || viewer.resumed || admission.takesPart(viewer);
     Status now = entitled ? status : owner.hostStatus(copy);
     boolean known =
         viewer.status == null
