@@ -1,4 +1,4 @@
-# 10.2: The upgrade changes edits that 0.2.0 has just misplaced (open)
+# 10.2: The upgrade changed edits that 0.2.0 had just misplaced
 
 **Found by.** The tester of the core's fixes, a model that did not write the code.
 
@@ -6,10 +6,15 @@
 After the upgrade two of them had other hashes at saved versions, and led. The same folders, started by 0.2.0, kept their history, and so did an upgrade after 30 s without edits.
 In another run the follower then stopped the conversation as forked.
 
-**Cause.** A conversation reaches the store about 10 s after it changes, and SIGTERM does not write it. The new release decides those entries again, and rebases rightly.
+**Cause.** A conversation reaches the store about 10 s after it changes, and SIGTERM does not write it. The new release decided those entries again, and rebased rightly.
 
-**Why it is open.** No fix was tried. One would need 0.2.0's faulty list for entries of format 2, and would still differ wherever that list was warm before the stop and is cold after it.
-The manual tells operators to wait.
+**Fix.** Entries of format 2 are rebased with 0.2.0's faulty list, and so is the history that a host loads from a row of format 2, since that warms the list.
+The first entry of a later format drops every list. The upgrade now gives what a restart of 0.2.0 gives.
 
-`EarlierReleasesTest.editsThatTheSecondReleaseLoggedKeepTheirVersions` is expected to fail. Its hash comes from 0.2.0's own jars.
-Repeating the old list for old entries would match only as far as a restart of 0.2.0 did, since the result depended on what was cached. It has not been tried.
+**What no fix can reach.** 0.2.0's answer depended on what it had cached, and its own restart could change that. Where it would, the data folder does not hold the earlier answer.
+
+**Wrong guess.** The first answer was a step in the changelog, to wait 30 s. The faulty list seemed too large to keep, and it is two lines of arithmetic.
+
+**Tests.** `EarlierReleasesTest.editsThatTheSecondReleaseLoggedKeepTheirVersions`, whose hash comes from 0.2.0's own jars, and `editsAfterTheSecondReleasesAreRebasedRightly`.
+
+**Cost.** Two tests of a flag for each keystroke.

@@ -67,6 +67,16 @@ final class Branch extends Node {
     recent = new RecentInserts(newest);
   }
 
+  /** Drops the lists of this whole subtree. */
+  void forgetInserts() {
+    recent = null;
+    for (Node child : children) {
+      if (child instanceof Branch branch) {
+        branch.forgetInserts();
+      }
+    }
+  }
+
   int childCount() {
     return children.length;
   }

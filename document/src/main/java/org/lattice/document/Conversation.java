@@ -28,6 +28,7 @@ public final class Conversation extends Document {
   private final String id;
   private Head head;
   private long work;
+  private boolean asSecondRelease;
   private @Nullable ByteString content;
   private @Nullable ByteString authorships;
 
@@ -154,6 +155,26 @@ public final class Conversation extends Document {
       Budget.check(earlier + 1L, Limits.FIRST_RELEASE_WRITERS, "writers in a conversation");
     }
     return order(delta, timeMillis);
+  }
+
+  /**
+   * Whether to rebase as release 0.2.0 did, each {@link Misplacement} included. Ending that leaves
+   * no trace of it but the history.
+   */
+  public void rebaseAsSecondRelease(boolean on) {
+    if (misplaces() && !on) {
+      writers.forgetViews();
+      for (Message message : inOrder()) {
+        if (message.items.top() instanceof Branch root) {
+          root.forgetInserts();
+        }
+      }
+    }
+    asSecondRelease = on;
+  }
+
+  boolean misplaces() {
+    return asSecondRelease && writers.count() >= Misplacement.LEAST_WRITERS;
   }
 
   /** As a follower: repeats {@link #order}, and refuses an entry that differs from the result. */

@@ -47,6 +47,9 @@ final class Draft {
     if (delta.ops().size() > 1) {
       view.startRemembering();
     }
+    if (conversation.misplaces()) {
+      view.startMisplacing();
+    }
     this.stamp = new Stamp(head + 1, writer.index, view);
     this.attributes = conversation.attributes;
     this.totals = conversation.totals;

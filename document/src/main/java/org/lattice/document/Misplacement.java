@@ -13,6 +13,16 @@ final class Misplacement {
 
   private Misplacement() {}
 
+  /** The writer as release 0.2.0 listed it in {@link RecentInserts}. */
+  static int listedWriter(Stamp stamp) {
+    return stamp.writer() % LEAST_WRITERS;
+  }
+
+  /** The version as release 0.2.0 listed it: the rest of the writer spilt into it. */
+  static int listedVersion(Stamp stamp) {
+    return stamp.version() | stamp.writer() / LEAST_WRITERS;
+  }
+
   static boolean isOf(List<Op> recorded, Delta delta) {
     return actions(recorded).equals(actions(delta.ops()));
   }

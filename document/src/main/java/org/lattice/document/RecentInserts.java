@@ -91,10 +91,16 @@ final class RecentInserts {
     // On a client, other people's inserts have version 0, and every view sees them.
     if (stamp.version() > since) {
       stamps[size] =
-          (long) stamp.version() << VERSION_SHIFT | Integer.toUnsignedLong(stamp.writer());
+          stamp.view().misplaces()
+              ? pack(Misplacement.listedVersion(stamp), Misplacement.listedWriter(stamp))
+              : pack(stamp.version(), stamp.writer());
       spans[size++] = (short) (child << CHILD_SHIFT | (items - 1));
     }
     return true;
+  }
+
+  private static long pack(int version, int writer) {
+    return (long) version << VERSION_SHIFT | Integer.toUnsignedLong(writer);
   }
 
   private void makeRoom(int mostEntries) {

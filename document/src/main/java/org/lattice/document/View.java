@@ -25,6 +25,7 @@ final class View {
   private final int base;
   private final int writer;
   private boolean remembers;
+  private boolean misplaces;
   private int listedReads;
 
   /** For each branch, the items seen in each child, or -1 where they are not counted yet. */
@@ -53,6 +54,15 @@ final class View {
   /** From now on, each insert that this view sees must carry it in its {@link Stamp}. */
   void startRemembering() {
     remembers = true;
+  }
+
+  /** From now on, the inserts that carry it are listed as release 0.2.0 listed them. */
+  void startMisplacing() {
+    misplaces = true;
+  }
+
+  boolean misplaces() {
+    return misplaces;
   }
 
   int rememberedBranches() {

@@ -205,6 +205,10 @@ final class Writers {
     return view;
   }
 
+  void forgetViews() {
+    keptViews.clear();
+  }
+
   /** A view to read with. */
   View peekView(Writer writer, int base) {
     return orNew(keptViews.get(writer), writer, base);

@@ -131,6 +131,7 @@ final class Application {
       return; // A repeat, or early: its sender tries again until the history shows it.
     }
     Set<String> domainsBefore = document.domains();
+    document.rebaseAsSecondRelease(format == 2);
     Entry entry;
     try {
       checkBase(document, delta);
@@ -327,6 +328,12 @@ final class Application {
       Delta delta = entry.delta();
       if (isLocal(delta.writer().author())) {
         own.add(delta);
+        if (copy.exactFromVersion == 0
+            && format >= 3
+            && Conversation.mayHoldMisplacements(version)
+            && copy.outbox.find(delta.writer(), delta.number()) != null) {
+          copy.exactFromVersion = version;
+        }
         copy.lastOwnDeltas.add(version, delta);
         for (Delta displaced : copy.outbox.saved(delta)) {
           ledger.refusals().keepText(copy, displaced, DISPLACED, copy.timeMillis);
@@ -481,6 +488,7 @@ final class Application {
     if (byOperator && copy.exactFromMillis != 0) {
       touch();
       copy.exactFromMillis = 0;
+      copy.exactFromVersion = Long.MAX_VALUE;
     }
   }
 

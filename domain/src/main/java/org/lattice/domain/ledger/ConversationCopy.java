@@ -50,7 +50,11 @@ public final class ConversationCopy {
   /** Followed entries from this time on must be rebased exactly. 0 while none has to be. */
   long exactFromMillis;
 
+  /** So must those from the version that answered a held delta, whatever their time. Or 0. */
+  long exactFromVersion;
+
   // What the store has of it.
+  int storedFormat = Stored.FORMAT;
   long storedIndex;
   long storedChangedIndex;
   long storedDocumentVersion;
@@ -245,9 +249,11 @@ public final class ConversationCopy {
 
   /** Whether to take a version that the host may have misplaced under release 0.2.0. */
   boolean excuses(Version version) {
-    return exactFromMillis == 0
-        || version.number() <= checked
-        || version.entry().keyTimeMillis() < exactFromMillis;
+    if (exactFromMillis == 0 || version.number() <= checked) {
+      return true;
+    }
+    return version.entry().keyTimeMillis() < exactFromMillis
+        && (exactFromVersion == 0 || version.number() < exactFromVersion);
   }
 
   boolean dirty() {
@@ -264,6 +270,7 @@ public final class ConversationCopy {
 
   void restore(ConversationRow row, Members parsedMembers) {
     Stored.checkFormat(row.getFormat());
+    storedFormat = row.getFormat();
     version = row.getVersion();
     hash = row.getHash();
     timeMillis = row.getTimeMs();
@@ -280,6 +287,7 @@ public final class ConversationCopy {
     lastDocumentWeight = row.getDocumentWeight();
     reorderedFrom = row.getReorderedFrom();
     exactFromMillis = row.getExactFromMs();
+    exactFromVersion = row.getExactFromVersion();
     verifiedAfter = version;
     lastOwnDeltas.startAfter(version);
   }
@@ -299,6 +307,7 @@ public final class ConversationCopy {
             .setDocumentWeight(documentWeight())
             .setReorderedFrom(reorderedFrom)
             .setExactFromMs(exactFromMillis)
+            .setExactFromVersion(exactFromVersion)
             .setMembers(members.bytes())
             .addAllLocals(locals)
             .setHasRefusals(hasRefusals)

@@ -143,6 +143,8 @@ public final class Documents {
       Conversation document =
           saved == null ? Conversation.empty(copy.id()) : Conversation.load(Stored.wrap(saved));
       copy.storedDocumentWork = 0;
+      // The log may hold more of that release's entries, and its rebases depended on earlier ones.
+      document.rebaseAsSecondRelease(copy.hosted() && copy.storedFormat == 2);
       while (copy.hosted() && document.version() < copy.version) {
         replay(copy, document, histories.after(copy, document.version()));
       }

@@ -1,6 +1,7 @@
 package org.lattice.domain.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.protocol.testing.ScriptedHistory.MESSAGE;
 import static org.lattice.protocol.testing.ScriptedHistory.insert;
@@ -10,7 +11,6 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
@@ -20,6 +20,7 @@ import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -35,6 +36,7 @@ import org.lattice.trust.testing.TestFederation;
 class EarlierReleasesTest {
   private static final String ID = "a.test/bot";
   private static final String ANN = "ann@a.test";
+  private static final String BOB = "bob@b.test";
   private static final long NOW = 1_800_000_000_000L;
 
   private static ByteString atFirstLimit = ByteString.EMPTY;
@@ -83,27 +85,37 @@ class EarlierReleasesTest {
 
   /** The hash is what release 0.2.0 makes of these edits, after loading the same document. */
   @Test
-  @ExpectedToFail("what 0.2.0 misplaced and had not yet stored is rebased rightly at the upgrade")
   void editsThatTheSecondReleaseLoggedKeepTheirVersions() {
     Ledger host = ledger("a.test", crowded);
     ConversationCopy copy = host.conversation(ID);
-    orderAsSecondRelease(host, delta(copy.version(), copy.hash(), insert(0, "x".repeat(4000))));
-    for (int round = 1; round <= 2; round++) {
-      long base = copy.version();
-      ByteString baseHash = copy.hash();
-      orderAsSecondRelease(host, delta(base, baseHash, insert(0, "b")));
-      WriterId offline = new WriterId(ANN, 10_000_000L + round);
-      ByteString link = ByteString.EMPTY;
-      for (int number = 1; number <= 100; number++) {
-        Delta delta =
-            Delta.of(offline, number, base, baseHash, link, List.of(insert(number * 39, "a")));
-        link = delta.link();
-        orderAsSecondRelease(host, delta);
-      }
-    }
+    order(host, 2, delta(copy.version(), copy.hash(), insert(0, "x".repeat(4000))));
+    typeOfflineUnderSecondRelease(host, 1);
+    typeOfflineUnderSecondRelease(host, 2);
 
     assertThat(HexFormat.of().formatHex(copy.hash().toByteArray()))
         .isEqualTo("f3ece2cf935142640fd4cd8eb5531647e59e19059adfc723fac3dd4a1acbd23e");
+  }
+
+  @Test
+  void editsAfterTheSecondReleasesAreRebasedRightly() {
+    Ledger host = ledger("a.test", crowded);
+    ConversationCopy copy = host.conversation(ID);
+    order(host, 2, delta(copy.version(), copy.hash(), insert(0, "x".repeat(4000))));
+    typeOfflineUnderSecondRelease(host, 1);
+    long base = copy.version();
+    ByteString baseHash = copy.hash();
+    typeOfflineUnderSecondRelease(host, 2);
+    Conversation document = host.documents().of(copy);
+    Conversation loaded = Conversation.load(document.save());
+
+    for (int at = 100; at < 4000; at += 100) {
+      WriterId writer = new WriterId(ANN, 20_000_000L + at);
+      Delta late = Delta.of(writer, 1, base, baseHash, ByteString.EMPTY, List.of(insert(at, "!")));
+      order(host, Stored.FORMAT, late);
+      assertThatCode(() -> loaded.order(late, NOW, NOW)).doesNotThrowAnyException();
+    }
+
+    assertThat(document.hash()).isEqualTo(loaded.hash());
   }
 
   @Test
@@ -139,10 +151,50 @@ class EarlierReleasesTest {
     assertThat(shown(follower)).isEqualTo("!h!ello");
   }
 
-  private static void orderAsSecondRelease(Ledger host, Delta delta) {
+  @Test
+  void aFollowerTakesNoBackdatedMoveOfItsOwnUsersEdit() throws Exception {
+    Ledger follower = ledger("b.test", crowded);
+    ConversationCopy copy = follower.conversation(ID);
+    Delta invitation = delta(copy.version(), copy.hash(), new Op.SetParticipant(BOB, Role.EDITOR));
+    append(follower, Entry.of(invitation, invitation.ops(), NOW - 1));
+    Delta typed =
+        Delta.of(
+            new WriterId(BOB, 1),
+            1,
+            copy.version(),
+            copy.hash(),
+            ByteString.EMPTY,
+            List.of(insert(1, "!")));
+    Hold.Builder hold = Hold.newBuilder().setDelta(typed.bytes()).setSeenVersion(copy.version());
+    apply(follower, Stored.FORMAT, command().setHold(hold));
+
+    append(follower, Entry.of(typed, List.of(insert(2, "!")), NOW - 1));
+
+    assertThatThrownBy(() -> shown(follower)).isInstanceOf(Documents.FailedCheck.class);
+    apply(follower, Stored.FORMAT, command().setResume(true));
+    assertThat(shown(follower)).isEqualTo("he!llo");
+  }
+
+  /** A hundred letters on one base, behind another writer's letter. */
+  private static void typeOfflineUnderSecondRelease(Ledger host, int round) {
+    ConversationCopy copy = host.conversation(ID);
+    long base = copy.version();
+    ByteString baseHash = copy.hash();
+    order(host, 2, delta(base, baseHash, insert(0, "b")));
+    WriterId offline = new WriterId(ANN, 10_000_000L + round);
+    ByteString link = ByteString.EMPTY;
+    for (int number = 1; number <= 100; number++) {
+      Delta delta =
+          Delta.of(offline, number, base, baseHash, link, List.of(insert(number * 39, "a")));
+      link = delta.link();
+      order(host, 2, delta);
+    }
+  }
+
+  private static void order(Ledger host, int format, Delta delta) {
     Order.Builder order =
         Order.newBuilder().setDelta(delta.bytes()).setTimeMs(NOW).setKeyTimeMs(NOW);
-    apply(host, 2, command().setOrder(order));
+    apply(host, format, command().setOrder(order));
   }
 
   private static String shown(Ledger ledger) throws Documents.FailedCheck {
@@ -157,7 +209,11 @@ class EarlierReleasesTest {
       throws Refusal {
     ConversationCopy copy = ledger.conversation(ID);
     Delta delta = delta(copy.version(), copy.hash(), insert(typedAt, "!"));
-    Entry entry = Entry.of(delta, List.of(insert(savedAt, "!")), timeMillis);
+    append(ledger, Entry.of(delta, List.of(insert(savedAt, "!")), timeMillis));
+  }
+
+  private static void append(Ledger ledger, Entry entry) {
+    ConversationCopy copy = ledger.conversation(ID);
     Version version = new Version(copy.version() + 1, entry, entry.hashAfter(copy.hash()), null);
     Segment segment = new Segment(ID, copy.hash(), List.of(version), null);
     apply(ledger, Stored.FORMAT, Appends.command(ledger.domain(), segment, true, 0).toBuilder());
