@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.Operator;
+import org.lattice.domain.admin.Withdrawals;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.proto.LedgerProto.Withdrawal;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.session.ClientInput;
@@ -35,10 +37,28 @@ public final class Domain implements DomainAccess {
   private final Settings settings;
   private final Environment environment;
   private @Nullable Services services;
+  private @Nullable Withdrawals withdrawals;
 
   public Domain(Settings settings, Environment environment) {
     this.settings = settings;
     this.environment = environment;
+  }
+
+  /** Comes before {@link #start}. {@code logged} runs once the node needs them no longer. */
+  public void withdraw(List<Withdrawal> found, Runnable logged) {
+    withdrawals =
+        new Withdrawals(
+            environment.loop(),
+            found,
+            () -> environment.log().status().serving() ? services : null,
+            () -> {
+              logged.run();
+              requireNonNull(services).changed(environment.log().status());
+            });
+  }
+
+  private ReplicatedLog.Status limit(ReplicatedLog.Status status) {
+    return withdrawals == null ? status : withdrawals.limit(status);
   }
 
   public void start() {
@@ -85,7 +105,7 @@ public final class Domain implements DomainAccess {
 
   @Override
   public ReplicatedLog.Status logStatus() {
-    ReplicatedLog.Status status = environment.log().status();
+    ReplicatedLog.Status status = limit(environment.log().status());
     return services == null ? status : services.limit(status);
   }
 
@@ -172,7 +192,7 @@ public final class Domain implements DomainAccess {
         leaderships.add(1);
       }
       if (services != null) {
-        services.changed(status);
+        services.changed(limit(status));
       }
     }
 

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.lattice.domain.admin.Restore;
@@ -28,10 +29,18 @@ public final class BackupFile {
   }
 
   /**
-   * Restores a stopped node. Its present data is touched only once the whole backup has been read
-   * and checked, and is then set aside; the result says where.
+   * What a restore did with the old data.
+   *
+   * @param aside where the node's data went, if it had any
+   * @param unreadable data that was set aside, and could not tell what access has ended since
    */
-  public static Optional<Path> restore(NodeConfig config, InputStream in, boolean keepTokens)
+  public record Restored(Optional<Path> aside, List<Path> unreadable) {}
+
+  /**
+   * Restores a stopped node. Its present data is touched only once the whole backup has been read
+   * and checked, and is then set aside.
+   */
+  public static Restored restore(NodeConfig config, InputStream in, boolean keepTokens)
       throws IOException {
     byte[] expected = firstLine(config.domain());
     if (!Arrays.equals(in.readNBytes(expected.length), expected)) {
@@ -40,11 +49,13 @@ public final class BackupFile {
     Consumer<Store> prepare = Restore::prepare;
     Path folder = config.paths().data();
     Path staged = folder.resolve("restoring");
-    try (DataFolder _ = NodeData.lock(folder, Runnable::run)) {
+    try (DataFolder own = NodeData.lock(folder, Runnable::run)) {
       delete(staged);
+      Backup.Summary backup;
       try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
-        Backup.restore(
-            in, data.storage(), keepTokens ? prepare : prepare.andThen(Restore::endTokens));
+        backup =
+            Backup.restore(
+                in, data.storage(), keepTokens ? prepare : prepare.andThen(Restore::endTokens));
       } catch (IOException e) {
         delete(staged);
         throw e;
@@ -52,7 +63,9 @@ public final class BackupFile {
       Optional<Path> aside = NodeData.replace(folder, staged);
       OwnerFile.claim(folder, config);
       delete(staged);
-      return aside;
+      own.storage().store().open();
+      return new Restored(
+          aside, WithdrawalsFile.write(config, own.storage().store(), backup.index()));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.proto.LedgerProto.Withdrawal;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.network.NettyLoop;
@@ -172,6 +173,9 @@ public final class Node {
       router.add("GET", "/*", new StaticFiles(loop, Path.of(web), config.urls()));
     }
 
+    Path folder = config.paths().data();
+    List<Withdrawal> withdrawals = WithdrawalsFile.read(folder);
+    loop.execute(() -> domain.withdraw(withdrawals, () -> WithdrawalsFile.delete(folder)));
     loop.execute(domain::start);
     loop.execute(() -> watchStart(server, loop.nanos()));
     server.listen(config.listening().clients(), keys.clients());

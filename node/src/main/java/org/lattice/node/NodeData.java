@@ -21,6 +21,8 @@ public final class NodeData {
    */
   private static final List<String> PARTS = List.of("log", "store");
 
+  private static final String ASIDE = "set-aside-";
+
   private NodeData() {}
 
   /** Locks the folder, and claims it if it is new. */
@@ -55,6 +57,16 @@ public final class NodeData {
     }
   }
 
+  /** Oldest first. */
+  static List<Path> setAsideFolders(Path folder) throws IOException {
+    try (var files = Files.list(folder)) {
+      return files
+          .filter(file -> file.getFileName().toString().startsWith(ASIDE))
+          .sorted()
+          .toList();
+    }
+  }
+
   /** Sets a folder's data aside and moves another's in. The caller holds the first one's lock. */
   static Optional<Path> replace(Path folder, Path replacement) throws IOException {
     Optional<Path> aside = moveAside(folder);
@@ -71,7 +83,7 @@ public final class NodeData {
       return Optional.empty();
     }
     String time = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "");
-    Path aside = Files.createDirectory(folder.resolve("set-aside-" + time));
+    Path aside = Files.createDirectory(folder.resolve(ASIDE + time));
     for (String part : PARTS) {
       Files.move(folder.resolve(part), aside.resolve(part));
     }

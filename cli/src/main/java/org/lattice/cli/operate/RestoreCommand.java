@@ -23,7 +23,7 @@ public final class RestoreCommand extends DomainCommand {
 
   @Option(
       names = "--keep-tokens",
-      description = "Keep the backup's sign-ins and tokens, even those revoked since.")
+      description = "Keep the backup's sign-ins and tokens, unless old data shows that they ended.")
   private boolean keepTokens;
 
   @Override
@@ -36,10 +36,15 @@ public final class RestoreCommand extends DomainCommand {
               .formatted(serving.getFirst()));
     }
     try (InputStream in = Files.newInputStream(file)) {
-      BackupFile.restore(config, new Progress(err()).reading(in, Files.size(file)), keepTokens)
-          .ifPresent(aside -> out().println("The old data is in " + aside));
+      BackupFile.Restored restored =
+          BackupFile.restore(config, new Progress(err()).reading(in, Files.size(file)), keepTokens);
+      restored.aside().ifPresent(aside -> out().println("The old data is in " + aside));
+      restored.unreadable().forEach(aside -> out().println("Cannot read the old data in " + aside));
     }
-    out().println("Accounts and passwords are as in the backup: repeat any later changes.");
+    out()
+        .println(
+            "Later removals, passwords and disablings stay in force if a node's old data shows them."
+                + " Otherwise repeat any later changes.");
     if (!keepTokens) {
       out().println("Users must sign in again, and programs need new tokens.");
     }

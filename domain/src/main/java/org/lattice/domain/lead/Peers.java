@@ -26,6 +26,7 @@ import org.lattice.domain.host.Memberships;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.host.Reception;
+import org.lattice.domain.host.RepeatedChanges;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
@@ -60,6 +61,7 @@ final class Peers implements Links.Handler {
   private final Links links;
   private final FetchParts fetching;
   private final Recovery recovery;
+  private final RepeatedChanges repeats;
   private final Reception reception;
   private final Publisher publisher;
   private final Comparisons comparisons;
@@ -113,7 +115,15 @@ final class Peers implements Links.Handler {
     this.links = new Links(term.loop(), relay, keyring, background, spareCores, this);
     this.recovery = new Recovery(term, fetching, links);
     this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
-    this.reception = new Reception(term, signerGate, time, links, publisher, recovery::takesEdits);
+    this.repeats = new RepeatedChanges(term, time);
+    this.reception =
+        new Reception(
+            term,
+            signerGate,
+            time,
+            links,
+            publisher,
+            () -> recovery.takesEdits() && repeats.isDone());
     this.comparisons = new Comparisons(term, signerGate, background, links);
     this.exchange =
         new Exchange(
@@ -130,7 +140,7 @@ final class Peers implements Links.Handler {
   }
 
   List<Ledger.Listener> listeners() {
-    return List.of(publisher, reception, recovery, comparisons);
+    return List.of(publisher, reception, recovery, repeats, comparisons);
   }
 
   Links links() {

@@ -70,6 +70,8 @@ public enum Keys {
   REFUSED_LINK('F'),
   /** Conversation, author, writer: the Denial of an HTTP write. */
   DENIAL('N'),
+  /** Conversation, time, number: a lost delta whose changes of participants are to be repeated. */
+  REPEAT('M'),
   /** Signer id: signer info. */
   SIGNER('s'),
   /** Name, SHA-256 of the token: TokenRow. */

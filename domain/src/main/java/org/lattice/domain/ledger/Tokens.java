@@ -34,6 +34,13 @@ public final class Tokens {
     return ended;
   }
 
+  /** The token's key, from that or from its {@link #endedKey}. */
+  public static byte[] keyOfTrace(byte[] trace) {
+    byte[] key = trace.clone();
+    key[0] = TOKENS;
+    return key;
+  }
+
   /** Whether the token with this key was once valid, and is no longer. */
   public static boolean hasEnded(Rows rows, byte[] key) {
     if (rows.get(key) != null) {

@@ -1,7 +1,6 @@
 package org.lattice.domain.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.protocol.testing.ScriptedHistory.MESSAGE;
 import static org.lattice.protocol.testing.ScriptedHistory.insert;
@@ -97,25 +96,21 @@ class EarlierReleasesTest {
   }
 
   @Test
-  void editsAfterTheSecondReleasesAreRebasedRightly() {
+  void aWriterWhoCarriesOnAfterTheUpgradeIsRebasedRightly() throws Refusal {
     Ledger host = ledger("a.test", crowded);
     ConversationCopy copy = host.conversation(ID);
     order(host, 2, delta(copy.version(), copy.hash(), insert(0, "x".repeat(4000))));
     typeOfflineUnderSecondRelease(host, 1);
-    long base = copy.version();
-    ByteString baseHash = copy.hash();
-    typeOfflineUnderSecondRelease(host, 2);
-    Conversation document = host.documents().of(copy);
-    Conversation loaded = Conversation.load(document.save());
+    Delta last = typeOfflineUnderSecondRelease(host, 2);
+    Conversation loaded = Conversation.load(host.documents().of(copy).save());
+    List<Op> ops = List.of(insert(3900, "!"));
+    Delta next =
+        Delta.of(last.writer(), 101, last.baseVersion(), last.baseHash(), last.link(), ops);
 
-    for (int at = 100; at < 4000; at += 100) {
-      WriterId writer = new WriterId(ANN, 20_000_000L + at);
-      Delta late = Delta.of(writer, 1, base, baseHash, ByteString.EMPTY, List.of(insert(at, "!")));
-      order(host, Stored.FORMAT, late);
-      assertThatCode(() -> loaded.order(late, NOW, NOW)).doesNotThrowAnyException();
-    }
+    order(host, Stored.FORMAT, next);
 
-    assertThat(document.hash()).isEqualTo(loaded.hash());
+    loaded.order(next, NOW, NOW);
+    assertThat(copy.hash()).isEqualTo(loaded.hash());
   }
 
   @Test
@@ -175,20 +170,21 @@ class EarlierReleasesTest {
     assertThat(shown(follower)).isEqualTo("he!llo");
   }
 
-  /** A hundred letters on one base, behind another writer's letter. */
-  private static void typeOfflineUnderSecondRelease(Ledger host, int round) {
+  /** A hundred letters on one base, behind another writer's letter. Returns the last. */
+  private static Delta typeOfflineUnderSecondRelease(Ledger host, int round) {
     ConversationCopy copy = host.conversation(ID);
     long base = copy.version();
     ByteString baseHash = copy.hash();
     order(host, 2, delta(base, baseHash, insert(0, "b")));
     WriterId offline = new WriterId(ANN, 10_000_000L + round);
-    ByteString link = ByteString.EMPTY;
-    for (int number = 1; number <= 100; number++) {
-      Delta delta =
-          Delta.of(offline, number, base, baseHash, link, List.of(insert(number * 39, "a")));
-      link = delta.link();
+    Delta delta = Delta.of(offline, 1, base, baseHash, ByteString.EMPTY, List.of(insert(39, "a")));
+    order(host, 2, delta);
+    for (int number = 2; number <= 100; number++) {
+      List<Op> ops = List.of(insert(number * 39, "a"));
+      delta = Delta.of(offline, number, base, baseHash, delta.link(), ops);
       order(host, 2, delta);
     }
+    return delta;
   }
 
   private static void order(Ledger host, int format, Delta delta) {

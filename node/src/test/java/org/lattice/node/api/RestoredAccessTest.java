@@ -4,51 +4,153 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.node.BackupFile;
+import org.lattice.node.admin.Admin;
 import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
 
 /** What the data that a restore sets aside knows about access. */
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RestoredAccessTest {
   private static final String PAD = "conversations/a.test/pad";
 
+  private LocalFederation federation;
+  private LocalDomain domain;
+  private Program alice;
+  private Program ann;
+  private Program dave;
+
+  @BeforeEach
+  void share(@TempDir Path dir) throws Exception {
+    federation = LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test")));
+    domain = federation.domain("a.test");
+    alice = Program.signUp(domain, "alice");
+    ann = Program.signUp(domain, "ann");
+    dave = Program.signUp(domain, "dave");
+    alice.call("POST conversations", "{'name':'pad'}").ok();
+    give(alice, ann, "editor");
+    give(alice, dave, "editor");
+  }
+
+  @AfterEach
+  void stop() {
+    federation.close();
+  }
+
   @Test
-  @ExpectedToFail("a restore undoes removals and disablings that no other domain holds")
-  void nobodyRegainsAccess(@TempDir Path dir) throws Exception {
-    try (var federation =
-        LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test")))) {
-      LocalDomain domain = federation.domain("a.test");
-      Program alice = Program.signUp(domain, "alice");
-      Program removed = Program.signUp(domain, "ann");
-      Program disabled = Program.signUp(domain, "dave");
-      alice.call("POST conversations", "{'name':'pad'}").ok();
-      for (Program other : List.of(removed, disabled)) {
-        alice.call("PUT " + PAD + "/participants/" + other.address(), "{'role':'editor'}").ok();
-      }
-      var backup = new ByteArrayOutputStream();
-      domain.admin().backup(backup);
-      alice.call("DELETE " + PAD + "/participants/" + removed.address()).ok();
-      domain.admin().disable("dave");
+  void nobodyRegainsAccess() throws Exception {
+    setPassword("the password from before");
+    Admin.IssuedToken revoked = domain.admin().issueToken("alice", "a script");
+    byte[] backup = backup();
+    remove(alice, ann).ok();
+    domain.admin().disable("dave");
+    domain.admin().revokeToken("alice", revoked.id());
+    setPassword("the password from after");
 
-      domain.nodes().forEach(node -> node.process().kill());
-      for (LocalNode node : domain.nodes()) {
-        BackupFile.restore(node.config(), new ByteArrayInputStream(backup.toByteArray()), true);
-        node.process().start();
-      }
-      for (LocalNode node : domain.nodes()) {
-        node.awaitReady();
-      }
+    restore(backup);
 
-      assertThat(List.of(removed.call("GET " + PAD).status(), disabled.call("GET " + PAD).status()))
-          .containsExactly(404, 401);
+    assertThat(ann.call("GET " + PAD).status()).isEqualTo(404);
+    assertThat(dave.call("GET " + PAD).status()).isEqualTo(401);
+    assertThat(alice.bearing(revoked.token()).call("GET " + PAD).status()).isEqualTo(401);
+    assertThat(signIn("the password from before")).isEqualTo(401);
+    assertThat(signIn("the password from after")).isBetween(200, 299);
+    alice.call("POST " + PAD + "/messages", "{'text':'news'}").ok();
+  }
+
+  @Test
+  void participantsEndAsTheyLastWereThroughTwoRestores() throws Exception {
+    Program erin = Program.signUp(domain, "erin");
+    give(alice, erin, "editor");
+    byte[] backup = backup();
+    give(alice, ann, "owner");
+    remove(alice, alice).ok();
+    give(ann, dave, "reader");
+    var _ = backup(); // So far it is in one node's store, and the rest only in logs.
+    remove(ann, erin).ok();
+    assertThat(remove(dave, ann).status()).isEqualTo(403);
+
+    restore(backup);
+    assertThat(roles()).containsExactly("ann@a.test owner", "dave@a.test reader");
+
+    give(ann, erin, "reader");
+    restore(backup);
+    assertThat(roles())
+        .containsExactly("ann@a.test owner", "dave@a.test reader", "erin@a.test reader");
+  }
+
+  @Test
+  void oneNodesOldDataIsEnough() throws Exception {
+    byte[] backup = backup();
+    remove(alice, ann).ok();
+    for (LocalNode node : domain.nodes()) {
+      node.process().stop();
     }
+    for (LocalNode node : domain.nodes().subList(1, 3)) {
+      Files.writeString(node.dataDir().resolve("store/CURRENT"), "damaged");
+    }
+
+    List<Path> unreadable = restore(backup);
+
+    assertThat(unreadable).hasSize(2);
+    assertThat(ann.call("GET " + PAD).status()).isEqualTo(404);
+  }
+
+  private static void give(Program by, Program to, String role) throws Exception {
+    by.call("PUT " + PAD + "/participants/" + to.address(), "{'role':'" + role + "'}").ok();
+  }
+
+  private static Program.Answer remove(Program by, Program whom) throws Exception {
+    return by.call("DELETE " + PAD + "/participants/" + whom.address());
+  }
+
+  private List<String> roles() throws Exception {
+    return ann.call("GET " + PAD + "/participants")
+        .ok()
+        .json()
+        .required("participants")
+        .valueStream()
+        .map(one -> one.required("address").asString() + " " + one.required("role").asString())
+        .sorted()
+        .toList();
+  }
+
+  private void setPassword(String password) throws IOException {
+    domain.admin().putAccounts(List.of(new Admin.NewAccount("carol", password, null)));
+  }
+
+  private int signIn(String password) throws Exception {
+    return alice.call("POST sign-in", "{'name':'carol','password':'" + password + "'}").status();
+  }
+
+  private byte[] backup() throws IOException {
+    var backup = new ByteArrayOutputStream();
+    domain.admin().backup(backup);
+    return backup.toByteArray();
+  }
+
+  /** Returns the old data that could not be read. */
+  private List<Path> restore(byte[] backup) throws Exception {
+    domain.nodes().forEach(node -> node.process().kill());
+    List<Path> unreadable = new ArrayList<>();
+    for (LocalNode node : domain.nodes()) {
+      unreadable.addAll(
+          BackupFile.restore(node.config(), new ByteArrayInputStream(backup), true).unreadable());
+      node.process().start();
+    }
+    for (LocalNode node : domain.nodes()) {
+      node.awaitReady();
+    }
+    return unreadable;
   }
 }

@@ -101,7 +101,7 @@ class UpgradeTest {
     }
     for (LocalNode node : stopped) {
       try (InputStream backup = Files.newInputStream(dir.resolve("a.backup"))) {
-        assertThat(BackupFile.restore(node.config(), backup, true)).isPresent();
+        assertThat(BackupFile.restore(node.config(), backup, true).aside()).isPresent();
       }
     }
 

@@ -1,9 +1,11 @@
 package org.lattice.replication.log;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
@@ -159,6 +161,26 @@ public final class LogFiles implements AutoCloseable {
         .findFirst()
         .map(run -> new Extent(run.entries.first(), run.commitIndex, run.entries.last()))
         .orElse(new Extent(0, 0, 0));
+  }
+
+  /** Visits what each run holds after an index, oldest first. */
+  public void forEachPayload(long afterIndex, Consumer<ByteString> visitor) {
+    for (Run run : runs) {
+      long last = run.entries.isEmpty() ? 0 : run.entries.last();
+      for (long index = Math.max(afterIndex + 1, run.entries.first()); index <= last; index++) {
+        long address = run.entries.address(index);
+        long next = index < last ? run.entries.address(index + 1) : Long.MAX_VALUE;
+        Segment segment =
+            run.segments.reversed().stream()
+                .filter(candidate -> candidate.startAddress <= address)
+                .findFirst()
+                .orElseThrow();
+        ByteString payload = segment.read(address, next - address).payload();
+        if (payload != null) {
+          visitor.accept(payload);
+        }
+      }
+    }
   }
 
   /** Deletes every segment, newest first, so that a crash leaves an older log. */
