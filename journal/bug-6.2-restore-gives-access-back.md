@@ -1,10 +1,23 @@
-# 6.2: A restore gives access back (open)
+# 6.2: A restore gave access back
 
 **Found in** the project's own records, and shown on the real programs. After a restore over intact data, someone who had been removed from a conversation within the domain read new text, and so did a disabled account. A removal that a follower held stayed in force.
 
-**Cause.** Nothing reads the data that a restore sets aside. Where that is lost too, and no follower holds the change, nothing is left to know it from.
+**Cause.** Nothing read the data that a restore sets aside.
 
-**No fix was tried, for lack of time.** The three nodes' set-aside stores differ, and their restored stores must not. So what they know has to go through the log, before the domain serves: each node would propose the account rows of a higher generation, and the removals.
-A server cannot write a removal into a history, so it would need a bar of its own beside `Invitations`.
+**Fix.** `restore` searches every set-aside store and its log (`WithdrawalSearch`), and leaves what it finds in a file. The three nodes may find different things, and their restored stores must be equal,
+so each node puts its finds into the log before it serves (`Withdrawals`). Account rows go by their generation. Once the recovery has ended, and before any edit, the leader orders the lost changes of participants again (`RepeatedChanges`).
 
-**Test.** `RestoredAccessTest`, expected to fail.
+**Options that lost.**
+- A bar beside `Invitations` needs no delta. But it leaves the person on the list, and cannot reach another domain's participant or lower a role.
+- Repeating only removals fails when an owner hands over and leaves. So all changes are repeated, in conversations where someone lost access.
+- Running a ledger over the old data would tell which logged deltas were refused. It needs keys and the memory of a node, on data that may be the reason for the restore. Ordering them again lets the same rules refuse them.
+
+**Wrong guess.** The first note said that a server cannot write a removal into a history. A host signs for its own users, so it can repeat what they sent.
+
+**What no fix can reach.** If every node's old data is lost and no follower holds the change, nothing is left to know it from.
+
+**Tests.** `RestoredAccessTest`: accounts, tokens, a handover, two restores, and one readable node of three. Its first case was the one marked as expected to fail.
+
+**Cost.** A restore reads the history that was written since the backup. A repeated change has a new version and time.
+One that was refused in the last seconds for another reason than its author's role takes effect. A node whose old data shows less than a sibling's can serve for a moment before that sibling's finds are logged.
+To undo a break-in, the operator must move the data folders away first.

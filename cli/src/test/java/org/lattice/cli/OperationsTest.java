@@ -1,5 +1,6 @@
 package org.lattice.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -115,6 +116,7 @@ class OperationsTest extends OperationsFixture {
     assertThat(on(0, "restore", backup).fails()).contains("stop every node first");
     alpha.nodes().forEach(node -> node.process().kill());
     byte[] bytes = Files.readAllBytes(backup);
+    assertThat(bytes).asString(US_ASCII).startsWith("lattice backup 2 of alpha.test\n");
     Path cut = Files.write(dir.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 1));
     assertThat(on(0, "restore", cut).fails()).contains("cut short");
     assertThat(on(0, "restore", process(0).config()).fails())

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.lattice.domain.admin.Restore;
 import org.lattice.platform.Store;
 import org.lattice.platform.local.DataFolder;
@@ -20,11 +21,14 @@ import org.lattice.replication.Backup;
 
 /** A backup as a file: a line that names its domain, and then the store's checksummed dump. */
 public final class BackupFile {
+  /** Rises with the format of the store's rows, so that an earlier release refuses the file. */
+  private static final int FORMAT = 2;
+
   private BackupFile() {}
 
   public static Backup.Summary write(String domain, Backup backup, OutputStream out)
       throws IOException {
-    out.write(firstLine(domain));
+    out.write(firstLine(FORMAT, domain));
     return backup.writeTo(out);
   }
 
@@ -42,9 +46,11 @@ public final class BackupFile {
    */
   public static Restored restore(NodeConfig config, InputStream in, boolean keepTokens)
       throws IOException {
-    byte[] expected = firstLine(config.domain());
-    if (!Arrays.equals(in.readNBytes(expected.length), expected)) {
-      throw new IOException("that is not a backup of " + config.domain());
+    byte[] line = in.readNBytes(firstLine(FORMAT, config.domain()).length);
+    if (IntStream.rangeClosed(1, FORMAT)
+        .noneMatch(format -> Arrays.equals(line, firstLine(format, config.domain())))) {
+      throw new IOException(
+          "that is not a backup of " + config.domain() + ", or a later release took it");
     }
     Consumer<Store> prepare = Restore::prepare;
     Path folder = config.paths().data();
@@ -69,8 +75,8 @@ public final class BackupFile {
     }
   }
 
-  private static byte[] firstLine(String domain) {
-    return ("lattice backup 1 of " + domain + "\n").getBytes(US_ASCII);
+  private static byte[] firstLine(int format, String domain) {
+    return ("lattice backup " + format + " of " + domain + "\n").getBytes(US_ASCII);
   }
 
   private static void delete(Path folder) throws IOException {

@@ -1,9 +1,13 @@
 package org.lattice.domain.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
+import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.platform.Store;
 
 /** Turns a store restored from a backup into the start of a new epoch. */
@@ -46,7 +50,8 @@ public final class Restore {
       for (byte[] key : keys) {
         batch.delete(key);
         boolean ended = Tokens.hasEnded(store::get, key);
-        batch.put(Tokens.endedKey(key), ended ? Keys.NOTHING : Tokens.suspended());
+        TokenRow token = Stored.parse(TokenRow.parser(), requireNonNull(store.get(key)));
+        batch.put(Tokens.endedKey(key), ended ? Keys.NOTHING : Tokens.suspended(token));
       }
       store.write(batch);
     } while (keys.size() == ROWS_PER_BATCH);

@@ -23,6 +23,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.LedgerProto.Withdrawal;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Version;
@@ -141,10 +142,28 @@ public final class WithdrawalSearch {
         .filter(key -> key[0] != Keys.ACCOUNT.of()[0])
         .forEach(key -> keys.add(Tokens.keyOfTrace(key)));
     for (byte[] key : keys) {
-      if (Tokens.hasEnded(this::laterRow, key) && !Tokens.hasEnded(restored::get, key)) {
+      if (Tokens.hasEnded(restored::get, key)) {
+        continue;
+      }
+      byte[] valid = laterRow(key);
+      if (Tokens.hasEnded(this::laterRow, key)) {
         add(Stored.delete(key));
         add(TokenRows.ended(key));
+      } else if (valid != null) {
+        keep(key, Stored.parse(TokenRow.parser(), valid));
       }
+    }
+  }
+
+  /** A token may have outlasted a new password, whose generation would otherwise end it. */
+  private void keep(byte[] key, TokenRow token) {
+    boolean suspended = restored.get(key) == null;
+    byte[] at = suspended ? Tokens.endedKey(key) : key;
+    byte[] before = restored.get(at);
+    byte[] after = suspended ? Tokens.suspended(token) : token.toByteArray();
+    if (before != null && !Arrays.equals(before, after)) {
+      Row row = Stored.put(at, Stored.wrap(after));
+      found.add(Withdrawal.newBuilder().setRow(row).setOnlyIf(Stored.wrap(before)).build());
     }
   }
 

@@ -2,6 +2,7 @@ package org.lattice.domain.admin;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,11 @@ public final class Withdrawals {
     AccountChange change = new AccountChange();
     for (Withdrawal withdrawal : withdrawals) {
       if (withdrawal.hasRow()) {
-        change.write(withdrawal.getRow());
+        byte[] key = withdrawal.getRow().getKey().toByteArray();
+        if (!withdrawal.hasOnlyIf()
+            || Arrays.equals(change.read(services, key), withdrawal.getOnlyIf().toByteArray())) {
+          change.write(withdrawal.getRow());
+        }
       } else {
         Withdrawal.Account account = withdrawal.getAccount();
         AccountRow now = change.readAccount(services, account.getName());

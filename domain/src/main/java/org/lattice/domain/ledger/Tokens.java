@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
@@ -47,12 +48,18 @@ public final class Tokens {
       return owner(rows, Stored.wrap(key)) == null;
     }
     byte[] trace = rows.get(endedKey(key));
-    return trace != null && trace.length == 0;
+    return trace != null
+        && (trace.length == 0
+            || (trace.length == Long.BYTES
+                && Longs.fromByteArray(trace) != account(rows, Keys.name(key, 1)).getGeneration()));
   }
 
-  /** The value at {@link #endedKey} of a token that only a restore took away. It may come back. */
-  public static byte[] suspended() {
-    return new byte[] {1};
+  /**
+   * The value at {@link #endedKey} of a token that only a restore took away. It may come back while
+   * its account keeps that generation. Release 0.2.0 wrote one byte, which names none.
+   */
+  public static byte[] suspended(TokenRow token) {
+    return Longs.toByteArray(token.getGeneration());
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.lattice.node.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import org.lattice.domain.admin.Inspector;
@@ -37,6 +39,11 @@ public record NodeStatus(
     List<String> unreported,
     List<String> untrusted,
     List<String> split) {
+
+  /** During an upgrade a sibling may still run release 0.2.0, which sends no {@code split}. */
+  public NodeStatus {
+    split = requireNonNullElse(split, List.of());
+  }
 
   static NodeStatus of(Machinery node, Problems problems) {
     Inspector.Status status = node.domain().inspector().status();

@@ -106,6 +106,28 @@ class RestoredAccessTest {
     assertThat(ann.call("GET " + PAD).status()).isEqualTo(404);
   }
 
+  @Test
+  void aListGivesBackOnlyTheTokensThatNothingButTheRestoreEnded() throws Exception {
+    Admin.NewAccount carol = new Admin.NewAccount("carol", null, "carol.a-secret-for-the-tests");
+    domain.admin().putAccounts(List.of(carol));
+    byte[] backup = backup();
+    domain.admin().putAccounts(List.of(new Admin.NewAccount("ann", "a new password", ann.token())));
+
+    restore(backup, false);
+    domain.admin().disable("dave");
+    domain.admin().enable("dave");
+    setPassword("a new password");
+
+    for (String name : List.of("alice", "ann", "carol", "dave")) {
+      var _ = Program.signUp(domain, name);
+    }
+    assertThat(alice.call("GET " + PAD).status()).isEqualTo(200);
+    assertThat(ann.call("GET " + PAD).status()).isEqualTo(200);
+    assertThat(alice.bearing("carol.a-secret-for-the-tests").call("GET " + PAD).status())
+        .isEqualTo(401);
+    assertThat(dave.call("GET " + PAD).status()).isEqualTo(401);
+  }
+
   private static void give(Program by, Program to, String role) throws Exception {
     by.call("PUT " + PAD + "/participants/" + to.address(), "{'role':'" + role + "'}").ok();
   }
@@ -141,11 +163,16 @@ class RestoredAccessTest {
 
   /** Returns the old data that could not be read. */
   private List<Path> restore(byte[] backup) throws Exception {
+    return restore(backup, true);
+  }
+
+  private List<Path> restore(byte[] backup, boolean keepTokens) throws Exception {
     domain.nodes().forEach(node -> node.process().kill());
     List<Path> unreadable = new ArrayList<>();
     for (LocalNode node : domain.nodes()) {
       unreadable.addAll(
-          BackupFile.restore(node.config(), new ByteArrayInputStream(backup), true).unreadable());
+          BackupFile.restore(node.config(), new ByteArrayInputStream(backup), keepTokens)
+              .unreadable());
       node.process().start();
     }
     for (LocalNode node : domain.nodes()) {
