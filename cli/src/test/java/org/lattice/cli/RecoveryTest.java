@@ -44,14 +44,18 @@ class RecoveryTest {
   @Test
   void aTokenThatWasRevokedAfterTheBackupStaysRevoked() throws Exception {
     on(alpha, "accounts", "token", "alice", "--label", "stolen").succeeds();
+    on(alpha, "accounts", "add", "bot", "--no-password").succeeds();
+    on(alpha, "accounts", "token", "bot", "--label", "honest").succeeds();
     Path backup = backUp("backup");
     on(alpha, "accounts", "password", "alice").succeeds();
 
     restore(backup);
     assertThat(alpha.admin().tokens("alice")).isEmpty();
+    assertThat(alpha.admin().tokens("bot")).isEmpty();
 
     restore(backup, "--keep-tokens");
-    assertThat(on(alpha, "accounts", "tokens", "alice").succeeds()).contains("stolen");
+    assertThat(alpha.admin().tokens("alice")).isEmpty();
+    assertThat(on(alpha, "accounts", "tokens", "bot").succeeds()).contains("honest");
   }
 
   @Test
