@@ -13,4 +13,16 @@ The host's readers of the dropped branch are told that it diverged. Followers ge
 Key times cannot order branches, since they lag after a restore.
 
 **Cost.** A lagging follower catches up only when the recovery ends. A cut replays the conversation on the loop. A follower of 0.2.0 sends each conversation's last block once more.
-A wall clock that was wrong by more than the time between two branches picks the wrong one. A thief with a valid host key can replace history during a recovery, not only add to it.
+A wall clock that was wrong by more than the time between two branches picks the wrong one.
+
+## A thief's branch
+
+That fix let a thief with a valid host key replace even the backup's history, by dating his own later. Under 0.2.0 he could only add to it, or be first.
+No rule on signatures and times can help: whatever the host signed after its backup, the thief could have signed.
+
+So the host needs something that the thief lacks, and that an early backup has. That is a random secret in the store. Once restored, a host signs each head beside a MAC of it (`Hallmarks`).
+The MAC's hash is then the first sibling in the head's proof, which followers of any release keep. The later branch wins only if it ends in such a head, or is wholly the backup's. Otherwise the recovery waits, and names the conversation.
+`StolenKeyRecoveryTest`'s five cases failed before.
+
+**Cost.** A domain that was ever restored or overridden computes one HMAC for each head, and its heads' proofs are 32 bytes longer. That is on a keystroke's path, and was not measured.
+With a backup or a branch from 0.2.0, two branches wait for the operator, as they did then. A thief who also has the data or a backup can make hallmarks. One with the key alone can still add to the end of a history during a recovery, as under 0.2.0.

@@ -9,6 +9,11 @@ A domain with only revoked keys opens no frames, so no link stays up to carry it
 
 **Tests.** `FileKeyringTest.noWrongClockChoosesARevokedKey` and `aDomainWhoseOnlyKeyIsRevokedOpensNoFrameWhateverItsClock`.
 
-**Not healed.** Deltas that were signed so already. Their domain could sign them again, but it keeps no record of which it sent itself, so it would also sign what a thief of the key wrote.
+**Deltas that were signed so already** cannot heal by themselves (`ExportAuditTest.whatASlowClockHadSignedWithARevokedKeyVerifies`, expected to fail). Their domain could sign them again, but a delta leaves its outbox once it is saved.
+What remains is the followed history, which would be the same had a thief of the key written it. So only a person knows.
 
-**Cost.** None.
+That person can now say so. `lattice keys acknowledge` puts the deltas' leaves into the root's revocation list, which reaches exactly those for whom the history fails, and needs no change to any store or export.
+It names each delta: a range of versions or a time would let a host with the revoked key put others in their place.
+Tests: `VerifyCommandTest.aRootAcknowledgesWhatItsRevokedKeySignedAndNoMore`, `KeyLifetimeTest.aStoppedFollowerGoesOnOnceTheAuthorsRootAcknowledgesTheEntry`.
+
+**Cost.** 43 bytes of `revoked.pem` for each acknowledged edit. Release 0.2.0 passes over them, so the history still fails there.

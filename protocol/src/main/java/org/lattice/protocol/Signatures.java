@@ -14,6 +14,7 @@ import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
 import org.lattice.trust.Verifier;
+import org.lattice.trust.pki.Validity;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /** Which signatures a segment needs, and whether it has them. */
@@ -30,10 +31,23 @@ public final class Signatures {
    * @param version the last entry that it covers, whose time its key must not predate
    * @param head whether it is the host's signature of the history, or an author's of a delta
    */
-  public record Claim(String domain, Proof proof, Version version, boolean head) {
-    /** Checks that the key is the right domain's, and had not ended by that time. */
+  public record Claim(
+      String conversation, String domain, Proof proof, Version version, boolean head) {
+    /** What was signed. */
+    ByteString leaf() {
+      return head
+          ? Leaves.head(conversation, version.number(), version.hash())
+          : Leaves.delta(conversation, version.entry().delta());
+    }
+
+    /**
+     * Checks that the key is the right domain's, and had not ended by that time, unless its root
+     * acknowledges the signature.
+     */
     public void checkKey(Signer signer, Trust trust, long atMillis) throws BadHistoryException {
-      check(signer, trust.vouches(signer, atMillis - GRACE_MILLIS));
+      check(
+          signer,
+          trust.vouches(signer, atMillis - GRACE_MILLIS) || trust.acknowledges(signer, leaf()));
     }
 
     /** The same for an author's key, under the root that the conversation's host vouches for. */
@@ -44,7 +58,11 @@ public final class Signatures {
         throw new BadHistoryException(subject + "no valid key of the host vouches for " + domain);
       }
       try {
-        check(key.signer(), key.validity(trust).lastsUntil(atMillis - GRACE_MILLIS));
+        Validity validity = key.validity(trust);
+        check(
+            key.signer(),
+            validity.lastsUntil(atMillis - GRACE_MILLIS)
+                || trust.roots().acknowledges(validity.root(), leaf()));
       } catch (UntrustedException e) {
         throw new BadHistoryException(subject + e.getMessage());
       }
@@ -88,7 +106,7 @@ public final class Signatures {
       throw new BadHistoryException("version " + segment.end() + " lacks the host's signature");
     }
     List<Claim> claims = new ArrayList<>(2);
-    claims.add(new Claim(host, head, versions.getLast(), true));
+    claims.add(new Claim(segment.conversation(), host, head, versions.getLast(), true));
     Map<WriterId, Delta> successors = new HashMap<>();
     for (Version version : versions.reversed()) {
       if (version.number() != segment.end() && version.endsSegment()) {
@@ -110,7 +128,7 @@ public final class Signatures {
           throw new BadHistoryException(
               "version " + version.number() + " lacks a signature of " + domain);
         }
-        claims.add(new Claim(domain, proof, version, false));
+        claims.add(new Claim(segment.conversation(), domain, proof, version, false));
       }
     }
     return claims;
@@ -118,14 +136,9 @@ public final class Signatures {
 
   /** Checks each signature, and that it is the right domain's. Key lifetimes are the caller's. */
   public void verify(Segment segment) throws BadHistoryException {
-    String conversation = segment.conversation();
     for (Claim claim : claims(segment)) {
       Version version = claim.version();
-      ByteString leaf =
-          claim.head()
-              ? Leaves.head(conversation, version.number(), version.hash())
-              : Leaves.delta(conversation, version.entry().delta());
-      if (!signed(claim.domain(), leaf, claim.proof())) {
+      if (!signed(claim.domain(), claim.leaf(), claim.proof())) {
         String subject = claim.head() ? "the history up to version " : "version ";
         throw new BadHistoryException(
             subject + version.number() + " was not signed by " + claim.domain());

@@ -31,6 +31,15 @@ public interface Trust {
    */
   boolean vouches(Signer signer, long atMillis);
 
+  /** Whether the signer's root is trusted, and owns to this leaf whatever became of the key. */
+  default boolean acknowledges(Signer signer, ByteString leaf) {
+    try {
+      return roots().acknowledges(rootOf(signer), leaf);
+    } catch (UntrustedException _) {
+      return false;
+    }
+  }
+
   /** Whether it is untrusted, or a list ends it early. No clock can be wrong about that. Cheap. */
   default boolean isRevoked(Signer signer) {
     return !vouches(signer, signer.notAfterMillis());

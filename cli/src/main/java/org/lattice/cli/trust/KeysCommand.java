@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       KeysCommand.Export.class,
       KeysCommand.Rotate.class,
       RevokeCommand.class,
+      AcknowledgeCommand.class,
       KeysCommand.Show.class
     })
 public final class KeysCommand {

@@ -43,7 +43,7 @@ class VerifyCommandTest {
     }
     run(0, "trust add b.test @b.test/root.pem --keys @a.test");
     history.create("alice@a.test", "Hi", List.of("bob@b.test")).type("bob@b.test", "Oh. ");
-    Files.write(dir.resolve("pad"), history.page(history.segmentsAfter(0, 1), true));
+    exportAll("pad");
   }
 
   @Test
@@ -106,6 +106,48 @@ class VerifyCommandTest {
 
     assertThat(run(0, take + " --root @b.test/root.pem")).contains("Nothing");
     assertThat(run(1, "verify @vouched --keys @c.test")).contains("version 2", "revoked");
+  }
+
+  @Test
+  void aRootAcknowledgesWhatItsRevokedKeySignedAndNoMore() throws Exception {
+    history.type("bob@b.test", "Well. ");
+    exportAll("pad");
+    history.type("bob@b.test", "A thief. ");
+    exportAll("later");
+    run(0, "trust add a.test @a.test/root.pem --keys @b.test");
+    run(0, "keys revoke --all-signing --since 2020-01-01T00:00:00Z --keys @b.test");
+    String take = "trust import @b.test/revoked.pem --keys @a.test";
+    run(0, take);
+    assertThat(run(1, "verify @pad --keys @a.test")).contains("version 2", "revoked");
+    String acknowledge = "keys acknowledge @pad --keys @b.test --from 2 --through ";
+    assertThat(run(1, acknowledge + 2)).contains("would still fail", "version 3");
+
+    assertThat(run(0, acknowledge + 3)).contains("bob@b.test: 2");
+
+    run(0, take);
+    run(0, "verify @pad --keys @a.test");
+    run(0, "keys revoke --all-signing --keys @b.test");
+    run(0, take);
+    run(0, "verify @pad --keys @a.test");
+    assertThat(run(1, "verify @later --keys @a.test")).contains("version 4", "revoked");
+  }
+
+  @Test
+  void anAcknowledgementCountsUnderAVouchedRoot() throws Exception {
+    exportWithVouching();
+    run(0, "keys init c.test --keys @c.test");
+    run(0, "trust add a.test @a.test/root.pem --keys @c.test");
+    run(0, "trust add a.test @a.test/root.pem --keys @b.test");
+    run(0, "keys revoke --all-signing --since 2020-01-01T00:00:00Z --keys @b.test");
+    run(0, "keys acknowledge @pad --keys @b.test --from 1 --through 2");
+
+    run(0, "trust import @b.test/revoked.pem --keys @c.test --root @b.test/root.pem");
+
+    run(0, "verify @vouched --keys @c.test");
+  }
+
+  private void exportAll(String name) throws IOException {
+    Files.write(dir.resolve(name), history.page(history.segmentsAfter(0, 1), true));
   }
 
   private void exportWithVouching() throws Exception {

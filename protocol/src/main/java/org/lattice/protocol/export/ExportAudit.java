@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
@@ -23,6 +24,7 @@ import org.lattice.protocol.HostClock;
 import org.lattice.protocol.Replay;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
+import org.lattice.protocol.Version;
 import org.lattice.protocol.VouchedKey;
 import org.lattice.protocol.proto.ExportProto.Page;
 import org.lattice.trust.Signer;
@@ -38,6 +40,7 @@ import org.lattice.trust.proto.TrustProto.Vouching;
 public final class ExportAudit {
   private final Trust trust;
   private final long nowMillis;
+  private final Predicate<Version> excused;
   private final Conversation document;
   private final List<ByteString> hashes = new ArrayList<>();
   private final Map<ByteString, Signer> signers = new HashMap<>();
@@ -62,7 +65,9 @@ public final class ExportAudit {
 
   private record Doubt(BadHistoryException fault, long goodVersion) {}
 
-  private ExportAudit(String conversation, Trust trust, long nowMillis) {
+  private ExportAudit(
+      String conversation, Trust trust, long nowMillis, Predicate<Version> excused) {
+    this.excused = excused;
     this.trust = trust;
     this.nowMillis = nowMillis;
     this.document = Conversation.empty(conversation);
@@ -72,11 +77,22 @@ public final class ExportAudit {
   /** Checks a whole file. The exception names its first fault, and how much is good before it. */
   public static ExportAudit of(InputStream in, Trust trust, long nowMillis)
       throws IOException, BadHistoryException {
+    return of(in, trust, nowMillis, _ -> false);
+  }
+
+  /**
+   * The same, but the authors' keys of some versions may have ended.
+   *
+   * @param excused is asked about each version once, in order
+   */
+  public static ExportAudit of(
+      InputStream in, Trust trust, long nowMillis, Predicate<Version> excused)
+      throws IOException, BadHistoryException {
     Page first = nextPage(in);
     if (first == null || !Names.isConversation(first.getConversation())) {
       throw new BadHistoryException("the file is not an exported history");
     }
-    ExportAudit audit = new ExportAudit(first.getConversation(), trust, nowMillis);
+    ExportAudit audit = new ExportAudit(first.getConversation(), trust, nowMillis, excused);
     try {
       audit.checkFile(first, in);
     } catch (BadHistoryException e) {
@@ -195,8 +211,11 @@ public final class ExportAudit {
   }
 
   private void check(Segment segment) throws BadHistoryException {
+    List<Version> timeless = segment.versions().stream().filter(excused).toList();
     for (Signatures.Claim claim : Signatures.claims(segment)) {
-      checkKey(claim);
+      Version version = claim.version();
+      boolean anyTime = !claim.head() && timeless.contains(version);
+      checkKey(claim, anyTime ? 0 : Math.min(nowMillis, clock.madeMillis(version.entry(), trust)));
       domains.add(claim.domain());
     }
     signatures.verify(segment);
@@ -208,13 +227,12 @@ public final class ExportAudit {
     segment.versions().forEach(version -> hashes.add(version.hash()));
   }
 
-  private void checkKey(Signatures.Claim claim) throws BadHistoryException {
+  private void checkKey(Signatures.Claim claim, long atMillis) throws BadHistoryException {
     String subject = "version " + claim.version().number() + " is signed with a key that ";
     Signer signer = signers.get(claim.proof().getSigner());
     if (signer == null) {
       throw new BadHistoryException(subject + "the file lacks");
     }
-    long atMillis = Math.min(nowMillis, clock.madeMillis(claim.version().entry(), trust));
     VouchedKey key = vouched.get(signer.id());
     if (key != null && !trust.domains().contains(claim.domain())) {
       claim.checkKey(key, trust, atMillis);

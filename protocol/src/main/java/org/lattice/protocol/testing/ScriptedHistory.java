@@ -124,6 +124,12 @@ public final class ScriptedHistory {
     }
   }
 
+  /** Another domain's delta, with a shown time and a key time of its own. */
+  public ScriptedHistory order(Delta delta, long timeMillis, long keyTimeMillis) throws Refusal {
+    Proof proof = sign(delta, keys.apply(Names.domainOf(delta.writer().author())));
+    return append(document.order(delta, timeMillis, keyTimeMillis), proof);
+  }
+
   /** Appends an entry without any check. */
   public ScriptedHistory forge(Delta delta, List<Op> rebased, @Nullable Proof proof) {
     try {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.protocol.testing.ScriptedHistory.insert;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,10 +18,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Op;
 import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.HostClock;
+import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.testing.Forgery;
 import org.lattice.protocol.testing.ScriptedHistory;
+import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
+import org.lattice.trust.proto.TrustProto.ClockCorrection;
+import org.lattice.trust.proto.TrustProto.Vouching;
 import org.lattice.trust.testing.TestFederation;
 
 class ExportAuditTest {
@@ -156,7 +163,7 @@ class ExportAuditTest {
   }
 
   @Test
-  @ExpectedToFail("an entry that was stored with a key time ahead fails once its key is revoked")
+  @ExpectedToFail("a key time that 0.2.0 stored ahead fails until the root acknowledges the entry")
   void aStoredKeyTimeThatWasAheadOutlastsARevocation() throws Exception {
     nowMillis += 24 * HOUR;
     history.type(BOB, "while the host's clock is ahead");
@@ -164,6 +171,65 @@ class ExportAuditTest {
     trust.revoke(trust.keyring("b.test").own(), nowMillis + HOUR);
     nowMillis += 2 * HOUR;
     assertThat(audit(page(true, 0, 7)).document().version()).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "an entry that 0.2.0 signed with a revoked key fails until its root acknowledges it")
+  void whatASlowClockHadSignedWithARevokedKeyVerifies() throws Exception {
+    signAfterRevocation();
+    assertThat(audit(page(true, 0, 7)).document().version()).isEqualTo(7);
+  }
+
+  @Test
+  void onlyItsOwnRootCanAcknowledgeAnEntry() throws Exception {
+    Set<ByteString> leaf = Set.of(signAfterRevocation());
+
+    trust.acknowledge("a.test", leaf);
+    failure(page(true, 0, 7)).hasMessageContainingAll("version 7", "revoked");
+
+    trust.acknowledge("b.test", leaf);
+    assertThat(audit(page(true, 0, 7)).document().version()).isEqualTo(7);
+  }
+
+  private ByteString signAfterRevocation() {
+    trust.revoke(trust.keyring("b.test").own(), nowMillis);
+    nowMillis += HOUR;
+    return Leaves.delta(history.id(), history.type(BOB, "late").at(7).entry().delta());
+  }
+
+  @Test
+  void aCorrectionOfTheClockNeedsTheHostsSignatureAndStopsAtTheKeyTime() throws Exception {
+    long key = nowMillis + HOUR;
+    history.order(history.draft(BOB, "ahead"), key + 24 * HOUR, key);
+    Signer bobs = trust.keyring("b.test").own();
+    trust.revoke(bobs, key + HOUR);
+    nowMillis += 48 * HOUR;
+    var all = ClockCorrection.newBuilder().setToKeyMs(key).build();
+    Vouching signed = correction("a.test", all);
+    Vouching other = correction("a.test", ClockCorrection.getDefaultInstance());
+
+    failure(page(true, 0, 7)).hasMessageContaining("revoked");
+    failure(pageWith(other)).hasMessageContaining("revoked");
+    failure(pageWith(other.toBuilder().setCorrections(0, all).build()))
+        .hasMessageContaining("not signed by a.test");
+    failure(pageWith(correction("b.test", all))).hasMessageContaining("not signed by a.test");
+    assertThat(audit(pageWith(signed)).document().version()).isEqualTo(7);
+
+    trust.revoke(bobs, key - HOUR / 2);
+    failure(pageWith(correction("a.test", all.toBuilder().setMostLagMs(-HOUR).build())))
+        .hasMessageContainingAll("version 7", "revoked");
+  }
+
+  private Vouching correction(String domain, ClockCorrection correction) throws Exception {
+    Keyring keyring = trust.keyring(domain);
+    return HostClock.sign(List.of(correction), keyring, keyring.currentKey());
+  }
+
+  private byte[] pageWith(Vouching corrections) {
+    List<ByteString> all = List.of(history.segment(0, 7).bytes());
+    return ExportPages.encode(
+        history.id(), history.signerInfos(), List.of(corrections), all, 7, true);
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.lattice.simulation.User.type;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.protocol.Leaves;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.protocol.export.ExportPages;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -140,6 +142,21 @@ class KeyLifetimeTest extends HostileStory {
       assertThat(audit(domain, alice).document().hash()).isEqualTo(alice.hash());
     }
     pause(40);
+  }
+
+  @Test
+  void aStoppedFollowerGoesOnOnceTheAuthorsRootAcknowledgesTheEntry() {
+    endSoon(C, true);
+    ScriptedHistory pad = evesPad("pad");
+    evil.publish(B, pad, 0);
+    OpenConversation bob = user(BOB, 0).open(pad.id());
+    pause(PAST_THE_GRACE_SECONDS);
+    evil.publish(B, pad.type(CAROL, "late "), 2);
+    assertThat(awaitStop(B, pad.id()).reason()).contains("version 3", "expired or revoked");
+
+    trust.acknowledge(C, Set.of(Leaves.delta(pad.id(), pad.at(3).entry().delta())));
+
+    awaitText(bob, "late hi>");
   }
 
   private ExportAudit audit(String domain, OpenConversation open) throws Exception {

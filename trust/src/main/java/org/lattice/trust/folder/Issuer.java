@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.lattice.document.Names;
 import org.lattice.trust.RootTrust;
 import org.lattice.trust.Signer;
 import org.lattice.trust.folder.TextFiles.Access;
+import org.lattice.trust.pki.Acknowledgements;
 import org.lattice.trust.pki.Authority;
 import org.lattice.trust.pki.Authority.Holder;
 import org.lattice.trust.pki.Authority.Terms;
@@ -158,12 +161,32 @@ public final class Issuer {
 
   /** Adds to the root's revocation list. A certificate listed twice keeps the earlier time. */
   public void revoke(List<X509Certificate> certificates, Instant since) throws KeysException {
+    extendList(certificates, since, Set.of());
+  }
+
+  /** Adds {@link Acknowledgements} to the root's revocation list. */
+  public void acknowledge(Set<ByteString> leaves) throws KeysException {
+    extendList(List.of(), Instant.MAX, leaves);
+  }
+
+  private void extendList(List<X509Certificate> certificates, Instant since, Set<ByteString> leaves)
+      throws KeysException {
     try (var _ = new FolderLock(folder)) {
       Map<BigInteger, Instant> revoked = new TreeMap<>(Inventory.revoked(folder));
       for (X509Certificate certificate : certificates) {
         revoked.merge(certificate.getSerialNumber(), since, Comparators::min);
       }
-      var list = new RevocationList(root(), authority.revocationList(revoked, clock.instant()));
+      Set<ByteString> acknowledged = new LinkedHashSet<>(leaves);
+      folder
+          .revocationLists(List.of(root()))
+          .forEach(own -> acknowledged.addAll(own.acknowledged()));
+      if (acknowledged.size() > Acknowledgements.MOST) {
+        throw new KeysException(
+            "a root can acknowledge " + Acknowledgements.MOST + " edits in all");
+      }
+      var list =
+          new RevocationList(
+              root(), authority.revocationList(revoked, acknowledged, clock.instant()));
       new TrustEditor(folder).keep(List.of(list));
     }
   }

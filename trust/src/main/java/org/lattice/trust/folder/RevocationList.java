@@ -1,6 +1,7 @@
 package org.lattice.trust.folder;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.lattice.trust.pki.Acknowledgements;
 
 /** An X.509 revocation list, and the root whose signature on it has been checked. */
 public record RevocationList(X509Certificate root, X509CRL list) {
@@ -73,10 +75,15 @@ public record RevocationList(X509Certificate root, X509CRL list) {
     return entries;
   }
 
-  /** Whether this revokes all that the other does, and no later. */
+  public Set<ByteString> acknowledged() {
+    return Acknowledgements.in(list);
+  }
+
+  /** Whether this revokes all that the other does, and no later, and acknowledges as much. */
   boolean includes(RevocationList other) {
     Map<BigInteger, Instant> own = entries();
-    return other.entries().entrySet().stream()
-        .allMatch(e -> !own.getOrDefault(e.getKey(), Instant.MAX).isAfter(e.getValue()));
+    return acknowledged().containsAll(other.acknowledged())
+        && other.entries().entrySet().stream()
+            .allMatch(e -> !own.getOrDefault(e.getKey(), Instant.MAX).isAfter(e.getValue()));
   }
 }

@@ -2,6 +2,7 @@ package org.lattice.trust.pki;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.InetAddresses;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -19,6 +20,7 @@ import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -100,14 +102,21 @@ public record Authority(Credential root) {
     }
   }
 
-  /** A complete list: each revoked serial number, and from when it vouches for nothing. */
-  public X509CRL revocationList(Map<BigInteger, Instant> revoked, Instant now) {
+  /**
+   * A complete list: each revoked serial number, and from when it vouches for nothing, but for the
+   * {@link Acknowledgements}.
+   */
+  public X509CRL revocationList(
+      Map<BigInteger, Instant> revoked, Set<ByteString> acknowledged, Instant now) {
     try {
       var builder = new JcaX509v2CRLBuilder(root.certificate(), Date.from(now));
       // Lists are carried by hand, so they last as long as the root.
       builder.setNextUpdate(root.certificate().getNotAfter());
       builder.addExtension(
           Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(now.toEpochMilli())));
+      if (!acknowledged.isEmpty()) {
+        builder.addExtension(Acknowledgements.extension(acknowledged));
+      }
       revoked.forEach(
           (serial, since) -> builder.addCRLEntry(serial, Date.from(since), CRLReason.unspecified));
       byte[] der = builder.build(signer(root.key())).getEncoded();

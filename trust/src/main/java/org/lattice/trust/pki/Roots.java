@@ -1,6 +1,7 @@
 package org.lattice.trust.pki;
 
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
@@ -85,6 +86,11 @@ public record Roots(
       }
     }
     return new Roots(ImmutableSetMultimap.of(domain, root), revoked).check(domain, chain);
+  }
+
+  /** Whether the root owns to a signed leaf, whatever has become of the key that signed it. */
+  public boolean acknowledges(X509Certificate root, ByteString leaf) {
+    return lists.stream().anyMatch(list -> issued(root, list) && Acknowledgements.has(list, leaf));
   }
 
   /** Whether a root that the operator has removed issued the certificate. */

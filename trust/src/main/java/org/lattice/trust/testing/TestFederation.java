@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PublicKey;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class TestFederation {
   private final long issuedMillis;
   private final Map<String, Member> members = new TreeMap<>();
   private final Map<Roots.Issued, Long> revokedMillis = new HashMap<>();
+  private final List<X509CRL> lists = new ArrayList<>();
   private RootTrust trust = new RootTrust(new Roots(ImmutableSetMultimap.of(), Map.of()));
 
   public TestFederation(long seed) {
@@ -85,6 +87,12 @@ public final class TestFederation {
         .imported
         .put(new Roots.Issued(root, signer.certificate().getSerialNumber()), fromMillis);
     member(by).derivedFrom = null;
+  }
+
+  /** The domain's root owns to these leaves, and every domain learns of it at once. */
+  public void acknowledge(String domain, Set<ByteString> leaves) {
+    lists.add(member(domain).authority.revocationList(Map.of(), leaves, Instant.EPOCH));
+    refreshTrust();
   }
 
   public void block(String by, String domain) {
@@ -141,7 +149,9 @@ public final class TestFederation {
   private void refreshTrust() {
     var roots = ImmutableSetMultimap.<String, X509Certificate>builder();
     members.forEach((domain, member) -> roots.put(domain, member.rootCertificate()));
-    trust = new RootTrust(new Roots(roots.build(), Map.copyOf(revokedMillis)));
+    trust =
+        new RootTrust(
+            new Roots(roots.build(), Map.copyOf(revokedMillis), Set.of(), List.copyOf(lists)));
   }
 
   private Authority authority(String domain, String label) {
@@ -191,7 +201,10 @@ public final class TestFederation {
         derived =
             new RootTrust(
                 new Roots(
-                    ImmutableSetMultimap.copyOf(roots), revoked, Set.copyOf(removed), List.of()));
+                    ImmutableSetMultimap.copyOf(roots),
+                    revoked,
+                    Set.copyOf(removed),
+                    List.copyOf(lists)));
       }
       return derived;
     }
