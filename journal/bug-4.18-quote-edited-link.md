@@ -10,4 +10,4 @@ A reply that had text and was erased or deleted still removed its anchor, which 
 
 A style or anchor that crosses a message's deletion no longer leaves an empty message on the screen.
 
-**Test.** beside-others.test.ts. In conversations.test.ts, the reply that is left empty now types and erases a key, since an untouched one is never stored. **Cost.** A message's `text` keeps the U+FFFC of a deleted reply, as it does when a program deletes one.
+**Test.** beside-others.test.ts. In conversations.test.ts, the reply that is left empty now types and erases a key, since an untouched one is never stored. It also expects the hidden anchor in the stored text, where it expected none. **Cost.** A message's `text` keeps the U+FFFC of a deleted reply, as it does when a program deletes one.

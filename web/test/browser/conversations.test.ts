@@ -99,7 +99,7 @@ test("threads, inline replies, the summary and deleting", async () => {
   await bob.reads("This message was deleted");
 });
 
-test("a reply that is left empty leaves nothing behind", async () => {
+test("a reply that is left empty leaves nothing to see", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("Hello"));
   const bob = await Person.arrive(BOB, conversation.id);
   await bob.click(0, "Reply");
@@ -112,9 +112,11 @@ test("a reply that is left empty leaves nothing behind", async () => {
   await expect
     .poll(() => conversation.document?.messages.map((it) => [it.text, it.gone]))
     .toEqual([
-      ["Hello", false],
+      // Deleting the anchor would count as an edit.
+      ["Hello\ufffc", false],
       ["", true],
     ]);
+  await expect.poll(() => bob.page.locator(".anchor").count()).toBe(0);
 });
 
 test("a private reply reaches only its own people", async () => {
