@@ -74,8 +74,7 @@ public final class KeyClock {
           ? order.setTimeMs(shown).setKeyTimeMs(key)
           : order.setTimeMs(wall).setKeyTimeMs(Math.min(key, wall));
     }
-    // The conversation may have a later key time, so the shown time alone must say that it is
-    // unsure.
+    // The conversation may impose a later key time, so the shown time must bear no mark.
     return order
         .setTimeMs(wall % HostClock.SHOWN_STEP_MILLIS == 0 ? wall - 1 : wall)
         .setKeyTimeMs(Math.min(steadyMillis, provenMillis) + SLACK_MILLIS);
