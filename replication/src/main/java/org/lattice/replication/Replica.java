@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li><b>Opening</b> reads the disk, and leads to running.
- *   <li><b>Running</b> leads to rebuilding if the leader's log is out of reach.
+ *   <li><b>Running</b> leads to rebuilding if the leader's log is out of reach, but back to opening
+ *       if no sibling offers a store, since that leader may be gone and need this node itself.
  *   <li><b>Rebuilding</b> copies a sibling's store, and leads to opening.
  *   <li>From any of them, damage leads to rebuilding, or stops a node that has no siblings. A
  *       failed read leads to rebuilding too, but back to opening if no sibling offers a store,
@@ -192,7 +193,10 @@ public final class Replica implements ReplicatedLog {
                   settings,
                   opening.recovered(),
                   requireNonNull(machine),
-                  need -> rebuild(need.reason(), () -> need));
+                  need -> {
+                    rebuild(need.reason(), () -> need);
+                    scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
+                  });
           running.start();
         });
   }

@@ -29,6 +29,7 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
   private long committedAtOpening;
   int openings;
   int barriersRun;
+  boolean settles = true;
 
   CheckedMachine(int node, History history, ReplicatedLog log, Store store, Loop loop) {
     this.node = node;
@@ -114,7 +115,7 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
     unwritten.put(
         ByteBuffer.allocate(9).put(ROW).putLong(index).array(),
         ByteBuffer.allocate(4).putInt(Arrays.hashCode(entry)).array());
-    if (loop.random().nextInt(4) == 0) {
+    if (settles && loop.random().nextInt(4) == 0) {
       writeAll();
       log.settled(loop.random().nextBoolean() ? index : previous);
     }

@@ -92,6 +92,28 @@ class PassingErrorTest {
   }
 
   @Test
+  void aNodeThatIsBehindDoesNotWaitForTheStoreOfALeaderThatNeedsItself() {
+    int leader = domain.awaitLeader();
+    int other = 1 - leader;
+    domain.node(other).machine().settles = false;
+    domain.commit(300, 1000);
+    committed = domain.history.size();
+    domain.network.heal();
+    domain.await("it falls out", () -> domain.state(2).startsWith("waiting for a sibling's"));
+    domain.disks.get(leader).store().damage(domain.scheduler.random());
+    var store = domain.disks.get(leader).store();
+    domain
+        .node(leader)
+        .process()
+        .execute(() -> store.scan(new byte[0], new byte[] {2}, (_, _) -> true));
+    domain.await("the leader fails", () -> domain.state(leader).contains("checksum mismatch"));
+
+    domain.awaitLeader();
+    domain.node(other).machine().settles = true;
+    expectNothingLost();
+  }
+
+  @Test
   void aLogThatWasGivenUpIsNotFollowedByTheLastOne() {
     domain.disks.get(0).disk().setReadsFail(true);
     domain.taps.get(0).loseTerm();
