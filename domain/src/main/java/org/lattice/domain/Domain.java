@@ -13,6 +13,7 @@ import org.lattice.domain.admin.Operator;
 import org.lattice.domain.admin.Withdrawals;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leader;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Withdrawal;
@@ -24,6 +25,7 @@ import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.meter.Counter;
 import org.lattice.platform.meter.Stage;
+import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.replication.ReplicatedLog;
 
 /**
@@ -200,6 +202,12 @@ public final class Domain implements DomainAccess {
     public boolean isCostlyToReplace() {
       Leader leader = services == null ? null : services.leadership().leader();
       return leader != null && leader.isCostlyToReplace();
+    }
+
+    @Override
+    public long historyId() {
+      byte[] row = requireNonNull(services).ledger().store().get(Keys.EPOCH.of());
+      return row == null ? 0 : Stored.parse(Position.parser(), row).getEpoch();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
@@ -20,7 +21,6 @@ import org.lattice.platform.StorageException;
 import org.lattice.replication.copy.Need;
 import org.lattice.replication.copy.Rebuild;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
-import org.lattice.replication.proto.ReplicationProto.Superseded;
 import org.lattice.replication.scope.Scope;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li><b>Opening</b> reads the disk, and leads to running.
  *   <li><b>Running</b> leads to rebuilding if the leader's log is out of reach, but back to opening
- *       if no sibling offers a store, since that leader may be gone and need this node itself.
+ *       if the siblings refuse their stores, since that leader may be gone and need this node
+ *       itself.
  *   <li><b>Rebuilding</b> copies a sibling's store, and leads to opening.
  *   <li>From any of them, damage leads to rebuilding, or stops a node that has no siblings. A
  *       failed read leads to rebuilding too, but back to opening if no sibling offers a store,
@@ -195,7 +196,7 @@ public final class Replica implements ReplicatedLog {
                   requireNonNull(machine),
                   need -> {
                     rebuild(need.reason(), () -> need);
-                    scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
+                    reopenOnce(Rebuild::isRefused);
                   });
           running.start();
         });
@@ -249,7 +250,7 @@ public final class Replica implements ReplicatedLog {
       int donor = scope.peers().contains(leader) ? scope.third(leader) : scope.peers().getFirst();
       rebuild(reason, () -> Need.faulty(reason, donor, opening.state(), world.storage().disk()));
       if (unreadable) {
-        scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
+        reopenOnce(attempt -> !attempt.hasDonor());
       }
     }
   }
@@ -261,13 +262,17 @@ public final class Replica implements ReplicatedLog {
     world.loop().schedule(SUPERSEDED_NANOS, this::open);
   }
 
-  private void reopenWithoutDonor() {
-    if (rebuild == null || rebuild.hasDonor()) {
-      scope.schedule(REREAD_NANOS, this::reopenWithoutDonor);
-    } else {
-      state = "opening";
-      scope.end(this::open);
-    }
+  private void reopenOnce(Predicate<Rebuild> hopeless) {
+    scope.schedule(
+        REREAD_NANOS,
+        () -> {
+          if (rebuild != null && hopeless.test(rebuild)) {
+            state = "opening";
+            scope.end(this::open);
+          } else {
+            reopenOnce(hopeless);
+          }
+        });
   }
 
   /** Lets the last life's log writes end, and then runs a job in the background. */
@@ -298,10 +303,6 @@ public final class Replica implements ReplicatedLog {
   }
 
   private final class Inbox implements Siblings.Receiver {
-    private final SiblingLives[] lives = {
-      new SiblingLives(), new SiblingLives(), new SiblingLives()
-    };
-
     @Override
     public void receive(int peer, byte[] bytes) {
       Envelope message = parse(bytes);
@@ -312,7 +313,7 @@ public final class Replica implements ReplicatedLog {
         }
         return;
       }
-      boolean counts = lives[peer].admit(message.getLife());
+      boolean counts = scope.admit(peer, message);
       scope.run(
           () -> {
             if (message.hasSuperseded()) {
@@ -320,8 +321,10 @@ public final class Replica implements ReplicatedLog {
                 scope.end(Replica.this::giveWay);
               }
             } else if (!counts) {
-              Superseded.Builder notice = Superseded.newBuilder().setLife(message.getLife());
-              scope.send(peer, Envelope.newBuilder().setSuperseded(notice));
+              scope.dismiss(peer, message.getLife());
+            } else if (running != null && running.mayHaveForkedFrom(peer, message)) {
+              LOG.warn("Starting over, because node {} has gone on without this one", peer);
+              scope.end(Replica.this::open);
             } else if (running != null) {
               running.receive(peer, message);
             } else if (rebuild != null) {

@@ -74,6 +74,14 @@ public interface ReplicatedLog {
       return false;
     }
 
+    /**
+     * A random number that the first leader of a new or restored domain has logged, or 0 until that
+     * is applied. Nodes whose numbers differ hold different histories, whatever their terms say.
+     */
+    default long historyId() {
+      return 0;
+    }
+
     /** Whether the store is known to hold another outcome of the log than a leader's. */
     default boolean hasDiverged() {
       return false;

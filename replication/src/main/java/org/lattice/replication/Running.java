@@ -80,6 +80,11 @@ final class Running implements Member.Owner, Donor.Owner {
     applier.settle(index);
   }
 
+  /** If so, only the reports of a new start can tell. A later era has this node rebuilt anyway. */
+  boolean mayHaveForkedFrom(int peer, Envelope message) {
+    return scope.isStrangerTo(peer, message) && NodeState.eraOf(message.getTerm()) <= state.era();
+  }
+
   void receive(int peer, Envelope message) {
     if (message.hasSliceRequest()) {
       donor.onRequest(peer, message.getSliceRequest());
@@ -115,6 +120,16 @@ final class Running implements Member.Owner, Donor.Owner {
   @Override
   public boolean leavesToLeader(int peer) {
     return machine.hasDiverged() && member.leader() == scope.third(peer);
+  }
+
+  @Override
+  public long historyId() {
+    return machine.historyId();
+  }
+
+  @Override
+  public boolean isProven() {
+    return member.isProven();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.lattice.replication;
 
 import static com.google.common.base.Verify.verify;
+import static org.lattice.replication.log.Position.RESTORE_GAP;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
   private boolean open;
   private long applied;
   private long proposed;
+  private long historyId;
   private long committedAtOpening;
   int openings;
   int barriersRun;
@@ -87,6 +89,7 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
     open = true;
     openings++;
     applied = index;
+    historyId = 0;
     committedAtOpening = history.lastIndex();
     List<Long> settled = new ArrayList<>();
     store.scan(
@@ -97,6 +100,7 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
           if (row <= index) {
             history.holds(row, ByteBuffer.wrap(value).getInt());
             settled.add(row);
+            name(row, ByteBuffer.wrap(value).getInt());
           }
           return true;
         });
@@ -110,6 +114,7 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
         !status.leading() || ByteBuffer.wrap(entry).getLong() == status.term(),
         "a leader was given another term's entry");
     history.applies(applied, index, entry);
+    name(index, Arrays.hashCode(entry));
     long previous = applied;
     applied = index;
     unwritten.put(
@@ -119,6 +124,18 @@ final class CheckedMachine implements ReplicatedLog.StateMachine {
       writeAll();
       log.settled(loop.random().nextBoolean() ? index : previous);
     }
+  }
+
+  /** The first entry since the latest restore names the history. */
+  private void name(long index, int hash) {
+    if (historyId == 0 && index / RESTORE_GAP == applied / RESTORE_GAP) {
+      historyId = (1L << 32) + hash;
+    }
+  }
+
+  @Override
+  public long historyId() {
+    return historyId;
   }
 
   @Override

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.log.NodeState;
 
 /** Restores and overrides, in orders that the guide does not intend. */
 class OperatorSlipTest {
@@ -18,16 +22,10 @@ class OperatorSlipTest {
 
   @BeforeEach
   void backUpAndCarryOn() {
-    commit(20);
+    domain.commitEverywhere(20);
     backedUp = domain.history.lastIndex();
     backup = domain.backUp(0);
-    commit(5);
-  }
-
-  private void commit(int entries) {
-    domain.commit(entries, 100);
-    domain.converge();
-    domain.runFor(500);
+    domain.commitEverywhere(5);
   }
 
   /** Leaves the domain's history as it is. */
@@ -41,7 +39,7 @@ class OperatorSlipTest {
     ALL.forEach(domain::kill);
     domain.history.rollBackTo(backedUp);
     ALL.forEach(node -> domain.restart(node, domain.restoredDisk(backup)));
-    commit(5);
+    domain.commitEverywhere(5);
   }
 
   private void proceedWithout(int lost, int commanded) {
@@ -50,7 +48,7 @@ class OperatorSlipTest {
   }
 
   private void expectAllOf(int entries) {
-    commit(1);
+    domain.commitEverywhere(1);
     assertThat(domain.history.size()).isEqualTo(entries + 1);
   }
 
@@ -116,15 +114,18 @@ class OperatorSlipTest {
     assertThat(domain.node(1).log().status().era()).isZero();
   }
 
-  @Test
-  void aFolderFromAnEarlierSetupTakesNoPart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFolderFromAnEarlierSetupTakesNoPart(boolean hasOrigin) {
     SimulatedDomain trial = new SimulatedDomain(2, 3);
-    trial.commit(100, 100);
-    trial.converge();
-    trial.runFor(500);
+    trial.commitEverywhere(100);
+    SimulatedStorage folder = trial.disks.getFirst().copy(domain.scheduler);
+    if (!hasOrigin) {
+      forgetOrigin(folder);
+    }
     domain.kill(0);
     domain.taps.set(0, new Tap());
-    domain.startStranger(0, trial.disks.getFirst().copy(domain.scheduler), trial.history);
+    domain.startStranger(0, folder, trial.history);
     domain.runFor(10_000);
     assertThat(domain.state(0)).contains("nodes [0] and [1, 2] hold different");
 
@@ -133,33 +134,68 @@ class OperatorSlipTest {
   }
 
   @Test
-  void aReplacedMachineThatWakesDoesNotVoteWithoutWhatItsSuccessorHeld() {
-    int leader = domain.awaitLeader();
-    int replaced = (leader + 1) % 3;
-    int other = (leader + 2) % 3;
-    SimulatedDomain.Node old = domain.node(replaced);
-    old.process().pause();
-    Runnable reconnect = domain.network.unplug(replaced, 0);
-    domain.bootBeside(replaced, domain.emptyDisk());
-    commit(1);
-    domain.network.isolate(other);
-    domain.commit(5, 100);
-
-    domain.losePower(replaced);
-    domain.node(leader).process().pause();
-    domain.network.heal();
-    domain.network.isolate(leader);
-    reconnect.run();
-    domain.nodes.set(replaced, old);
-    old.process().resume();
-    domain.await("it gives way", () -> domain.state(replaced).startsWith("another machine runs"));
+  void anUpgradeBesideAFolderFromAnEarlierSetupWaits() {
+    SimulatedDomain trial = new SimulatedDomain(2, 3);
+    trial.commitEverywhere(30);
+    ALL.forEach(domain::kill);
+    domain.disks.set(0, trial.disks.getFirst().copy(domain.scheduler));
+    domain.disks.forEach(OperatorSlipTest::forgetOrigin);
+    domain.taps.set(0, new Tap());
+    domain.startStranger(0, domain.disks.get(0), trial.history);
+    domain.restart(1);
+    domain.restart(2);
     domain.runFor(10_000);
-    assertThat(domain.leader()).isEmpty();
+    assertThat(ALL).allMatch(n -> domain.state(n).contains("nodes [0] and [1, 2] hold different"));
 
+    domain.restart(0, domain.emptyDisk());
+    expectAllOf(25);
+  }
+
+  /** Makes it as 0.1.0 and 0.2.0 leave it. */
+  private static void forgetOrigin(SimulatedStorage folder) {
+    try (NodeState state = new NodeState(folder.disk())) {
+      state.setEra(0, 0);
+      state.save();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
+  void aNodeLeftOutOfASecondRestoreIsToldApartAfterOverridesOnBothSides(
+      boolean keepsRunning, int edits) {
+    restoreAll();
+    domain.kill(0);
+    domain.restart(1);
+    proceedWithout(0, 1);
+    domain.commitEverywhere(30);
+
+    domain.kill(1);
+    domain.network.isolate(2);
+    History wanted = domain.history.copyUpTo(backedUp);
+    for (int node = 0; node < 2; node++) {
+      domain.taps.set(node, new Tap());
+      domain.startStranger(node, domain.restoredDisk(backup), wanted);
+    }
+    proceedWithout(2, 0);
+    int leader = domain.awaitLeader();
+    if (edits > 0) {
+      domain.node(leader).machine().propose(7);
+    }
+    domain.runFor(1000);
     domain.network.heal();
-    domain.node(leader).process().resume();
-    domain.runFor(3000);
-    expectAllOf(31);
+    if (!keepsRunning) {
+      domain.restart(2);
+    }
+    domain.runFor(10_000);
+    assertThat(domain.state(2))
+        .contains(edits > 0 ? "nodes [0, 1] and [2] hold different" : "only nodes [0, 1] were");
+    assertThat(domain.node(0).machine().isServing()).isTrue();
+
+    domain.kill(2);
+    domain.taps.set(2, new Tap());
+    domain.startStranger(2, domain.emptyDisk(), wanted);
+    domain.await("it serves", () -> domain.node(2).machine().isServing());
+    assertThat(wanted.size()).isEqualTo(20 + edits);
   }
 
   @Test
@@ -198,7 +234,7 @@ class OperatorSlipTest {
       domain.kill(0);
       domain.restart(1);
       proceedWithout(0, 1);
-      commit(1);
+      domain.commitEverywhere(1);
     }
     ALL.forEach(domain::kill);
     restore(0);
@@ -239,14 +275,14 @@ class OperatorSlipTest {
     restoreAll();
     long common = domain.history.lastIndex();
     domain.kill(1);
-    commit(30);
+    domain.commitEverywhere(30);
     ALL.forEach(domain::kill);
     History abandoned = domain.history.copyUpTo(Long.MAX_VALUE);
     domain.history.rollBackTo(common);
     domain.restart(0, domain.emptyDisk());
     proceedWithout(2, 0);
     domain.restart(1);
-    commit(40);
+    domain.commitEverywhere(40);
     assertThat(domain.node(1).log().status().era()).isEqualTo(2);
 
     domain.startStranger(2, domain.disks.get(2), abandoned);

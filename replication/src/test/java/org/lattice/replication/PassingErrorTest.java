@@ -115,12 +115,11 @@ class PassingErrorTest {
 
   @Test
   void aLogThatWasGivenUpIsNotFollowedByTheLastOne() {
-    domain.disks.get(0).disk().setReadsFail(true);
+    domain.disks.get(0).disk().loseSector("state", 0);
     domain.taps.get(0).loseTerm();
     restartAll();
     domain.await("a rebuild", () -> domain.state(0).startsWith("rebuilding from"));
     domain.await("its end", () -> !domain.state(0).startsWith("rebuilding from"));
-    domain.disks.get(0).disk().setReadsFail(false);
     domain.disks.get(1).disk().setReadsFail(true);
     restartAll();
     domain.runFor(30_000);

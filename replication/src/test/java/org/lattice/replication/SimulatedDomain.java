@@ -155,6 +155,13 @@ final class SimulatedDomain {
     }
   }
 
+  /** Commits small entries, and lets every running node store them. */
+  void commitEverywhere(int count) {
+    commit(count, 100);
+    converge();
+    runFor(500);
+  }
+
   /** Waits until every running node serves, and has applied everything. */
   void converge() {
     await(

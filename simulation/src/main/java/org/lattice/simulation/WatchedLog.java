@@ -30,6 +30,11 @@ record WatchedLog(ReplicatedLog log, Runnable opened) implements ReplicatedLog {
           }
 
           @Override
+          public long historyId() {
+            return machine.historyId();
+          }
+
+          @Override
           public boolean hasDiverged() {
             return machine.hasDiverged();
           }

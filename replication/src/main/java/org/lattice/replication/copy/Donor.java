@@ -37,6 +37,8 @@ public final class Donor {
     /** Whether the node is known to have lost entries. */
     boolean isLacking();
 
+    boolean isProven();
+
     long lastIndex();
 
     int term();
@@ -78,8 +80,11 @@ public final class Donor {
   private boolean willDo(DumpBlock.Head store, int peer, SliceRequest request) {
     boolean recent =
         store.getEra() >= request.getMinEra() && store.getSettledIndex() >= request.getMinIndex();
+    if (!owner.isUndisputedFor(peer)) {
+      return false;
+    }
     if (!request.hasOrigin()) {
-      return recent && owner.isUndisputedFor(peer);
+      return recent;
     }
     // Two siblings that erased their stores at once would leave this one the only copy.
     Transfer other = transfers.get(scope.third(peer));
@@ -99,7 +104,8 @@ public final class Donor {
           // The peer settles for the store that reaches further.
           .setSettledIndex(owner.leavesToLeader(peer) ? 0 : store.getSettledIndex())
           .setLastIndex(owner.lastIndex())
-          .setTerm(owner.term());
+          .setTerm(owner.term())
+          .setProven(owner.isProven());
     }
     scope.send(peer, Envelope.newBuilder().setSlice(refusal));
   }

@@ -4,6 +4,7 @@ import org.lattice.platform.Disk;
 import org.lattice.platform.StorageException;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
+import org.lattice.replication.log.Remains;
 import org.lattice.replication.proto.ReplicationProto.Report;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
 
@@ -13,7 +14,7 @@ import org.lattice.replication.proto.ReplicationProto.SliceRequest;
  * @param firstDonor the sibling to ask first
  * @param terms what a store must be, if taking it is to lose nothing that still counts
  * @param holding what the node tells its siblings that it holds meanwhile
- * @param committed unless a sibling's log is this long, two disks have lost entries
+ * @param committed unless a sibling's log is this long, two disks may have lost entries
  */
 public record Need(
     String reason, int firstDonor, SliceRequest terms, Report holding, long committed) {
@@ -50,6 +51,7 @@ public record Need(
         return obsolete(reason, firstDonor, 0, 0);
       }
       terms.setMinEra(Integer.MAX_VALUE);
+      committed = Remains.committedIndex(disk).orElse(Long.MAX_VALUE);
       // Not empty, but of unknown length.
       holding.setLastIndex(2);
     }

@@ -30,8 +30,9 @@ import org.lattice.replication.scope.Scope;
  * Meanwhile the node takes no part in consensus, except to report its term.
  *
  * <p>A node whose files failed asks for a store that its own log continues. It settles for less,
- * and gives up that log, only if both siblings run with logs that are whole: one of them then has
- * each committed entry. It is marked as lacking until it is proven, so that neither does the same.
+ * and gives up that log, only if both siblings are proven, or run with logs that seem whole and
+ * reach as far as its own is seen to be committed: one of them then has each committed entry. It is
+ * marked as lacking until it is proven, so that neither does the same.
  */
 public final class Rebuild {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
@@ -54,6 +55,9 @@ public final class Rebuild {
   private final Map<Integer, Slice.Intact> intact = new TreeMap<>();
 
   private Transfer transfer;
+
+  /** Since a donor last took a request. */
+  private int refusals;
 
   /** For a donor that has offered its store. It grows to fit the link, however slow. */
   private long patienceNanos = LEAST_PATIENCE_NANOS;
@@ -79,6 +83,11 @@ public final class Rebuild {
   /** Whether a donor is sending. */
   public boolean hasDonor() {
     return transfer.next > 0;
+  }
+
+  /** Whether the siblings have declined again and again. */
+  public boolean isRefused() {
+    return refusals > 2;
   }
 
   public String describe() {
@@ -123,6 +132,9 @@ public final class Rebuild {
   }
 
   private boolean mayGiveUpLog() {
+    if (intact.values().stream().filter(Slice.Intact::getProven).count() == 2) {
+      return true;
+    }
     // The first election needs every node's vote, so one that is in term 0 shows that there was
     // none.
     return (intact.size() == 2 || intact.values().stream().anyMatch(log -> log.getTerm() == 0))
@@ -191,6 +203,7 @@ public final class Rebuild {
       }
       long waitedNanos = scope.nanos() - heardNanos;
       heardNanos = scope.nanos();
+      refusals = slice.getDeclined() ? refusals + 1 : 0;
       if (slice.getDeclined()) {
         declined = true;
         intact.compute(donor, (_, _) -> slice.hasIntact() ? slice.getIntact() : null);

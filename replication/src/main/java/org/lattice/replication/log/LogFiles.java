@@ -88,7 +88,7 @@ public final class LogFiles implements AutoCloseable {
     }
   }
 
-  private static List<String> segmentNames(Disk disk) {
+  static List<String> segmentNames(Disk disk) {
     return disk.list().stream()
         .filter(name -> name.matches(SegmentFile.PREFIX + "[0-9]{1,9}"))
         .toList();

@@ -31,6 +31,20 @@ final class Lineages {
             holders.put(node, knowsOrigin(report) ? report : completed(report, reports.values()));
           }
         });
+    List<Report> all = List.copyOf(holders.values());
+    holders.replaceAll(
+        (_, report) ->
+            all.stream().anyMatch(other -> haveForked(report, other))
+                ? report.toBuilder().setOrigin(report.getHistory()).build()
+                : report);
+  }
+
+  /** As two restores of one file have, or two setups from before origins were drawn. */
+  private static boolean haveForked(Report one, Report other) {
+    return one.getOrigin() == other.getOrigin()
+        && one.getHistory() != UNKNOWN
+        && other.getHistory() != UNKNOWN
+        && one.getHistory() != other.getHistory();
   }
 
   private static boolean knowsOrigin(Report report) {
@@ -65,9 +79,7 @@ final class Lineages {
       return different();
     }
     if (origins(_ -> true) <= 1) {
-      // A second restore of one file has the first one's origin. A commit takes two nodes.
-      boolean leftOut = !nodes(Report::getRanOn).isEmpty() && 2 * fresh.size() >= holders.size();
-      return leftOut && !fresh.isEmpty() ? only(fresh) : null;
+      return leftOut(fresh);
     }
     int era = holders.values().stream().mapToInt(Report::getEra).max().orElseThrow();
     List<Long> newest =
@@ -79,6 +91,19 @@ final class Lineages {
       return null;
     }
     return fresh.isEmpty() ? different() : only(fresh);
+  }
+
+  /** A second restore of one file has the first one's origin. But a commit takes two nodes. */
+  private @Nullable String leftOut(List<Integer> fresh) {
+    boolean ranOn = !nodes(report -> report.getCommitIndex() % Position.RESTORE_GAP > 0).isEmpty();
+    if (ranOn && !fresh.isEmpty() && 2 * fresh.size() >= holders.size()) {
+      return only(fresh);
+    }
+    // Two that an override has let elect a leader are no longer fresh.
+    long committed = holders.values().stream().mapToLong(Report::getCommitIndex).max().orElse(0);
+    List<Integer> unnamed =
+        nodes(report -> report.getUnnamed() && report.getLastIndex() < committed);
+    return unnamed.size() == 2 ? only(unnamed) : null;
   }
 
   private List<Integer> nodes(Predicate<Report> test) {

@@ -21,6 +21,9 @@ public final class Member {
   public interface Owner {
     long applied();
 
+    /** The state machine's name for its history, or 0. */
+    long historyId();
+
     /** Anything may have changed: apply what is committed, and call {@link #releaseBarriers}. */
     void advance();
 
@@ -98,6 +101,10 @@ public final class Member {
 
   public boolean isLeading() {
     return leadership != null && owner.applied() >= leadership.openingIndex();
+  }
+
+  public boolean isProven() {
+    return standing.isProven();
   }
 
   public boolean isServing() {
@@ -193,8 +200,16 @@ public final class Member {
   public void receive(int peer, Envelope message) {
     int term = message.getTerm();
     switch (message.getBodyCase()) {
-      case PROBE -> standing.onProbe(peer, message.getProbe(), isServing());
-      case REPORT -> standing.onReport(peer, term, message.getReport());
+      case PROBE -> {
+        if (learnHistoryId()) {
+          standing.onProbe(peer, message.getProbe(), isServing());
+        }
+      }
+      case REPORT -> {
+        if (learnHistoryId()) {
+          standing.onReport(peer, term, message.getReport());
+        }
+      }
       default -> {
         if (!standing.isSilent()) {
           receiveAsVoter(peer, term, message);
@@ -202,6 +217,13 @@ public final class Member {
       }
     }
     advance();
+  }
+
+  /** Returns false while a starting node may yet find it in its log. Probes are repeated. */
+  private boolean learnHistoryId() {
+    long id = owner.historyId();
+    standing.setHistoryId(id);
+    return id != 0 || !standing.isSilent() || owner.applied() >= core.commitIndex();
   }
 
   private void receiveAsVoter(int peer, int term, Envelope message) {

@@ -1,5 +1,6 @@
 package org.lattice.replication.raft;
 
+import com.google.common.collect.Sets;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class Standing {
   private Position proof = Position.START;
 
   private long leadersOrigin;
+  private long historyId;
   private @Nullable Excuse excuse;
 
   /** The node that an operator has declared lost, until the remaining sibling has answered. */
@@ -77,6 +79,10 @@ final class Standing {
 
   boolean isProven() {
     return proven;
+  }
+
+  void setHistoryId(long historyId) {
+    this.historyId = historyId;
   }
 
   boolean isExcused(int node) {
@@ -116,7 +122,6 @@ final class Standing {
 
   private Report.Builder ownReport() {
     long last = parts.log().last();
-    long committed = parts.core().commitIndex();
     int logEra = NodeState.eraOf(parts.log().position(last).term());
     // A node that was filled from a sibling is lacking, and knows its era.
     boolean copied = state.isLacking() && logEra <= state.era();
@@ -126,8 +131,10 @@ final class Standing {
         .setLastIndex(last)
         .setEra(state.era())
         .setOrigin(state.origin())
+        .setHistory(historyId)
         .setFresh(last > 0 && last % Position.RESTORE_GAP == 0 && !copied)
-        .setRanOn(committed % Position.RESTORE_GAP > 0);
+        .setUnnamed(last >= Position.RESTORE_GAP && historyId == 0 && !copied)
+        .setCommitIndex(parts.core().commitIndex());
   }
 
   void onReport(int peer, int term, Report report) {
@@ -202,6 +209,7 @@ final class Standing {
   private void breakSilenceIfReady() {
     if (silent && unheardPeer() == NOBODY && conflict() == null) {
       silent = false;
+      scope.join(Sets.filter(reports.keySet(), peer -> !isExcused(peer)));
       if (isNewDomain()) {
         state.setLacking(false);
       }

@@ -1,9 +1,14 @@
 package org.lattice.replication.scope;
 
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
@@ -12,6 +17,7 @@ import org.lattice.platform.StorageException;
 import org.lattice.platform.Timers;
 import org.lattice.platform.Worker;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Superseded;
 
 /**
  * The outside world for one life of a replica. A storage failure or a need to rebuild ends the
@@ -22,14 +28,32 @@ public final class Scope implements Timers {
   /** The version of the messages. */
   public static final int FORMAT = 1;
 
-  /** What outlives a scope. */
-  public record World(int node, int nodeCount, Loop loop, Siblings siblings, Storage storage) {}
+  /**
+   * What outlives a scope.
+   *
+   * @param lives by node
+   */
+  public record World(
+      int node,
+      int nodeCount,
+      Loop loop,
+      Siblings siblings,
+      Storage storage,
+      List<SiblingLives> lives) {
+    public World(int node, int nodeCount, Loop loop, Siblings siblings, Storage storage) {
+      List<SiblingLives> lives = Stream.generate(SiblingLives::new).limit(nodeCount).toList();
+      this(node, nodeCount, loop, siblings, storage, lives);
+    }
+  }
 
   private final World world;
   private final List<Integer> peers;
   private final Consumer<StorageException> failed;
   private final long life;
   private volatile boolean ended;
+
+  /** The life of each sibling whose report ended this life's silence. Null until then. */
+  private @Nullable Map<Integer, Long> joinedWith;
 
   /**
    * Begins a life.
@@ -50,6 +74,35 @@ public final class Scope implements Timers {
   /** Marks this life's messages. */
   public long life() {
     return life;
+  }
+
+  /** This life leaves its silence, having heard from those peers. */
+  public void join(Set<Integer> heard) {
+    joinedWith = Maps.toMap(heard, peer -> world.lives.get(peer).current());
+  }
+
+  /** Returns whether a message is from the life of that peer which counts. */
+  public boolean admit(int peer, Envelope message) {
+    boolean counts = world.lives.get(peer).admit(message, joinedWith == null);
+    if (counts && joinedWith == null && message.hasReport()) {
+      world.lives.get(third(peer)).hearOf(message.getReport().getThirdLife());
+    }
+    return counts;
+  }
+
+  /** Tells a life that does not count to start over. One that was excused finds that out itself. */
+  public void dismiss(int peer, long peersLife) {
+    boolean excused = joinedWith != null && !joinedWith.containsKey(peer);
+    if (!excused || world.lives.get(peer).current() != SiblingLives.NONE) {
+      send(peer, Envelope.newBuilder().setSuperseded(Superseded.newBuilder().setLife(peersLife)));
+    }
+  }
+
+  /** Whether the sender and this life have both joined, and neither knows what the other holds. */
+  public boolean isStrangerTo(int peer, Envelope message) {
+    return message.getJoined() == Envelope.Joined.WITHOUT_YOU
+        && joinedWith != null
+        && joinedWith.getOrDefault(peer, SiblingLives.NONE) != message.getLife();
   }
 
   /** None, or two. */
@@ -144,8 +197,16 @@ public final class Scope implements Timers {
   }
 
   public void send(int node, Envelope.Builder message) {
-    if (!ended) {
-      world.siblings.send(node, message.setFormat(FORMAT).setLife(life).build().toByteArray());
+    if (ended) {
+      return;
     }
+    if (joinedWith != null) {
+      message.setJoined(
+          joinedWith.containsKey(node) ? Envelope.Joined.WITH_YOU : Envelope.Joined.WITHOUT_YOU);
+    }
+    if (message.hasReport()) {
+      message.getReportBuilder().setThirdLife(world.lives.get(third(node)).current());
+    }
+    world.siblings.send(node, message.setFormat(FORMAT).setLife(life).build().toByteArray());
   }
 }

@@ -1,0 +1,60 @@
+package org.lattice.replication.scope;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.Queue;
+import org.lattice.replication.proto.ReplicationProto.Envelope;
+
+/**
+ * Which life of a sibling counts. Two machines may run as one node, if the one that was replaced
+ * comes back. Each lacks what the other acknowledged, so the first must start over and be proven
+ * again.
+ *
+ * <p>A life needs this node's report to leave its silence, so this process hears the beginning of
+ * every life that is younger than itself, and the last to begin counts. Of the older ones it takes
+ * one, while it is silent itself, and only if the third node knows no other.
+ */
+public final class SiblingLives {
+  static final long NONE = 0;
+
+  private static final int REMEMBERED = 1024;
+
+  private final Queue<Long> ended = EvictingQueue.create(REMEMBERED);
+  private long current = NONE;
+  private boolean heardBegin;
+
+  long current() {
+    return current;
+  }
+
+  /**
+   * Returns whether the sibling's message counts.
+   *
+   * @param silent whether this node is
+   */
+  boolean admit(Envelope message, boolean silent) {
+    if (message.getLife() != current) {
+      boolean older = message.getJoined() == Envelope.Joined.WITH_YOU;
+      if (ended.contains(message.getLife()) || (older && !(silent && current == NONE))) {
+        return false;
+      }
+      replaceWith(message.getLife());
+    }
+    heardBegin |= message.getJoined() == Envelope.Joined.NOT_YET;
+    return true;
+  }
+
+  /** The life that counts at the third node. */
+  void hearOf(long life) {
+    if (life != NONE && life != current && !heardBegin) {
+      replaceWith(ended.contains(life) ? NONE : life);
+    }
+  }
+
+  private void replaceWith(long life) {
+    if (current != NONE) {
+      ended.add(current);
+    }
+    current = life;
+    heardBegin = false;
+  }
+}

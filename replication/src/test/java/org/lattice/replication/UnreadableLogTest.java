@@ -1,0 +1,107 @@
+package org.lattice.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.platform.Disk;
+import org.lattice.platform.simulated.MemoryDisk;
+import org.lattice.platform.simulated.SimulatedStorage;
+
+/** Node 0 cannot read its log, or part of it. */
+class UnreadableLogTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
+  /** All three are stopped. Node 2 is behind and node 1's disk is old, so node 0 alone is whole. */
+  private static SimulatedDomain withOneHolder() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commitEverywhere(20);
+    SimulatedStorage old = domain.disks.get(1).copy();
+    domain.network.isolate(2);
+    domain.runFor(20_000);
+    domain.commit(300, 1000);
+    domain.runFor(1000);
+    domain.network.heal();
+    domain.restart(1, old);
+    ALL.forEach(domain::kill);
+    domain.taps.get(0).loseTerm();
+    return domain;
+  }
+
+  private static void expectItToKeepItsLog(SimulatedDomain domain, Runnable errorPasses) {
+    ALL.forEach(domain::restart);
+    domain.runFor(30_000);
+    assertThat(domain.leader()).isEmpty();
+
+    errorPasses.run();
+    domain.commitEverywhere(1);
+    assertThat(domain.history.size()).isEqualTo(321);
+  }
+
+  @Test
+  void theLastHolderWaitsWhileAllItsReadsFail() {
+    SimulatedDomain domain = withOneHolder();
+    MemoryDisk disk = domain.disks.getFirst().disk();
+    disk.setReadsFail(true);
+    expectItToKeepItsLog(domain, () -> disk.setReadsFail(false));
+  }
+
+  @Test
+  void theLastHolderWaitsWhileAnySectorOfAnyFileFails() {
+    for (String name : withOneHolder().disks.getFirst().disk().list()) {
+      for (int position : name.equals("state") ? List.of(0) : List.of(0, 4000)) {
+        SimulatedDomain domain = withOneHolder();
+        SimulatedStorage intact = domain.disks.getFirst().copy();
+        domain.disks.getFirst().disk().loseSector(name, position);
+        expectItToKeepItsLog(domain, () -> domain.restart(0, intact));
+      }
+    }
+  }
+
+  @Test
+  void theLastHolderWaitsWhileAllButTheHeadersFail() {
+    SimulatedDomain domain = withOneHolder();
+    SimulatedStorage intact = domain.disks.getFirst().copy();
+    MemoryDisk disk = domain.disks.getFirst().disk();
+    for (String name : disk.list()) {
+      for (int at = Disk.SECTOR_BYTES; at < disk.open(name).size(); at += Disk.SECTOR_BYTES) {
+        disk.loseSector(name, at);
+      }
+    }
+    expectItToKeepItsLog(domain, () -> domain.restart(0, intact));
+  }
+
+  @Test
+  void aLostPageIsRepairedEvenAfterAllThreeHaveRestarted() {
+    for (String name : whole().disks.getFirst().disk().list()) {
+      for (int page : List.of(0, 4096)) {
+        SimulatedDomain domain = whole();
+        lose(domain, name, page, page + 4096);
+        ALL.forEach(domain::restart);
+        domain.commitEverywhere(1);
+      }
+    }
+  }
+
+  @Test
+  void aLogThatIsLostAltogetherIsRepairedWhileBothSiblingsAreProven() {
+    SimulatedDomain domain = whole();
+    domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
+    domain.restart(0);
+    domain.commitEverywhere(1);
+  }
+
+  private static SimulatedDomain whole() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commitEverywhere(200);
+    domain.taps.get(0).loseTerm();
+    return domain;
+  }
+
+  private static void lose(SimulatedDomain domain, String name, int from, int to) {
+    MemoryDisk disk = domain.disks.getFirst().disk();
+    for (int at = from; at < Math.min(to, disk.open(name).size()); at += Disk.SECTOR_BYTES) {
+      disk.loseSector(name, at);
+    }
+  }
+}
