@@ -55,7 +55,7 @@ public final class BackupFile {
     Consumer<Store> prepare = Restore::prepare;
     Path folder = config.paths().data();
     Path staged = folder.resolve("restoring");
-    try (DataFolder own = NodeData.lock(folder, Runnable::run)) {
+    try (DataFolder own = NodeData.lock(config, Runnable::run)) {
       delete(staged);
       Backup.Summary backup;
       try (DataFolder data = DataFolder.open(staged, Runnable::run)) {

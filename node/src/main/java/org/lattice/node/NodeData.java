@@ -10,8 +10,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.lattice.platform.StorageException;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.platform.local.Folders;
+import org.lattice.replication.log.EarlierLogs;
 
 /** A node's data folder, which says whose it is so that it is never run as another node's. */
 public final class NodeData {
@@ -28,8 +30,12 @@ public final class NodeData {
   /** Locks the folder, and claims it if it is new. */
   public static DataFolder open(NodeConfig config, Executor loop) throws IOException {
     Path folder = config.paths().data();
-    DataFolder data = lock(folder, loop);
+    DataFolder data = lock(config, loop);
     try {
+      if (config.nodes().size() == 1 && OwnerFile.hasFirstFormat(folder) && hadSiblings(data)) {
+        throw new IOException(
+            folder + " holds the data of one of three nodes, but the configuration lists one");
+      }
       OwnerFile.claim(folder, config);
     } catch (IOException e) {
       data.close();
@@ -38,8 +44,21 @@ public final class NodeData {
     return data;
   }
 
-  /** A new folder is readable only by its owner, since it will hold users' text. */
-  static DataFolder lock(Path folder, Executor loop) throws IOException {
+  private static boolean hadSiblings(DataFolder data) throws IOException {
+    try {
+      return EarlierLogs.hadSiblings(data.storage().disk());
+    } catch (StorageException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Locks the folder, unless it is another node's. A new one is readable only by its owner, since
+   * it will hold users' text.
+   */
+  static DataFolder lock(NodeConfig config, Executor loop) throws IOException {
+    Path folder = config.paths().data();
+    OwnerFile.refuseAnothers(folder, config);
     if (!Files.isDirectory(folder)) {
       Files.createDirectories(folder);
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
@@ -52,7 +71,7 @@ public final class NodeData {
    * Empties a stopped node without deleting anything. Returns where its data went, if it had any.
    */
   public static Optional<Path> setAside(NodeConfig config) throws IOException {
-    try (DataFolder _ = lock(config.paths().data(), Runnable::run)) {
+    try (DataFolder _ = lock(config, Runnable::run)) {
       return moveAside(config.paths().data());
     }
   }

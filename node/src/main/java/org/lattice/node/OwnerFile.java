@@ -52,20 +52,48 @@ final class OwnerFile {
     if (found.equals(signed(own))) {
       return;
     }
-    if (!found.isEmpty()) {
+    if (isIntact(found)) {
       String line = found.getFirst();
       Matcher parts = LINE.matcher(line);
-      if (!found.equals(signed(line)) && !(found.size() == 1 && parts.matches())) {
-        LOG.warn("{} is damaged, and is written anew", file);
-      } else if (!parts.matches()
+      if (!parts.matches()
           || Integer.parseInt(parts.group(1)) > FORMAT
-          || Integer.parseInt(parts.group(2)) != config.index()
-          || !parts.group(3).equals(config.domain())
+          || isAnothers(parts, config)
           || (parts.group(4) != null && Integer.parseInt(parts.group(4)) != count)) {
         throw new IOException("%s says \"%s\", not \"%s\"".formatted(file, line, own));
       }
+    } else if (!found.isEmpty()) {
+      LOG.warn("{} is damaged, and is written anew", file);
     }
     Secrets.write(file, String.join("\n", signed(own)));
+  }
+
+  /** Whether 0.1.0 or 0.2.0 was the last to use the folder. */
+  static boolean hasFirstFormat(Path folder) throws IOException {
+    List<String> found = read(folder.resolve(NAME));
+    return isIntact(found) && found.getFirst().startsWith("lattice data 1:");
+  }
+
+  /** Throws if the folder is another node's. Its format and its number of nodes may be any. */
+  static void refuseAnothers(Path folder, NodeConfig config) throws IOException {
+    Path file = folder.resolve(NAME);
+    List<String> found = read(file);
+    Matcher parts = LINE.matcher(isIntact(found) ? found.getFirst() : "");
+    if (parts.lookingAt() && isAnothers(parts, config)) {
+      throw new IOException(
+          "%s says \"%s\", but this is node %s of %s; correct the configuration, or move that folder away"
+              .formatted(file, found.getFirst(), config.index(), config.domain()));
+    }
+  }
+
+  private static boolean isAnothers(Matcher parts, NodeConfig config) {
+    return Integer.parseInt(parts.group(2)) != config.index()
+        || !parts.group(3).equals(config.domain());
+  }
+
+  private static boolean isIntact(List<String> found) {
+    return !found.isEmpty()
+        && (found.equals(signed(found.getFirst()))
+            || (found.size() == 1 && LINE.matcher(found.getFirst()).matches()));
   }
 
   private static List<String> signed(String line) {

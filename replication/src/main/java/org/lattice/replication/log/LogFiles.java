@@ -183,6 +183,15 @@ public final class LogFiles implements AutoCloseable {
     }
   }
 
+  /** The highest in any run, or 0. */
+  int lastTerm() {
+    return runs.stream()
+        .filter(run -> !run.entries.isEmpty())
+        .mapToInt(run -> run.entries.term(run.entries.last()))
+        .max()
+        .orElse(0);
+  }
+
   /** Deletes every segment, newest first, so that a crash leaves an older log. */
   public void erase() {
     deleteAllBut(null);
