@@ -109,7 +109,7 @@ public record KeysFolder(Path path) {
 
   /** Others' roots. The folder's own is always trusted, and is not listed. */
   public List<TrustedRoot> trusted() throws KeysException {
-    return listed().stream().filter(root -> root.kind() != TrustedRoot.Kind.REMOVED).toList();
+    return listed().stream().filter(TrustedRoot::isTrusted).toList();
   }
 
   /** The trusted roots, and those that the operator has removed. */

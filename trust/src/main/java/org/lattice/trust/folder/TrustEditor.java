@@ -54,10 +54,7 @@ public record TrustEditor(KeysFolder folder) {
     try (var _ = new FolderLock(folder)) {
       Set<TrustedRoot> listed = new LinkedHashSet<>(folder.listed());
       boolean changed = listed.addAll(roots);
-      roots.stream()
-          .filter(TrustEditor::isDomain)
-          .map(TrustedRoot::removed)
-          .forEach(listed::remove);
+      roots.stream().map(TrustedRoot::removed).forEach(listed::remove);
       writeTrusted(listed);
       return changed;
     }
@@ -79,13 +76,9 @@ public record TrustEditor(KeysFolder folder) {
     try (var _ = new FolderLock(folder)) {
       Set<TrustedRoot> listed = new LinkedHashSet<>(folder.listed());
       listed.removeAll(roots);
-      roots.stream().filter(TrustEditor::isDomain).map(TrustedRoot::removed).forEach(listed::add);
+      roots.stream().map(TrustedRoot::removed).forEach(listed::add);
       writeTrusted(listed);
     }
-  }
-
-  private static boolean isDomain(TrustedRoot root) {
-    return root.kind() == TrustedRoot.Kind.DOMAIN;
   }
 
   /** Returns whether anything changed. */

@@ -10,7 +10,9 @@ public record TrustedRoot(Kind kind, String name, X509Certificate certificate) {
     DOMAIN("Domain: "),
     RELAY("Relay: "),
     /** No longer trusted for a domain. It is listed so that no host's word brings it back. */
-    REMOVED("Removed: ");
+    REMOVED("Removed: "),
+    /** No longer trusted for a relay. It is listed so that the demo does not bring it back. */
+    REMOVED_RELAY("Removed relay: ");
 
     private final String heading;
 
@@ -32,8 +34,13 @@ public record TrustedRoot(Kind kind, String name, X509Certificate certificate) {
         block.place() + ": the line before a root must be \"Domain: NAME\" or \"Relay: NAME\"");
   }
 
+  boolean isTrusted() {
+    return kind == Kind.DOMAIN || kind == Kind.RELAY;
+  }
+
   TrustedRoot removed() {
-    return new TrustedRoot(Kind.REMOVED, name, certificate);
+    return new TrustedRoot(
+        kind == Kind.RELAY ? Kind.REMOVED_RELAY : Kind.REMOVED, name, certificate);
   }
 
   String toPem() {

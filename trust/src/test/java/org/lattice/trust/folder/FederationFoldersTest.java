@@ -22,4 +22,19 @@ class FederationFoldersTest {
         .contains("c.test")
         .doesNotContain("b.test");
   }
+
+  @Test
+  void aRemovedRelayRootStaysRemovedUntilItIsAddedAgain(@TempDir Path dir) throws Exception {
+    FederationFolders.generate(dir, List.of("a.test"), List.of());
+    KeysFolder a = new KeysFolder(FederationFolders.domain(dir, "a.test"));
+    List<TrustedRoot> relay = a.trusted();
+    assertThat(relay).extracting(TrustedRoot::kind).containsExactly(TrustedRoot.Kind.RELAY);
+    new TrustEditor(a).distrust(relay);
+
+    FederationFolders.generate(dir, List.of("a.test"), List.of());
+
+    assertThat(a.trusted()).isEmpty();
+    new TrustEditor(a).trust(relay);
+    assertThat(a.listed()).isEqualTo(relay);
+  }
 }
