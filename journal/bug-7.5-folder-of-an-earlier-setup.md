@@ -10,4 +10,9 @@
 
 **Test.** `OperatorSlipTest.aFolderFromAnEarlierSetupTakesNoPart`.
 
-**Cost.** Data from 0.1.0 and 0.2.0 has no origin until it is restored, and a folder without one passes for any setup's.
+**What that left.** Data from 0.1.0 and 0.2.0 has no origin until it is restored, and a folder without one passed for any setup's.
+
+**Second fix.** Both releases stored a random epoch, drawn by a setup's first leader. Nodes [compare that too](bug-1.8-second-restore-undone.md#with-overrides-on-both-sides), also at the first start after an upgrade (`anUpgradeBesideAFolderFromAnEarlierSetupWaits`).
+Signing keys would not do, since a trial and its successor often share them.
+
+**Cost.** Nine bytes in a report. A folder of those releases that was killed before any entry followed its epoch, and so before it had an account, still shows none.

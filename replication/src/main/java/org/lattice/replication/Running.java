@@ -133,8 +133,8 @@ final class Running implements Member.Owner, Donor.Owner {
   }
 
   @Override
-  public long lastIndex() {
-    return log.last();
+  public Position last() {
+    return log.position(log.last());
   }
 
   @Override

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.platform.Disk;
 import org.lattice.platform.simulated.MemoryDisk;
 import org.lattice.platform.simulated.SimulatedStorage;
 
-/** Node 0 cannot read its log, or part of it. */
+/** A node cannot read its log, or part of it. It is node 0 unless a test says otherwise. */
 class UnreadableLogTest {
   private static final List<Integer> ALL = List.of(0, 1, 2);
 
@@ -69,6 +71,41 @@ class UnreadableLogTest {
       }
     }
     expectItToKeepItsLog(domain, () -> domain.restart(0, intact));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeposedLeadersUnsavedEntriesDoNotPassForTheSavedOnes(boolean logFails) {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commitEverywhere(20);
+    int deposed = domain.awaitLeader();
+    int holder = (deposed + 1) % 3;
+    int rolledBack = (deposed + 2) % 3;
+    SimulatedStorage old = domain.disks.get(rolledBack).copy();
+    domain.network.isolate(deposed);
+    for (int i = 0; i < 400; i++) {
+      domain.node(deposed).machine().propose(10);
+    }
+    domain.runFor(20_000);
+    domain.commit(300, 1000);
+    domain.runFor(1000);
+    ALL.forEach(domain::kill);
+    domain.network.heal();
+    domain.restart(rolledBack, old);
+    SimulatedStorage intact = domain.disks.get(holder).copy();
+    if (logFails) {
+      domain.disks.get(holder).disk().loseSector("state", 0);
+      domain.taps.get(holder).loseTerm();
+    } else {
+      domain.disks.get(holder).store().setReadsFail(true);
+    }
+
+    expectItToKeepItsLog(
+        domain,
+        () -> {
+          assertThat(domain.state(holder)).startsWith("waiting for a sibling's store");
+          domain.restart(holder, intact);
+        });
   }
 
   @Test

@@ -7,6 +7,8 @@ import static org.lattice.simulation.User.type;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
@@ -57,6 +59,30 @@ class SplitHistoryTest {
     odd.restart(new SimulatedStorage(federation.scheduler()));
     federation.await("all serve", () -> serving().size() == 3);
     assertThat(head(odd)).isEqualTo(head(first));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLeaderWithoutTheRelayMakesWayOnlyForANodeThatAgreesWithIt(int oddAfterLeader) {
+    SimulatedNode first = domain.leader();
+    SimulatedNode odd = oddAfterLeader == 1 ? next(first) : next(next(first));
+    SimulatedNode fit = oddAfterLeader == 1 ? next(odd) : next(first);
+    refuseAnInvitationAt(odd);
+    long term = first.replica().status().term();
+
+    federation.relay().disconnect(fit.process());
+    federation.relay().disconnect(first.process());
+    federation.runFor(ofSeconds(30));
+    assertThat(first.replica().status().term()).isEqualTo(term);
+
+    federation.relay().connect(fit.process());
+    federation.runFor(ofSeconds(10));
+    long laterTerm = fit.replica().status().term();
+    federation.runFor(ofSeconds(30));
+    assertThat(domain.leader()).isEqualTo(fit);
+    assertThat(fit.replica().status().term()).isEqualTo(laterTerm);
+    assertThat(serving()).containsExactlyInAnyOrder(first, fit);
+    assertSavesEdits();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Map;
 import java.util.TreeMap;
 import org.lattice.platform.Alarm;
+import org.lattice.replication.log.Position;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Slice;
@@ -39,7 +40,7 @@ public final class Donor {
 
     boolean isProven();
 
-    long lastIndex();
+    Position last();
 
     int term();
   }
@@ -103,7 +104,8 @@ public final class Donor {
           .setEra(store.getEra())
           // The peer settles for the store that reaches further.
           .setSettledIndex(owner.leavesToLeader(peer) ? 0 : store.getSettledIndex())
-          .setLastIndex(owner.lastIndex())
+          .setLastIndex(owner.last().index())
+          .setLastTerm(owner.last().term())
           .setTerm(owner.term())
           .setProven(owner.isProven());
     }

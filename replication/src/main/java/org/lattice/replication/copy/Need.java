@@ -4,8 +4,10 @@ import org.lattice.platform.Disk;
 import org.lattice.platform.StorageException;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
+import org.lattice.replication.log.Position;
 import org.lattice.replication.log.Remains;
 import org.lattice.replication.proto.ReplicationProto.Report;
+import org.lattice.replication.proto.ReplicationProto.Slice;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
 
 /**
@@ -14,14 +16,16 @@ import org.lattice.replication.proto.ReplicationProto.SliceRequest;
  * @param firstDonor the sibling to ask first
  * @param terms what a store must be, if taking it is to lose nothing that still counts
  * @param holding what the node tells its siblings that it holds meanwhile
- * @param committed unless a sibling's log is this long, two disks may have lost entries
+ * @param committed unless a sibling's log reaches this, two disks may have lost entries
  */
 public record Need(
-    String reason, int firstDonor, SliceRequest terms, Report holding, long committed) {
+    String reason, int firstDonor, SliceRequest terms, Report holding, Position committed) {
+  private static final Position UNKNOWN = new Position(Long.MAX_VALUE, Integer.MAX_VALUE);
+
   /** A leader has shown that this node's log is of no more use. */
   public static Need obsolete(String reason, int firstDonor, long minIndex, int minEra) {
     SliceRequest terms = SliceRequest.newBuilder().setMinIndex(minIndex).setMinEra(minEra).build();
-    return new Need(reason, firstDonor, terms, Report.getDefaultInstance(), 0);
+    return new Need(reason, firstDonor, terms, Report.getDefaultInstance(), Position.START);
   }
 
   /**
@@ -31,7 +35,7 @@ public record Need(
   public static Need faulty(String reason, int firstDonor, NodeState state, Disk disk) {
     SliceRequest.Builder terms = SliceRequest.newBuilder().setOrigin(state.origin());
     Report.Builder holding = Report.newBuilder().setEra(state.era()).setOrigin(state.origin());
-    long committed = 0;
+    Position committed;
     try (LogFiles files = new LogFiles(disk)) {
       files.scan();
       LogFiles.Extent log = files.newest();
@@ -51,11 +55,18 @@ public record Need(
         return obsolete(reason, firstDonor, 0, 0);
       }
       terms.setMinEra(Integer.MAX_VALUE);
-      committed = Remains.committedIndex(disk).orElse(Long.MAX_VALUE);
+      committed = Remains.committed(disk).orElse(UNKNOWN);
       // Not empty, but of unknown length.
       holding.setLastIndex(2);
     }
     return new Need(reason, firstDonor, terms.build(), holding.build(), committed);
+  }
+
+  /**
+   * Length alone would not do: a deposed leader's log may be long with what was never committed.
+   */
+  boolean isReachedBy(Slice.Intact log) {
+    return log.getLastIndex() >= committed.index() && log.getLastTerm() >= committed.term();
   }
 
   /** Whether the node's log may hold entries that it must answer for. */

@@ -138,7 +138,7 @@ public final class Rebuild {
     // The first election needs every node's vote, so one that is in term 0 shows that there was
     // none.
     return (intact.size() == 2 || intact.values().stream().anyMatch(log -> log.getTerm() == 0))
-        && intact.values().stream().anyMatch(log -> log.getLastIndex() >= need.committed());
+        && intact.values().stream().anyMatch(need::isReachedBy);
   }
 
   private void changeDonor() {

@@ -38,6 +38,12 @@ public final class LogFiles implements AutoCloseable {
       return !entries.isEmpty() && entries.first() <= index;
     }
 
+    /** Its term is 0 if the entry is not in this run. */
+    Position committed() {
+      boolean held = reaches(commitIndex) && commitIndex <= entries.last();
+      return new Position(commitIndex, held ? entries.term(commitIndex) : 0);
+    }
+
     boolean contains(Position position) {
       return reaches(position.index())
           && position.index() <= entries.last()
@@ -152,15 +158,15 @@ public final class LogFiles implements AutoCloseable {
   }
 
   /** What a run holds, and how far it shows that to be committed. */
-  public record Extent(long first, long committed, long last) {}
+  public record Extent(long first, Position committed, long last) {}
 
   /** Of the newest run. All are 0 if there is none. */
   public Extent newest() {
     return runs.reversed().stream()
         .filter(run -> !run.entries.isEmpty())
         .findFirst()
-        .map(run -> new Extent(run.entries.first(), run.commitIndex, run.entries.last()))
-        .orElse(new Extent(0, 0, 0));
+        .map(run -> new Extent(run.entries.first(), run.committed(), run.entries.last()))
+        .orElse(new Extent(0, Position.START, 0));
   }
 
   /** Visits what each run holds after an index, oldest first. */

@@ -6,8 +6,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
 import org.lattice.platform.StorageException;
@@ -28,6 +31,7 @@ public final class Remains {
   private final BitSet unreadable = new BitSet();
   private final ByteBuffer bytes;
   private final @Nullable Header header;
+  private final Map<Integer, Long> firstIndexByTerm = new HashMap<>();
   private long committed;
   private int end = SegmentFormat.HEADER_BYTES;
 
@@ -43,6 +47,7 @@ public final class Remains {
       offset += record == null ? 1 : record.bytes();
       if (record != null) {
         committed = Math.max(committed, record.commitIndex());
+        firstIndexByTerm.merge(record.entry().term(), record.entry().index(), Math::min);
         end = offset;
       }
     }
@@ -53,9 +58,10 @@ public final class Remains {
    *
    * @return nothing, if more than a page is hidden where the log may go on
    */
-  public static OptionalLong committedIndex(Disk disk) {
+  public static Optional<Position> committed(Disk disk) {
     record Shown(long sequence, int hiddenSectors) {}
     List<Shown> placed = new ArrayList<>();
+    List<Position> firstOfTerms = new ArrayList<>();
     long committed = 0;
     int hidden = 0;
     for (String name : LogFiles.segmentNames(disk)) {
@@ -63,6 +69,8 @@ public final class Remains {
       try {
         Remains remains = new Remains(name, file);
         committed = Math.max(committed, remains.committed);
+        remains.firstIndexByTerm.forEach(
+            (term, index) -> firstOfTerms.add(new Position(index, term)));
         if (remains.header != null) {
           placed.add(new Shown(remains.header.sequence(), remains.hiddenAfterEnd(remains.header)));
         } else if (remains.unreadable.get(0)) {
@@ -72,7 +80,7 @@ public final class Remains {
         file.close();
       }
       if (hidden > MOST_HIDDEN_SECTORS) {
-        return OptionalLong.empty();
+        return Optional.empty();
       }
     }
     hidden +=
@@ -80,7 +88,16 @@ public final class Remains {
             .max(Comparator.comparingLong(Shown::sequence))
             .map(Shown::hiddenSectors)
             .orElse(0);
-    return hidden > MOST_HIDDEN_SECTORS ? OptionalLong.empty() : OptionalLong.of(committed);
+    return hidden > MOST_HIDDEN_SECTORS
+        ? Optional.empty()
+        : Optional.of(positionOf(committed, firstOfTerms));
+  }
+
+  /** With the latest term that had begun by then. */
+  private static Position positionOf(long index, List<Position> firstOfTerms) {
+    IntStream terms =
+        firstOfTerms.stream().filter(first -> first.index() <= index).mapToInt(Position::term);
+    return new Position(index, terms.max().orElse(0));
   }
 
   /** None if it can be seen that no record follows the last. */
