@@ -1,7 +1,7 @@
 // Clients against a host that orders their deltas: each letter must be saved where it was typed.
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { attributesOf, typedText } from "../../src/client";
+import { attributesOf, type SiblingNews, typedText } from "../../src/client";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
 import { randomFrom, typeAt } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
@@ -29,6 +29,12 @@ async function anotherTab(): Promise<Tab> {
   const tab = new Tab(host, BOB);
   await settle(tab);
   return tab;
+}
+
+function tellOthers(tab: Tab, all: () => Tab[]): void {
+  tab.client.siblings.news.subscribe((news) => {
+    for (const other of all()) if (other !== tab) other.client.siblings.hear(news);
+  });
 }
 
 beforeEach(async () => {
@@ -241,7 +247,46 @@ test("a delta waits for its own write, not for an earlier one's", async () => {
   expect(bob.link.deltas.map(({ number }) => number)).toEqual([1n, 2n]);
 });
 
-test("every letter lands where it was typed, through slow links, reopenings, closed tabs and edits in listeners", async () => {
+test("two tabs show each other's unsaved typing, and each types after it", async () => {
+  const other = await anotherTab();
+  for (const tab of [bob, other]) tellOthers(tab, () => [bob, other]);
+  for (const tab of [bob, other]) tab.cut();
+  for (const [tab, word] of [
+    [bob, " one"],
+    [other, " two"],
+    [bob, " three"],
+  ] as const) {
+    tab.type(word);
+    await tick();
+    tab.client.siblings.share();
+    expect(other.message.text).toBe(bob.message.text);
+  }
+  expect([bob.stored.length, other.stored.length]).toEqual([3, 0]);
+  await expectSaved("Start here one two three", bob, other);
+});
+
+test("if two tabs carry on one writer at once, one is refused and keeps its text", async () => {
+  const other = await anotherTab();
+  const late: SiblingNews[] = [];
+  bob.client.siblings.news.subscribe((news) => late.push(news));
+  bob.type(" one");
+  bob.client.siblings.share();
+  for (const news of late.splice(0)) other.client.siblings.hear(news);
+  tellOthers(other, () => [bob]);
+  bob.type(" two");
+  other.type("!");
+  for (const news of late.splice(0)) other.client.siblings.hear(news);
+  other.mayBeRefused = true;
+  await settle(bob);
+  await settle(other);
+  expect([other.conversation.refusal?.text, other.message.text]).toEqual([
+    "!",
+    "Start here one two",
+  ]);
+});
+
+/** With `share`, one account's tabs also show each other's unsaved typing, and take its writer. */
+async function typeAtRandom(share: boolean): Promise<void> {
   for (let seed = 1; seed <= 60; seed++) {
     const random = randomFrom(Math.imul(seed, 0x9e3779b1));
     host = new FakeHost("<>", [ANN, BOB]);
@@ -274,7 +319,12 @@ test("every letter lands where it was typed, through slow links, reopenings, clo
       tab.conversation.changes.subscribe(mayEdit);
       return tab;
     };
-    const tabs = [ANN, BOB, BOB].map((address) => listen(new Tab(host, address)));
+    const arrive = (address: string): Tab => {
+      const tab = listen(new Tab(host, address));
+      if (share && address === BOB) tellOthers(tab, () => tabs.slice(1));
+      return tab;
+    };
+    const tabs = [ANN, BOB, BOB].map(arrive);
     for (let step = 0; step < 600; step++) {
       const index = random(tabs.length);
       const tab = tabs[index] ?? expect.unreachable();
@@ -290,10 +340,11 @@ test("every letter lands where it was typed, through slow links, reopenings, clo
         tab.reopen();
         listen(tab);
       } else if (index > 0) {
-        tabs[index] = listen(new Tab(host, BOB));
+        tabs[index] = arrive(BOB);
         tabs[1 + random(2)]?.adopt(tab.close());
       }
       await tick();
+      if (share && random(10) === 0) tab.client.siblings.share();
       const { access, document, version } = tab.conversation;
       if (access === "open" && step % 5 === 0)
         expect(document?.withoutUnsaved().content()).toEqual(host.contents.get(version));
@@ -326,4 +377,12 @@ test("every letter lands where it was typed, through slow links, reopenings, clo
     await expectSaved(host.text, ...tabs);
     for (const tab of tabs) tab.close();
   }
-}, 300_000);
+}
+
+test(
+  "every letter lands where it was typed, through slow links, reopenings, closed tabs and edits in listeners",
+  () => typeAtRandom(false),
+  300_000,
+);
+
+test("so it does when tabs share their typing", () => typeAtRandom(true), 300_000);
