@@ -61,11 +61,12 @@ async function reconnect(): Promise<void> {
   await tick();
 }
 
-function start(): void {
+function start(answers?: (node: string) => Promise<boolean>): void {
   client = new Client({
     address: ME,
     token: "ann.secret",
     nodes: NODES.slice(0, 1),
+    answers,
     openSocket: (url) => {
       sockets.push(new FakeNode(url));
       return node();
@@ -626,6 +627,19 @@ test("sends Hello ahead of a paste, and does not doubt a node that is still bein
   await type("a");
   await tick(2000);
   expect(sockets).toHaveLength(2);
+});
+
+test("dials a node that answers a plain request, however late", async () => {
+  client.close();
+  start(() => new Promise((resolve) => setTimeout(resolve, 9000, true)));
+  node().close();
+  const dialled = sockets.length;
+  await tick(9500);
+  expect(sockets).toHaveLength(dialled + 1);
+  await reconnect();
+  node().heartbeat(10_000);
+  await tick(9000);
+  expect([client.state, sockets.length]).toEqual(["connected", dialled + 1]);
 });
 
 test("never learns a plain address from a node that it reached over TLS", () => {

@@ -169,9 +169,13 @@ export class Connection {
     const probe = answers(node);
     this.probe = probe;
     void probe.then((answered) => {
-      if (this.probe !== probe) return;
-      if (answered) this.connect();
-      else this.fail();
+      // On a slow link every answer comes after its turn has passed.
+      if (answered && this.state === "connecting" && !this.socket) {
+        this.rotate(this.nodes.indexOf(node));
+        this.connect();
+      } else if (this.probe === probe) {
+        this.fail();
+      }
     });
   }
 
