@@ -67,6 +67,32 @@ test("a stored role change waits in the next client, whose own change and typing
   expect(next.conversation.waitingRoles.size).toBe(0);
 });
 
+test("after a reconnect, a role change is sent ahead of the removal that followed it", async () => {
+  bob.cut();
+  bob.type(" one");
+  bob.conversation.changeRole(CAROL, "reader");
+  bob.conversation.edit((edits) => edits.removeParticipant(CAROL));
+  await settle(bob);
+  expect([host.document.participants.has(CAROL), bob.conversation.saveState]).toEqual([
+    false,
+    "saved",
+  ]);
+});
+
+test.each([
+  ["first", 1],
+  ["last", -1],
+])("an invitation stands over an earlier role change that the host takes %s", (_, order) => {
+  bob.conversation.changeRole(CAROL, "owner");
+  bob.conversation.edit((edits) => {
+    edits.removeParticipant(CAROL);
+    edits.setParticipant(CAROL, "reader");
+  });
+  const stored = bob.stored.toSorted((a, b) => order * (Number(!a.roleOf) - Number(!b.roleOf)));
+  for (const { bytes } of stored) host.order(bytes);
+  expect(host.document.participants.get(CAROL)).toBe("reader");
+});
+
 test("a role change goes behind the unsaved invitation of that person", () => {
   bob.conversation.edit((edits) => edits.setParticipant("dave@d.example", "editor"));
   bob.conversation.changeRole("dave@d.example", "reader");

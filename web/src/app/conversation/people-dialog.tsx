@@ -52,9 +52,6 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     if (known) return `${known} is in this conversation already.`;
     const owner = addresses.find((address) => !roles.includes(participants.get(address) ?? role));
     if (owner) return `${owner} was invited as an owner, so only an owner can invite them again.`;
-    // The host might take that change after this invitation.
-    const changing = addresses.find((address) => wanted.has(address));
-    if (changing) return `A change to the role of ${changing} has to be saved first.`;
     const mistake =
       (await findMistake(session, addresses)) ??
       (await findOutsider(session, conversation, addresses));

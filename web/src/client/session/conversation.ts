@@ -152,6 +152,7 @@ export class Conversation {
           ? writer.extend(edits.ops, head, edits.document)
           : writer.edit(edits.ops, head, edits.document);
         for (const delta of deltas) outbox.submit(delta);
+        this.roleChanges.repeat(edits.ops, head);
       }
     });
   }

@@ -209,7 +209,10 @@ export class Outbox {
 
   resendAll(): void {
     if (this.search) this.search = {};
-    for (const backlog of [...this.backlogs.values()]) this.resend(backlog, 0);
+    // A role change depends on no unsaved edit, but a later removal or departure would undo it.
+    const rank = ({ submissions }: Backlog) => (submissions[0]?.roleOf ? 0 : 1);
+    const backlogs = [...this.backlogs.values()].sort((a, b) => rank(a) - rank(b));
+    for (const backlog of backlogs) this.resend(backlog, 0);
   }
 
   held({ writer, number }: wire.Held): void {

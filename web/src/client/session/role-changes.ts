@@ -1,5 +1,6 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { decodeOp } from "../document/codec";
+import type { LocalOp } from "../document/local-document";
 import { type Role, ROLE_CHANGE_MARK } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Outbox } from "./outbox";
@@ -43,6 +44,14 @@ export class RoleChanges {
       { op: { kind: "setParticipant", address, role } },
     ] as const;
     for (const delta of writer.write(ops, base)) this.outbox.submit({ ...delta, roleOf: address });
+  }
+
+  /** The host may take a waiting change after these later ops, so it must end with their role. */
+  repeat(locals: readonly LocalOp[], head: Head): void {
+    const sets = locals.flatMap(({ op }) => (op.kind === "setParticipant" ? [op] : []));
+    if (sets.length === 0) return;
+    const { waiting } = this;
+    for (const { address, role } of sets) if (waiting.has(address)) this.send(address, role, head);
   }
 
   private newest(): Submission[] {
