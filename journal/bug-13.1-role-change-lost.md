@@ -1,11 +1,11 @@
-# 13.1: A role change is lost by leaving or reloading
+# 13.1: A role change was lost by leaving or reloading
 
 **Found by** the tester of the editor's fixes. Offline, the status said "On this device". After a reload it said "Saved", and the role was unchanged. Opening another conversation within the round trip lost the change too, with the notice "The conversation is not open."
 
-**Cause.** Since the fix of 8.13, a role change waits in the page's memory until an edit that changes nothing has come back. The status is that edit's, and a conversation that was left was released as soon as that edit was saved.
+**Cause.** After the first fix of [8.13](bug-8.13-role-change-undid-removal.md), a role change waited in the page's memory until an edit that changes nothing had come back. The status was that edit's.
 
-**Fix, in part.** A conversation stays open until its role changes are made or given up, and the browser asks before closing a page that has one.
+**First fix, in part.** The conversation stayed open until its role changes were made, and the browser asked before closing the page. A confirmed reload, signing out or a crash still lost the change unsaid.
 
-**Still open.** A reload that is confirmed, signing out or a crash loses the change unsaid. It needs storing on the device, or an operation that sets a role without adding.
+**Fix.** The host now checks what the page waited for, so a role change is a delta at once, and is stored, held and resent like typing. The wait is gone.
 
-**Test.** role-changes.test.ts. finds/clients/role_change_is_lost_by_a_reload.mjs shows the rest. **Cost.** None.
+**Tests.** `role-changes.test.ts`, in the browser ("outlasts a reload") and among the unit tests. **Cost.** See 8.13.

@@ -1,16 +1,23 @@
 # 6.5: No keys after a refusal, a letter that came back, and typing after a crash
 
-**Found in** the project's own records. Each is shown by a test against a fake node; none was shown on the real system first.
+**Found in** the project's own records. The caret is shown in a browser, and the rest against a fake node or the simulation; none was shown on the real system first.
 
-**Cause.** A refusal was followed by a snapshot, and nothing could be edited until it came. Refused text was read from the deltas, whose positions compare only within one base. A crashed writer's last stored delta may not be the last that it sent.
+| Part | Cause | Fix |
+|---|---|---|
+| No keys after a refusal | A snapshot had to come first. | `LocalDocument.withoutUnsaved` makes the new document at once. |
+| The same, if it overtook saved edits | No new writer can count their text until they have come back. | `EarlyRefusals` puts the refusal behind that update. Keys typed meanwhile join the refused text, as those of the round trip before do. |
+| The caret went to the end | The new document has new items. | The caret is carried over by its count of saved items. |
+| A deleted letter came back | Deltas' positions compare only within one base. | The text is read from the document if that shows it. Otherwise each stored delta says how others' inserts had moved it. |
+| After a crash, typing waited in a notice | The last stored delta might not be the last that was sent. | A delta that follows an unsaved one is stored before it is sent. A writer whose stored deltas are all saved is not carried on. |
 
-**Fix.** `LocalDocument.withoutUnsaved` makes the new document at once, so items now remember their attributes beneath unsaved formats. Refused text is read from the document's items when it shows that writer.
+**What went wrong on the way.** Storing first had twice been rejected for its cost, and a timer marked a writer complete after a second. Taking the last rule out, to see its test fail, lost a word under "saved": an update with the same number passed for the new delta.
+A store that fails could always have done that. So a carried-on writer's new deltas now count as saved only when the server, which compares their bytes, says so.
 
-**Still open.**
-- A refusal that overtakes the same writer's saved edits still loads a snapshot, since the copy would lack them.
-- Text that is refused after a reload with no takeover, and the server's copy, can still regain a letter.
-- After a crash, typing waits in the notice. To carry on as that writer could reuse a number that is already sent. Storing each key before sending it would prevent that, but puts the disk on every keystroke's path.
+**Still open.** The server's copy, which another device shows, can regain a letter. The deltas alone cannot tell which letter was meant, and have no room for more. The server would have to read the history between their bases
+for each listing, in steps, and without telling someone who was removed about later versions. That was not built.
 
-**Tests.** `client.test.ts`: "takes keys at once after a refusal" and "refused text lacks a letter". The seeded case of `placement.test.ts` compares the copy with the host's version. Two `test.fails` show the first and the last open part.
+**Tests.** `client.test.ts`: "takes keys" (two) and "refused text lacks a letter". `placement.test.ts`: "after a crash", "are all saved", "a failed store", "stored typing reads as it stood", and the seeded cases, which compare the stored text with the document's.
+`refusals.test.ts`: "leaves the caret". `StoredRefusedTextTest` shows the open part.
 
-**Cost.** One map entry for each item with an unsaved format, as before, and a copy of the document for each refusal.
+**Cost.** In the browser, a key that is typed before the last one is saved waits for one synced write before it is sent, or 2 s if the disk hangs. The screen does not wait. If saved edits never come back, a refusal is told 10 s late.
+Stored deltas have a new optional field. Each refusal copies the document.

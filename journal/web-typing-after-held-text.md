@@ -19,14 +19,11 @@ These were reasoned about; only the choice was built.
 
 ## A number must not be used twice
 
-A delta is sent before it is on the disk, so a dead page may have sent one more than the store shows.
-Storing every delta first would put the disk in every keystroke's path. Instead the newest stored delta
-may carry `last`, which promises that no later one was sent, and only such a writer is carried on.
+If a delta is sent before it is on the disk, a dead page may have sent one more than the store shows.
+So the newest stored delta may carry `last`, which promises that no later one was sent, and only such a writer is carried on.
 
-The page sets it when it is hidden for good, and, for crashes, once a delta has stayed unsaved for a second
-with no typing. The next keystroke then waits for the disk before it is sent. That happens only while saves
-already take over a second. A crash within a second of typing leaves no promise, and that text waits in a
-notice as before.
+At first the page set it only when it was hidden for good, or after a second with no typing, to keep the disk out of
+each keystroke's path. That failed [after a crash](bug-6.5-after-a-refusal.md), and now every delta that follows an unsaved one is stored first.
 
 ## A snapshot has no stamps
 
