@@ -1,6 +1,5 @@
 // Known issues. Each test fails at its last line, and passes only while it does.
 import { expect, test } from "vitest";
-import { ALICE } from "../support/federation";
 import { neighbours } from "../support/neighbours";
 
 test("Enter at a line's start leaves another's keys in the line above", async () => {

@@ -29,7 +29,9 @@ export default async function setup(project: TestProject): Promise<() => Promise
   const given = process.env.LATTICE_DIR;
   const dirs = given ? [given] : [];
   const stops: (() => Promise<void>)[] = [];
-  const stopAll = async () => void (await Promise.all(stops.map((stop) => stop())));
+  const stopAll = async () => {
+    await Promise.all(stops.map((stop) => stop()));
+  };
   try {
     // One after another, so that each finds the last one's ports taken.
     while (dirs.length < project.config.maxWorkers) {
