@@ -4,8 +4,10 @@
 
 **Cause.** Only a follower told inboxes of a refusal. Dismissing an invitation counted as having written there.
 
-**Fix.** A host tells them too. An account whose last delta was its own departure has not written since.
+**Fix.** A host tells them too. A delta that is only its author's departure is not writing.
 
-**Test.** `InboxTruthTest.aDepartureThatOnesOwnDomainRefusesIsAnnounced` and `anInvitationAfterADismissalIsNewUntilItsGuestWrites`.
+**What failed first.** Any departure started the account afresh, so one who had written, left and come back was `invited`, against the documents. The record tester's `unread` check caught it.
+
+**Test.** `InboxTruthTest.aDepartureThatOnesOwnDomainRefusesIsAnnounced`, `anInvitationAfterADismissalIsNewUntilItsGuestWrites` and `oneWhoHasWrittenIsNotANewGuestAfterLeaving`.
 
 **Cost.** One read of history for a listed conversation that the account has written in and never marked as read.

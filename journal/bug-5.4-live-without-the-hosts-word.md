@@ -7,7 +7,7 @@
 **Fix.** The leader names the hosts that have answered its subscription. A node keeps bad news until then, and good news for 3 s, which covers an ordinary failover. Otherwise, or if it has not heard the leader for 3 s, it asks the leader about each read.
 While a host lists its changes, only the copies that have been compared are live. A first HTTP read of an unwatched copy asks the host, and waits up to a second.
 
-**What is left.** The inbox does not ask the host, so an unwatched entry can be about 2 s old, and more past capacity. So can a socket's first snapshot, whose updates follow a round trip later.
+The inbox and a socket's first snapshot came later: see [6.3](bug-6.3-unwatched-copies.md).
 
 **Test.** `CopyStateTest`.
 

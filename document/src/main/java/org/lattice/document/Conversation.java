@@ -243,9 +243,9 @@ public final class Conversation extends Document {
     return writers.get(writer).version;
   }
 
-  /** As {@link #lastVersion}, of the author's newest writer. */
-  public long lastVersionOf(String author) {
-    return writers.lastVersionOf(author);
+  /** The versions of the last deltas of the author's newest writers, up to {@code most}. */
+  public List<Integer> lastVersionsOf(String author, int most) {
+    return writers.lastVersionsOf(author, most);
   }
 
   @Override

@@ -153,15 +153,23 @@ final class Writers {
     return authors.size();
   }
 
-  /** The version of the last delta of the author's newest writer, or 0. */
-  int lastVersionOf(String author) {
-    int index = byAddress.containsKey(author) ? authors.lastIndexOf(author) : -1;
+  /** The versions of the last deltas of the author's newest writers. */
+  List<Integer> lastVersionsOf(String author, int most) {
+    List<Integer> versions = new ArrayList<>();
+    for (int index = authors.size(); versions.size() < Math.min(most, countOf(author)); ) {
+      index = authors.subList(0, index).lastIndexOf(author);
+      versions.add(lastVersionAt(index));
+    }
+    return versions;
+  }
+
+  private int lastVersionAt(int index) {
     for (Writer writer : recent.values()) {
       if (writer.index == index) {
         return writer.version;
       }
     }
-    return index < 0 || packed == null ? 0 : packed.get(index).version;
+    return packed == null ? 0 : packed.get(index).version;
   }
 
   int countOf(String author) {

@@ -13,9 +13,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Conversation;
 import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.service.Services;
@@ -26,7 +26,7 @@ import org.lattice.protocol.proto.ClientProto.Status;
 class CopyStateTest extends CallStory {
   @Test
   void aNewLeaderDoesNotCallAnUnreachableHostsCopyLive() {
-    RawClient bob = open(BOB, pad());
+    RawClient bob = openUntilSnapshot();
     federation.linkDown(B);
     federation.await("it is noticed", () -> state() == Status.State.HOST_UNREACHABLE);
     federation.runFor(ofSeconds(1));
@@ -83,10 +83,7 @@ class CopyStateTest extends CallStory {
 
   @Test
   void aReadOfACopyThatNobodyWatchesIncludesWhatTheHostHad() {
-    federation.runFor(ofSeconds(60));
-    typeUpTo(2);
-    federation.runFor(ofMillis(300));
-    typeUpTo(3);
+    typeUnwatched();
     await(reads(BOB).prepare(PAD));
     assertThat(await(reads(BOB).document(PAD, Conversation::version))).isEqualTo(3);
     assertThat(state()).isEqualTo(Status.State.LIVE);
@@ -134,16 +131,74 @@ class CopyStateTest extends CallStory {
   }
 
   @Test
-  @ExpectedToFail("the inbox does not ask the host, which gathers unwatched changes for about 2 s")
-  void anInboxEntryThatIsLiveHasWhatTheHostHad() {
+  void anInboxEntryHasWhatTheHostHad() {
+    typeUnwatched();
+    assertThat(inbox().version()).isEqualTo(3);
+    assertThat(state()).isEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  void anInboxThatIsListedOftenKeepsUp() {
+    for (int version = 2; version < 12; version++) {
+      federation.runFor(ofSeconds(8));
+      typeUpTo(version);
+      federation.runFor(ofMillis(300));
+      assertThat(inbox().version()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void anInboxEntryThatTheHostDoesNotConfirmIsNotLive() {
+    typeUnwatched();
+    federation.linkDown(B);
+    assertThat(inbox().version()).isLessThan(3);
+    assertThat(state()).isNotEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  void aFirstSnapshotHasWhatTheHostHad() {
+    setRelay(50, Double.POSITIVE_INFINITY);
+    typeUnwatched();
+    RawClient bob = openUntilSnapshot();
+    assertThat(bob.received(ServerMessage::hasSnapshot).getFirst().getSnapshot().getVersion())
+        .isEqualTo(3);
+    federation.runFor(ofSeconds(30));
+    assertThat(bob.received(ServerMessage::hasStatus)).isEmpty();
+  }
+
+  @Test
+  void aSnapshotThatTheHostHasNotConfirmedIsLiveOnlyOnceItHas() {
+    setRelay(900, Double.POSITIVE_INFINITY);
+    typeUnwatched();
+    RawClient bob = openUntilSnapshot();
+    assertThat(statuses(bob)).containsExactly(Status.State.CATCHING_UP);
+    federation.runFor(ofSeconds(3));
+    assertThat(statuses(bob)).endsWith(Status.State.LIVE);
+  }
+
+  /** The host is then holding version 3 back. */
+  private void typeUnwatched() {
     federation.runFor(ofSeconds(60));
     typeUpTo(2);
     federation.runFor(ofMillis(300));
     typeUpTo(3);
-    federation.runFor(ofSeconds(1));
-    var page = await(new Inbox(nodeOf(BOB).domain(), BOB).list(new InboxQuery("", null, "", 1)));
-    assertThat(page.conversations().getFirst().version() == 3 || state() != Status.State.LIVE)
-        .isTrue();
+  }
+
+  private Summary inbox() {
+    Inbox inbox = new Inbox(nodeOf(BOB).domain(), BOB);
+    return await(inbox.list(new InboxQuery("", null, "", 1))).conversations().getFirst();
+  }
+
+  private RawClient openUntilSnapshot() {
+    RawClient bob = open(BOB, pad());
+    federation.await("it is shown", () -> !bob.received(ServerMessage::hasSnapshot).isEmpty());
+    return bob;
+  }
+
+  private static List<Status.State> statuses(RawClient client) {
+    return client.received(ServerMessage::hasStatus).stream()
+        .map(message -> message.getStatus().getState())
+        .toList();
   }
 
   /** Returns once a read says that the copy is catching up. */

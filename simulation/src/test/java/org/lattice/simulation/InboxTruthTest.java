@@ -43,7 +43,10 @@ class InboxTruthTest extends CallStory {
       type(all.get(pages % all.size()), "news");
       federation.runFor(ofMillis(100));
     }
-    assertThat(met).containsAll(all.stream().map(OpenConversation::id).toList()).contains(PAD);
+    assertThat(met)
+        .containsAll(all.stream().map(OpenConversation::id).toList())
+        .contains(PAD)
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -139,6 +142,24 @@ class InboxTruthTest extends CallStory {
     assertThat(first(guest, "").invited()).isTrue();
     await(post(guest, "k", "hello"));
     assertThat(first(guest, "").invited()).isFalse();
+  }
+
+  @Test
+  void oneWhoHasWrittenIsNotANewGuestAfterLeaving() {
+    await(post(BOB, "k", "hello"));
+    await(write(BOB, "leave").apply(PAD, new Change.Plain(List.of(new Op.RemoveParticipant(BOB)))));
+    save(new Op.SetParticipant(BOB, Role.EDITOR));
+    assertThat(first(BOB, "").invited()).isFalse();
+  }
+
+  @Test
+  void aPageThatIsAskedForAgainIsTheSame() {
+    List<OpenConversation> all = createMany(5);
+    String next = String.valueOf(list(ANN, new InboxQuery("", null, "", 3)).next());
+    all.forEach(conversation -> type(conversation, "news"));
+    federation.runFor(ofSeconds(1));
+    var second = new InboxQuery("", null, next, 2);
+    assertThat(ids(list(ANN, second))).hasSize(2).isEqualTo(ids(list(ANN, second)));
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.GivenPage;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.Batcher;
@@ -40,6 +41,7 @@ public final class Inboxes implements Ledger.Listener {
   private final Orders orders;
   private final TrigramBuilder trigramBuilder;
   private final Loads scans;
+  private final GivenPages givenPages;
   private final Batcher batcher;
   private final Map<String, Set<Watcher>> watchers = new HashMap<>();
   private final LinkedHashMap<String, ConversationCopy> changed = new LinkedHashMap<>();
@@ -59,7 +61,9 @@ public final class Inboxes implements Ledger.Listener {
       BackgroundWork background,
       PendingCalls calls,
       Ledger ledger,
-      Consumer<Command> leader) {
+      Consumer<Command> leader,
+      Consumer<GivenPage> siblings) {
+    this.givenPages = new GivenPages(loop.random(), siblings);
     this.listingParts = new Listing.Parts(loop, background, calls, ledger, leader);
     this.background = background;
     this.access = ledger.access();
@@ -133,6 +137,10 @@ public final class Inboxes implements Ledger.Listener {
         }
       }
     }
+  }
+
+  public GivenPages givenPages() {
+    return givenPages;
   }
 
   Orders orders() {

@@ -20,7 +20,6 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
-import org.lattice.protocol.Version;
 
 /** The making of one page of an inbox, in steps. */
 final class Listing {
@@ -31,6 +30,9 @@ final class Listing {
   private static final long DEADLINE_NANOS = 10 * SECOND;
 
   private static final long LOAD_PAUSE_NANOS = 50 * MILLI;
+
+  /** One who has dismissed so many invitations in a row is taken not to have written before. */
+  private static final int MOST_DISMISSALS = 16;
 
   private final Parts parts;
   private final Inboxes inboxes;
@@ -75,7 +77,7 @@ final class Listing {
     this.onlyUnread = query.unread();
     this.limit = query.limit();
     this.parent = query.parent();
-    this.walk = new Walk(query.after());
+    this.walk = new Walk(query.after(), inboxes.givenPages());
     this.startNanos = parts.loop().nanos();
   }
 
@@ -101,7 +103,7 @@ final class Listing {
               checking = false;
               step(result);
               if ((paused || checking) && parts.loop().nanos() - startNanos > DEADLINE_NANOS) {
-                result.complete(page(walk.cursor()));
+                result.complete(page());
               } else if (paused) {
                 parts.loop().schedule(LOAD_PAUSE_NANOS, () -> work(result));
               }
@@ -126,7 +128,7 @@ final class Listing {
     if (current == null) {
       current = walk.peek(order);
       if (walk.isOver() || (current != null && isFull())) {
-        result.complete(page(walk.isOver() ? null : walk.cursor()));
+        result.complete(page());
         return;
       }
       if (current == null) {
@@ -151,8 +153,9 @@ final class Listing {
     }
   }
 
-  private InboxPage page(@Nullable String next) {
-    return new InboxPage(List.copyOf(found.values()), next);
+  private InboxPage page() {
+    List<String> given = found.keySet().stream().map(Place::conversation).toList();
+    return new InboxPage(List.copyOf(found.values()), walk.isOver() ? null : walk.endPage(given));
   }
 
   private boolean isFull() {
@@ -225,16 +228,15 @@ final class Listing {
     }
   }
 
-  /**
-   * Whether the account has written in it. Leaving, as in dismissing an invitation, starts afresh.
-   */
+  /** Whether the account has done more in it than leave, as in dismissing an invitation. */
   private boolean hasWritten(ConversationCopy copy, Conversation document) {
-    long last = document.lastVersionOf(address);
-    if (last == 0 || last == document.version()) {
-      return document.authors().contains(address);
-    }
-    Version version = ledger.histories().after(copy, last - 1).versionsAfter(last - 1).getFirst();
-    return !version.entry().ops().contains(new Op.RemoveParticipant(address));
+    return document.lastVersionsOf(address, MOST_DISMISSALS).stream()
+        .map(last -> ledger.histories().after(copy, last - 1).versionsAfter(last - 1).getFirst())
+        .map(version -> version.entry().delta())
+        .anyMatch(
+            delta ->
+                delta.number() > 1
+                    || !delta.ops().equals(List.of(new Op.RemoveParticipant(address))));
   }
 
   private boolean isRead(Place place) {

@@ -8,12 +8,13 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One page's part of a walk through an inbox, which may go on through any node. A conversation that
  * changes meanwhile moves up, perhaps past the walk. So the walk goes down by recency, and then by
- * id through all that have changed since it began.
+ * id through all that have changed since it began and that it has not given yet.
  */
 final class Walk {
   private static final int PLACES_PER_STEP = 1024;
@@ -22,29 +23,42 @@ final class Walk {
   private static final long BY_ID = -1;
 
   private static final long NOT_BEGUN = -1;
+  private static final String BAD_CURSOR = "after must be the next of an earlier page";
 
   /** Taken together, so that a page of the usual kind shows one moment. */
   private final ArrayDeque<Place> ahead = new ArrayDeque<>();
 
   private final Set<String> passed = new HashSet<>();
+  private final GivenPages pages;
+
+  /** The page before this one, and what the walk has given up to there. */
+  private long lastPage;
+
+  private @Nullable Predicate<String> given;
   private long sinceIndex = NOT_BEGUN;
   private long rank = Place.TOP.rank();
   private String conversation = "";
   private boolean over;
 
-  /** The cursor is {@code rank:conversation:index}, or empty. Earlier releases gave no index. */
-  Walk(String cursor) {
+  /** The cursor is {@code rank:conversation:index:page}, or empty. Earlier releases gave two. */
+  Walk(String cursor, GivenPages pages) {
+    this.pages = pages;
     if (!cursor.isEmpty()) {
       List<String> parts = Splitter.on(':').splitToList(cursor);
-      Long given = Longs.tryParse(parts.getFirst());
-      Long since = parts.size() == 2 ? Long.valueOf(NOT_BEGUN) : Longs.tryParse(parts.getLast());
-      checkArgument(
-          given != null && since != null && parts.size() > 1 && parts.size() <= 3,
-          "after must be the next of an earlier page");
-      rank = given;
+      checkArgument(parts.size() == 2 || parts.size() == 4, BAD_CURSOR);
+      rank = number(parts.getFirst());
       conversation = parts.get(1);
-      sinceIndex = since;
+      if (parts.size() == 4) {
+        sinceIndex = number(parts.get(2));
+        lastPage = number(parts.get(3));
+      }
     }
+  }
+
+  private static long number(String part) {
+    Long number = Longs.tryParse(part);
+    checkArgument(number != null, BAD_CURSOR);
+    return number;
   }
 
   /** The order will show every change up to this log index before it is used. */
@@ -64,8 +78,7 @@ final class Walk {
     if (ahead.isEmpty()) {
       List<Place> next = order.afterId(conversation, PLACES_PER_STEP);
       next.stream()
-          .filter(
-              place -> place.changedIndex() > sinceIndex && !passed.contains(place.conversation()))
+          .filter(place -> place.changedIndex() > sinceIndex && isNew(place.conversation()))
           .forEach(ahead::add);
       over = next.isEmpty();
       if (ahead.isEmpty() && !over) {
@@ -87,7 +100,15 @@ final class Walk {
     return over;
   }
 
-  String cursor() {
-    return rank + ":" + conversation + ":" + sinceIndex;
+  /** Ends a page that gives these conversations. Returns the cursor of the next. */
+  String endPage(List<String> conversations) {
+    return rank + ":" + conversation + ":" + sinceIndex + ":" + pages.add(lastPage, conversations);
+  }
+
+  private boolean isNew(String id) {
+    if (given == null) {
+      given = pages.upTo(lastPage);
+    }
+    return !passed.contains(id) && !given.test(id);
   }
 }

@@ -100,19 +100,23 @@ public final class EventSubscription {
           if (refusal != null) {
             throw new UnavailableException(refusal);
           }
-          return new Reads(domain, follower.address())
-              .document(
-                  conversation,
-                  document -> {
-                    Open.Builder open =
-                        place.apply(services, document).setConversation(conversation);
-                    ConversationCopy copy = services.ledger().conversation(conversation);
-                    return new EventSubscription(
-                        domain,
-                        follower.token(),
-                        ClientMessage.newBuilder().setOpen(open).build(),
-                        services.ledger().cache().restores().firstAmbiguous(copy));
-                  });
+          Reads reads = new Reads(domain, follower.address());
+          return reads
+              .prepare(conversation)
+              .thenCompose(
+                  _ ->
+                      reads.document(
+                          conversation,
+                          document -> {
+                            Open.Builder open =
+                                place.apply(services, document).setConversation(conversation);
+                            ConversationCopy copy = services.ledger().conversation(conversation);
+                            return new EventSubscription(
+                                domain,
+                                follower.token(),
+                                ClientMessage.newBuilder().setOpen(open).build(),
+                                services.ledger().cache().restores().firstAmbiguous(copy));
+                          }));
         });
   }
 

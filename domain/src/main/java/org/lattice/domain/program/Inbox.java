@@ -14,6 +14,7 @@ import org.lattice.domain.service.Services;
 /** One account's conversations. Bad arguments throw {@link IllegalArgumentException}. */
 public final class Inbox {
   private static final int MOST_COUNTED = 1000;
+  private static final int MOST_LISTINGS = 3;
 
   private final DomainAccess domain;
   private final String address;
@@ -26,13 +27,36 @@ public final class Inbox {
     this.address = address;
   }
 
-  /** The most recently changed first. */
+  /** The most recently changed first. The status of each copy is then known. */
   public CompletableFuture<InboxPage> list(InboxQuery query) {
-    return domain.call(services -> services.inboxes().list(address, query));
+    return domain.call(services -> list(services, query, MOST_LISTINGS));
+  }
+
+  /** Only a page says which hosts to ask, so it is made again if they had held something back. */
+  private CompletableFuture<InboxPage> list(Services services, InboxQuery query, int tries) {
+    return services
+        .inboxes()
+        .list(address, query)
+        .thenCompose(
+            page ->
+                Confirmation.of(
+                        services, address, page.conversations().stream().map(Summary::id).toList())
+                    .thenCompose(
+                        _ ->
+                            tries > 1 && isOvertaken(services, page)
+                                ? list(services, query, tries - 1)
+                                : completedFuture(page)));
+  }
+
+  private static boolean isOvertaken(Services services, InboxPage page) {
+    return page.conversations().stream()
+        .anyMatch(summary -> services.views().wasHeldBack(summary.id(), summary.version()));
   }
 
   public CompletableFuture<Unread> unread() {
-    return list(new InboxQuery("", null, true, "", MOST_COUNTED))
+    InboxQuery query = new InboxQuery("", null, true, "", MOST_COUNTED);
+    return domain
+        .call(services -> services.inboxes().list(address, query))
         .thenApply(
             page ->
                 new Unread(

@@ -56,7 +56,14 @@ public final class Services {
     calls = new PendingCalls(scope, environment.log(), background);
     SessionParts parts = new SessionParts(scope, ledger, environment.log(), leadership, background);
     views = new Views(parts, settings.budget());
-    inboxes = new Inboxes(scope, background, calls, ledger, leadership::send);
+    inboxes =
+        new Inboxes(
+            scope,
+            background,
+            calls,
+            ledger,
+            leadership::send,
+            page -> leadership.tellSiblings(Note.newBuilder().setGivenPage(page)));
     sessions = new Sessions(settings, parts, views, inboxes);
     balance =
         new Balance(
@@ -179,6 +186,8 @@ public final class Services {
       balance.heard(sibling, note.getNodeLoad());
     } else if (note.getSplitCount() > 0) {
       agreement.heard(sibling, note.getSplitList());
+    } else if (note.hasGivenPage()) {
+      inboxes.givenPages().keep(note.getGivenPage());
     } else if (note.hasTargetQuestion() || note.hasTargetAnswer()) {
       views.targets().receive(note);
     } else if (note.hasInquiry() || note.hasInquiryAnswer()) {

@@ -70,7 +70,12 @@ final class Admission {
           if (targets.mayBeBehind(copy.id()) || view.isCatchingUp()) {
             view.showStatus();
           }
-          parts.barrier(() -> synced(viewer));
+          Runnable sync = () -> parts.barrier(() -> synced(viewer));
+          if (viewer.resumes()) {
+            sync.run();
+          } else {
+            view.prepareSnapshot(viewer.session.address(), sync);
+          }
         });
   }
 

@@ -44,6 +44,7 @@ final class Glances {
     long dueNanos = startNanos + ANSWER_NANOS;
     long seenVersion;
     boolean seenBehind;
+    boolean settled;
 
     Glance(String conversation, String address) {
       this.conversation = conversation;
@@ -60,7 +61,8 @@ final class Glances {
     }
 
     boolean isOpen() {
-      return isRecent() && !question.endsBy(version());
+      settled |= question.endsBy(version()); // A later cut of the history does not undo it.
+      return isRecent() && !settled;
     }
 
     boolean isWanted() {
@@ -99,7 +101,11 @@ final class Glances {
   /** Whether the host has been asked, and may have had more than this version. */
   boolean mayLack(String conversation, long version) {
     Glance glance = glances.get(conversation);
-    return glance != null && glance.isRecent() && !glance.question.endsBy(version);
+    return glance != null
+        && (glance.isOpen()
+            || (glance.isRecent()
+                && version < glance.version()
+                && !glance.question.endsBy(version)));
   }
 
   /**

@@ -75,6 +75,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
     HostHeads hostHeads();
 
+    /** Runs {@code done} once the host has sent what it held back, or that has taken too long. */
+    void prepareRead(ConversationCopy copy, String account, Runnable done);
+
     /** Passes a cursor to the other nodes and domains. */
     void share(String conversation, Cursor cursor);
 
@@ -119,6 +122,29 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   HostHeads.Question askHost(String address, BooleanSupplier wanted, Runnable answered) {
     return owner.hostHeads().ask(copy.id(), address, wanted, answered);
+  }
+
+  /** Runs {@code done} once the status is true of a snapshot. */
+  void prepareSnapshot(String address, Runnable done) {
+    if (status.getTarget() > copy.version()) {
+      done.run(); // It says that it is behind.
+      return;
+    }
+    owner.prepareRead(
+        copy,
+        address,
+        () -> {
+          if (!copy.hosted() && hasViewers()) {
+            showStatus();
+          }
+          done.run();
+        });
+  }
+
+  /** Whether someone has had it open for long enough that the host holds nothing back. */
+  boolean isWatched() {
+    return viewers.stream()
+        .anyMatch(viewer -> viewer.state != Viewer.State.SYNCING && viewer.asStranger == null);
   }
 
   /** Why the account cannot open it now, or null if it can. */

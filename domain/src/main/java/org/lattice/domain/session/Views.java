@@ -110,6 +110,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
             .map(ledger::conversation)
             .filter(copy -> isFollowed(copy, account))
             .toList();
+    copies.forEach(leadership.watches()::glance);
     glances.catchUp(copies.stream().map(ConversationCopy::id).toList(), account, done);
   }
 
@@ -121,6 +122,14 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
             || isUnconfirmed(copy, copy.version())
             || hosts.isUnreachable(copy.host()))
         && glances.isAnswerDue(conversation, isBehind(copy));
+  }
+
+  /**
+   * Whether the copy now has more than was shown, which its host may have had when it was asked.
+   */
+  public boolean wasHeldBack(String conversation, long shown) {
+    return ledger.conversation(conversation).version() > shown
+        && glances.mayLack(conversation, shown);
   }
 
   private boolean isBehind(ConversationCopy copy) {
@@ -135,13 +144,12 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   }
 
   private boolean isUnconfirmed(ConversationCopy copy, long shown) {
-    return targets.isUnconfirmed(copy.id())
-        || (!copy.pinned() && glances.mayLack(copy.id(), shown));
+    return targets.isUnconfirmed(copy.id()) || glances.mayLack(copy.id(), shown);
   }
 
   private boolean isWatched(String conversation) {
     View view = views.get(conversation);
-    return view != null && view.hasViewers();
+    return view != null && view.isWatched();
   }
 
   /** Why the account cannot open the conversation now, or null if it can. */
@@ -342,6 +350,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     @Override
     public HostHeads hostHeads() {
       return hostHeads;
+    }
+
+    @Override
+    public void prepareRead(ConversationCopy copy, String account, Runnable done) {
+      glances.catchUp(isFollowed(copy, account) ? List.of(copy.id()) : List.of(), account, done);
     }
 
     @Override

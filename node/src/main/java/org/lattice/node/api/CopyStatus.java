@@ -1,7 +1,6 @@
 package org.lattice.node.api;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
@@ -50,7 +49,8 @@ record CopyStatus(
       throw new UnavailableException("the node is repairing itself");
     }
     ConversationCopy copy = services.ledger().conversation(conversation);
-    boolean overtaken = copy.version() - shown >= FEW_VERSIONS;
+    boolean overtaken =
+        copy.version() - shown >= FEW_VERSIONS || services.views().wasHeldBack(conversation, shown);
     return of(services.views().status(copy, overtaken ? shown : copy.version()));
   }
 
@@ -67,11 +67,6 @@ record CopyStatus(
   /** Repeats the state in a header, for answers that are not JSON. */
   Response inHeader(Response response) {
     return response.header("Lattice-Status", state);
-  }
-
-  /** Must complete before {@link #of} is asked about these conversations. */
-  static CompletableFuture<Void> learn(Domain domain, List<String> conversations) {
-    return domain.call(services -> services.learnTargets(conversations));
   }
 
   /** The handler, run once the state of its conversation is known. */

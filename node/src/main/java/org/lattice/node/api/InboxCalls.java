@@ -54,11 +54,6 @@ final class InboxCalls {
             (int) request.number("limit", 1, MOST_LIMIT, USUAL_LIMIT));
     return new Inbox(call.domain(), call.address())
         .list(query)
-        .thenCompose(
-            page ->
-                CopyStatus.learn(
-                        call.domain(), page.conversations().stream().map(Summary::id).toList())
-                    .thenApply(_ -> page))
         .thenApply(
             page ->
                 Bodies.json(
