@@ -12,6 +12,7 @@ from checker.answers import Answers
 from checker.copies import check_copies, stored_entries
 from checker.findings import Findings
 from checker.history import History
+from checker.inboxes import Inboxes
 from checker.outages import Outages
 from checker.programs import Programs
 from checker.recording import (
@@ -25,6 +26,7 @@ from checker.recording import (
     slices,
 )
 from checker.sessions import Sessions, Tokens
+from checker.states import States, shown_versions
 from checker.views import Views
 from checker.waits import Waits
 
@@ -91,11 +93,15 @@ def _check_conversation(record: Record, run: _Run, findings: Findings) -> None:
     content_versions = {head.get("version", 0) for head in record.heads} | {
         event.version for event in record.events if event.kind in _WITH_CONTENT
     }
+    listings = (event for event in record.events if event.kind == "http_listing")
+    listed = {version for event in listings for version in shown_versions(event)}
     findings.totals["conversations"] += 1
-    if history.replay(stored_entries(record, history.host), content_versions):
+    if history.replay(stored_entries(record, history.host), content_versions, listed):
         findings.totals["deltas"] += history.version
         check_copies(record, history, findings)
         by_programs = Programs(history, record.events, findings).check()
         Answers(history, run.outages, run.tokens, findings).check(record.events, by_programs)
         Views(history, record.events, findings).check()
+        States(history, record.events, findings).check()
+        Inboxes(history, record.events, findings).check()
         run.waits.check(history, record.events, findings)

@@ -1,5 +1,7 @@
 """A conversation's document: participants, attributes and messages."""
 
+from typing import NamedTuple
+
 from checker.delta import Delta, Writer, domain_of, is_server
 from checker.text import Attributes, DoesNotFitError, Stamp, Text, attribute_list, merged
 from checker.wire import Json, encode
@@ -7,6 +9,15 @@ from checker.wire import Json, encode
 
 class RefusedError(Exception):
     """A host must refuse this delta. The message is the refusal code."""
+
+
+class Reading(NamedTuple):
+    """What an inbox can tell of one version. The dictionaries are by message."""
+
+    title: str
+    participants: list[str]
+    texts: dict[int, str]
+    typed: dict[int, dict[str, int]]
 
 
 class Document:
@@ -53,6 +64,14 @@ class Document:
                     for message_id, message in self._messages.items()
                 ],
             },
+        )
+
+    def reading(self) -> Reading:
+        return Reading(
+            dict(self._attributes).get("title", ""),
+            list(self.participants),
+            {key: text.present() for key, text in self._texts.items()},
+            {key: text.typed() for key, text in self._texts.items()},
         )
 
     def lacked(self, writer: Writer, after: int, version: int) -> dict[int, list[bool]]:

@@ -32,6 +32,9 @@ class Promise(StrEnum):
     TOKENS_END = auto()
     PASSWORD_CHANGES = auto()
     TRUE_NOTICES = auto()
+    TRUE_STATE = auto()
+    TRUE_INBOX = auto()
+    TRUE_SEARCH = auto()
     TRUE_MOVES = auto()
     IN_TIME = auto()
 

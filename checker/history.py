@@ -6,7 +6,7 @@ from collections.abc import Container, Iterable
 from hashlib import sha256
 
 from checker.delta import Delta, Writer, domain_of, host_of, parse_delta
-from checker.document import Document, RefusedError
+from checker.document import Document, Reading, RefusedError
 from checker.findings import Findings, Promise
 from checker.wire import Json, MalformedError, decode
 
@@ -26,6 +26,8 @@ class History:
         self.deltas: list[Delta] = []
         self.changes: list[Json] = []  # As an Update carries them.
         self.content_hashes: dict[int, bytes] = {}
+        self.readings: dict[int, Reading] = {}
+        self._edited: dict[int, int] = {}  # Each message's last version.
         self._findings = findings
         self._document = Document(self.host)
         self._time_ms = 0
@@ -38,15 +40,28 @@ class History:
     def version(self) -> int:
         return len(self.entries)
 
-    def replay(self, entries: Iterable[bytes], content_versions: Container[int]) -> bool:
-        """Hashes the content at `content_versions`. Stops, with False, at the first bad entry."""
+    def replay(
+        self,
+        entries: Iterable[bytes],
+        content_versions: Container[int],
+        listed: Container[int] = (),
+    ) -> bool:
+        """Keeps content hashes and readings at these versions. False if an entry is bad."""
         self.content_hashes[0] = sha256(b"").digest()
         for entry in entries:
             if not self._append(entry):
                 return False
             if self.version in content_versions:
                 self.content_hashes[self.version] = sha256(self._document.content()).digest()
+            if self.version in listed:
+                self.readings[self.version] = self._document.reading()
         return True
+
+    def texts_unchanged_since(self, version: int) -> list[str]:
+        if self.version not in self.readings:
+            self.readings[self.version] = self._document.reading()
+        texts = self.readings[self.version].texts
+        return [texts[message] for message, last in self._edited.items() if last <= version]
 
     def hash_at(self, version: int) -> bytes | None:
         return self.hashes[version] if version <= self.version else None
@@ -149,6 +164,8 @@ class History:
             }
         )
         for op in ops:
+            if "edit" in op:
+                self._edited[op["edit"]["message"]] = self.version
             address = op.get("remove_participant") or op.get("set_participant", {}).get("address")
             present = address in self._document.participants
             if address and present != self.is_participant(address, self.version):

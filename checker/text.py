@@ -111,6 +111,18 @@ class Text:
                 deleted = 0
         return [*runs, {"deleted": deleted}] if deleted else runs
 
+    def present(self) -> str:
+        return "".join(item.character for block in self._blocks for item in block.items)
+
+    def typed(self) -> dict[str, int]:
+        """For each author of present text, the last version in which they typed some of it."""
+        last: dict[str, int] = {}
+        for item in (item for block in self._blocks for item in block.items):
+            if item.character not in ("", "\n", "\ufffc"):
+                author = item.stamp.writer.author
+                last[author] = max(item.stamp.version, last.get(author, 0))
+        return last
+
     def lacked(self, writer: Writer, after: int, version: int) -> list[bool]:
         """For each item that existed at `version`, whether another inserted it after `after`."""
         stamps = (item.stamp for block in self._blocks for item in block.items)

@@ -10,6 +10,7 @@ from itertools import product
 from pathlib import Path
 from random import Random
 
+from checker.churn.browser import Browser
 from checker.churn.crowd import Bystander
 from checker.churn.domain import Domain
 from checker.churn.editor import Editor, Room, now_us, write
@@ -52,6 +53,10 @@ async def record(domains: list[Domain], folder: Path, seconds: int, seed: int) -
         programs = [
             loop.run_in_executor(None, Program(account, room, Random(f"{seed}/{n}")).run)
             for n, (room, account) in enumerate(product(api_rooms, accounts))
+        ]
+        programs += [
+            loop.run_in_executor(None, Browser(it, rooms + api_rooms, Random(f"{seed}/{n}")).run)
+            for n, it in enumerate(accounts, len(programs))
         ]
         async with asyncio.timeout(seconds + ANSWER_DEADLINE_S):
             await asyncio.gather(

@@ -71,7 +71,7 @@ class Program:
         with self._ask(self._path, {"Accept": "application/x-protobuf"}) as response:
             version = int(response.headers["Lattice-Version"])
             read = {"asked_us": asked_us, "version": version, "content": response.read()}
-        self._note("read", read)
+        self._note("read", read | {"state": response.headers["Lattice-Status"]})
 
     def _follow(self) -> None:
         """Takes up the stream where it left off, until the first change of its own."""

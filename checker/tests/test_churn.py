@@ -4,7 +4,8 @@ from base64 import b64decode, b64encode
 
 from checker.delta import host_of
 from checker.findings import Promise
-from checker.tests.recorded import OF_SESSIONS, OTHER_HASH, RecordingTest, changed
+from checker.states import NOTICED_WITHIN_US
+from checker.tests.recorded import OF_INBOXES, OF_SESSIONS, OTHER_HASH, RecordingTest, changed
 from checker.wire import Json, decode, encode
 
 
@@ -17,7 +18,7 @@ class ChurnTest(RecordingTest):
         findings = self.check()
         self.assertFalse(findings.broken, findings.report())
         untested = set(Promise) - set(findings.tested)
-        self.assertEqual(untested, {Promise.TRUE_LEAP, Promise.IN_TIME} | OF_SESSIONS)
+        self.assertEqual(untested, {Promise.TRUE_LEAP, Promise.IN_TIME} | OF_SESSIONS | OF_INBOXES)
 
     def test_update_goes_past_a_removal(self) -> None:
         closed = next(it for it in self.all("closed") if it["closed"]["cause"] == "REMOVED")
@@ -51,6 +52,12 @@ class ChurnTest(RecordingTest):
 
     def test_client_is_shut_out_long_after_its_departure_was_refused(self) -> None:
         self.assertTrue(self.is_shut_out_falsely(departure_refused=True))
+
+    def test_old_snapshot_is_live(self) -> None:
+        snapshot = self.all("snapshot")[0]
+        for event in self.all("open", client=snapshot["client"]):
+            event["time_us"] = self.last("saved")["time_us"] + NOTICED_WITHIN_US
+        self.assert_breaks(Promise.TRUE_STATE)
 
     def test_refusal_changes_its_code(self) -> None:
         event = self.last("refused")
