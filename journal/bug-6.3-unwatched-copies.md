@@ -14,4 +14,6 @@ A conversation that is not on the page is not asked about, so the inbox's order 
 
 **Test.** `CopyStateTest`: `aReadOfACopyThatNobodyWatchesIncludesWhatTheHostHad`, the three of the inbox and the two of snapshots.
 
+`InterestTest` had required that an open shows the stale copy at once. It now requires the head within the same round trip.
+
 **Cost.** One round trip for the first open of a followed conversation on a node, and for a page of the inbox, whose entries are then watched for half a minute. So their keystrokes are sent at once, not gathered.

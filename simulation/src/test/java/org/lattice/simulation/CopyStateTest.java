@@ -10,9 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.OpenConversation;
 import org.lattice.document.Conversation;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
@@ -24,6 +26,8 @@ import org.lattice.protocol.proto.ClientProto.Status;
 
 /** A copy is live only on its host's recent word. */
 class CopyStateTest extends CallStory {
+  private final Random random = new Random(1);
+
   @Test
   void aNewLeaderDoesNotCallAnUnreachableHostsCopyLive() {
     RawClient bob = openUntilSnapshot();
@@ -112,6 +116,36 @@ class CopyStateTest extends CallStory {
 
     await(reads.prepare(PAD));
     assertThat(state(second)).isEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  void aConnectionThatOutlastsAnOutageDoesNotMakeWhatItHeldUpLive() {
+    List<OpenConversation> others =
+        IntStream.range(0, 30)
+            .mapToObj(i -> federation.user(ALICE).create("c" + i, ">", List.of(BOB)))
+            .toList();
+    for (int seconds : List.of(17, 27)) {
+      federation.linkDown(B);
+      federation.runFor(ofSeconds(seconds));
+      federation.heal(B);
+      federation.await("it is live", () -> state() == Status.State.LIVE);
+      federation.runFor(ofSeconds(3));
+    }
+    federation.linkDown(B);
+    others.forEach(other -> User.type(other, noise()));
+    federation.runFor(ofSeconds(20));
+    typeUpTo(2);
+    federation.runFor(ofSeconds(15));
+    setRelay(20, 2);
+    federation.heal(B);
+
+    Services services = requireNonNull(nodeOf(BOB).domain().services());
+    while (services.ledger().conversation(PAD).version() < 2) {
+      assertThat(state() != Status.State.LIVE || services.ledger().conversation(PAD).version() == 2)
+          .isTrue();
+      federation.runFor(ofMillis(100));
+    }
+    federation.await("it is live", () -> state() == Status.State.LIVE);
   }
 
   @Test
@@ -205,11 +239,8 @@ class CopyStateTest extends CallStory {
   private void returnOverAThinLink() {
     federation.linkDown(B);
     federation.await("it is noticed", () -> state() == Status.State.HOST_UNREACHABLE);
-    Random random = new Random(1);
-    byte[] noise = new byte[30_000];
     for (int i = 0; i < 20; i++) {
-      random.nextBytes(noise);
-      await(post(ALICE, "post " + i, Base64.getEncoder().encodeToString(noise)));
+      await(post(ALICE, "post " + i, noise()));
     }
     federation.runFor(ofSeconds(5));
     setRelay(20, 0.1);
@@ -217,6 +248,13 @@ class CopyStateTest extends CallStory {
     while (stateOfRead() != Status.State.CATCHING_UP) {
       federation.runFor(ofMillis(100));
     }
+  }
+
+  /** Text that does not compress. */
+  private String noise() {
+    byte[] noise = new byte[30_000];
+    random.nextBytes(noise);
+    return Base64.getEncoder().encodeToString(noise);
   }
 
   private Set<Status.State> statesFor(int seconds) {

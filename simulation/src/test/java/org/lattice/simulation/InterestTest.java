@@ -47,13 +47,16 @@ class InterestTest extends Story {
   }
 
   @Test
-  void anOpenShowsTheLocalCopyAtOnceAndTheHeadARoundTripLater() {
+  void anOpenShowsTheHeadAfterOneRoundTrip() {
     User bob = federation.user(BOB);
     typeFor(5);
+    assertThat(checker.history(PAD).stored(B)).isLessThan(alice.version());
+    long startNanos = federation.scheduler().nanos();
     OpenConversation open = bob.open(PAD);
 
-    assertThat(open.version()).isLessThan(alice.version());
-    awaitText(open, ">xxxxx", ROUND_TRIP);
+    assertThat(open.version()).isEqualTo(alice.version());
+    assertThat(Duration.ofNanos(federation.scheduler().nanos() - startNanos))
+        .isLessThan(ROUND_TRIP);
   }
 
   @Test

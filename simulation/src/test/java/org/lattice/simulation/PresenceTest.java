@@ -114,7 +114,9 @@ class PresenceTest extends Story {
     alice.showCursor(0, 0, 0);
     for (RawClient client : List.of(outsider, impostor)) {
       client.request(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(PAD)));
-      federation.runFor(ofMillis(20));
+      federation.await(
+          "it is answered",
+          () -> !client.received(answer -> answer.hasSnapshot() || answer.hasClosed()).isEmpty());
       client.request(ClientMessage.newBuilder().setCursors(cursorOf(BOB)));
     }
     // A server can pass on whatever it likes, but the host believes it only about its own users.

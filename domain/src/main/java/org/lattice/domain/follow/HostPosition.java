@@ -51,6 +51,10 @@ final class HostPosition {
   Position subscribe() {
     heardOnConnection = false;
     confirmed = Confirmation.getDefaultInstance();
+    return heardPosition();
+  }
+
+  Position heardPosition() {
     return Position.newBuilder().setEpoch(epoch).setIndex(heard).build();
   }
 

@@ -34,6 +34,10 @@ public final class HostSubscription {
   private static final long OVERDUE_NANOS = SECOND;
 
   private static final long RELIST_NANOS = 5 * SECOND;
+
+  /** A host need not answer a second subscription. A new connection then brings the listing. */
+  private static final long SUBSCRIPTION_NANOS = 60 * SECOND;
+
   private static final int FAR_BEHIND_VERSIONS = 200;
   private static final int MOST_FETCHES_LOOKED_AT = 2048;
 
@@ -50,6 +54,15 @@ public final class HostSubscription {
   private final Set<String> compared =
       Collections.newSetFromMap(new LruMap<>(Fetcher.MOST_FETCHES));
 
+  /** What has become of a connection that fell silent. The host names what it held up only late. */
+  private enum Stall {
+    NONE,
+    SILENT,
+    SUBSCRIBED_AGAIN
+  }
+
+  private Stall stall = Stall.NONE;
+  private long subscribedNanos;
   private boolean listing;
   private boolean hostHasListed;
   private long listed;
@@ -73,6 +86,7 @@ public final class HostSubscription {
   }
 
   public void connected() {
+    stall = Stall.NONE;
     hostHasListed = false;
     listing = false;
     listed = 0;
@@ -84,7 +98,26 @@ public final class HostSubscription {
     survey.resume();
   }
 
+  /** Has the host list its changes again, if the connection has outlasted an outage. */
+  public void checkLink() {
+    if (!link.isConnected() || !hostHasListed) {
+      return;
+    }
+    if (link.isLost()) {
+      stall = Stall.SILENT;
+      compared.clear();
+    } else if (stall == Stall.SILENT) {
+      stall = Stall.SUBSCRIBED_AGAIN;
+      subscribedNanos = term.loop().nanos();
+      link.out().setSubscribe(position.heardPosition());
+    } else if (stall == Stall.SUBSCRIBED_AGAIN
+        && term.loop().nanos() - subscribedNanos > SUBSCRIPTION_NANOS) {
+      term.loop().execute(link.whileConnected(link::restart));
+    }
+  }
+
   public void disconnected() {
+    stall = Stall.NONE;
     compared.clear();
     fetcher.disconnected();
   }
@@ -109,6 +142,9 @@ public final class HostSubscription {
     if (packet.getEpoch() != 0 && position.enter(packet.getEpoch())) {
       fetcher.fetches().forEach(fetch -> fetch.sinceIndex = 0);
       survey.start();
+    }
+    if (packet.getEpoch() != 0 && stall == Stall.SUBSCRIBED_AGAIN) {
+      link.afterEarlierPackets(this::listsAgain);
     }
     for (Head head : packet.getHeadsList()) {
       if (!head.getConversation().startsWith(term.ledger().domain() + "/")) {
@@ -232,12 +268,12 @@ public final class HostSubscription {
 
   /** Whether the host is still listing, so that a conversation may be far behind unbeknown. */
   public boolean isListing() {
-    return listing;
+    return listing || stall == Stall.SUBSCRIBED_AGAIN;
   }
 
   /** Whether the host has answered on this connection, so that it hears this domain. */
   public boolean isConfirmed() {
-    return link.isConnected() && !link.isLost() && hostHasListed;
+    return link.isConnected() && !link.isLost() && hostHasListed && stall != Stall.SILENT;
   }
 
   /** Whether the host would have named the conversation by now, if it had more of it. */
@@ -249,7 +285,7 @@ public final class HostSubscription {
   public boolean isCaughtUp() {
     return position.hasHeard()
         && !missed
-        && !listing
+        && !isListing()
         && survey.isDone()
         && fetcher.fetches().isEmpty();
   }
@@ -261,7 +297,7 @@ public final class HostSubscription {
 
   /** Whether {@link #target} may name a version for some conversation. */
   public boolean isLacking() {
-    return listing
+    return isListing()
         || missed
         || fetcher.fetches().size() - stopped.size() > MOST_FETCHES_LOOKED_AT
         || fetcher.fetches().stream().anyMatch(this::isBehind);
@@ -282,8 +318,15 @@ public final class HostSubscription {
             >= (overdue ? 1 : FAR_BEHIND_VERSIONS);
   }
 
+  private void listsAgain() {
+    if (stall == Stall.SUBSCRIBED_AGAIN) {
+      stall = Stall.NONE;
+      listing = true;
+    }
+  }
+
   private boolean isAllListed() {
-    return isConfirmed() && !listing && !missed;
+    return isConfirmed() && !isListing() && !missed;
   }
 
   private void answered(Answer answer) {

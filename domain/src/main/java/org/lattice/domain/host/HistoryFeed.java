@@ -78,6 +78,7 @@ final class HistoryFeed {
   private final PacedSender.Source urgentSource = bytes -> sendPaced(Traffic.URGENT, bytes);
   private final PacedSender.Source bulkSource = bytes -> sendPaced(Traffic.BULK, bytes);
 
+  private final PacedSender.Source firstPageSource = _ -> sendFirstPage();
   private final PacedSender.Source listingSource = _ -> list(Traffic.BULK);
 
   /** Null until the peer subscribes. */
@@ -177,14 +178,18 @@ final class HistoryFeed {
     sendLive();
   }
 
-  /** The peer is to be told of every change after this index. */
+  /** The peer is to be told of every change after this index. It asks again after a stall. */
   void subscribe(long index, long epoch) {
     if (listing == null) {
       listing = new ChangeListing(ledger, link.peer(), index);
-      link.out().setEpoch(epoch);
-      link.flush(); // Its number must be below that of any position.
-      link.addSource(_ -> sendFirstPage(), Traffic.URGENT);
+    } else if (link.grants(1)) {
+      listing.reopenAt(index);
+    } else {
+      return;
     }
+    link.out().setEpoch(epoch);
+    link.flush(); // Its number must be below that of any position.
+    link.addSource(firstPageSource, Traffic.URGENT);
   }
 
   void allowListing(long limit) {

@@ -313,6 +313,7 @@ final class Peers implements Links.Handler {
     Health.Builder health = Health.newBuilder().addAllUnreported(recovery.unreported());
     for (Host host : hosts.values()) {
       Link link = host.link();
+      host.subscription().checkLink();
       if (link.isLost()) {
         health.addUnreachable(link.peer());
       } else if (host.subscription().isListing()) {
