@@ -8,7 +8,7 @@
 
 One character has only two gaps, and each is wrong in one of the host's orders. The writer who is ordered later can tell, since the replacement arrives while the added text is unsaved. That editor moves its text behind the replacement, once the replacement has not grown for a second: moved at once, it could cut into a number that is still being typed.
 
-Joining across text that had been deleted earlier put that text back in the wrong place at a later undo. A random test of undo found it, and now it is done only where someone's words would otherwise get in.
+Joining across text that had been deleted earlier put that text back in the wrong place at a later undo. A random test of undo found it, and now it is done only where someone's words would otherwise get in. Passing over earlier replacements too put letters out of order, which random-neighbours.test.ts found.
 
 **Still open.** For one character, if the page that added the words is closed or reloaded before it hears of the replacement. No placement avoids that, and the merge rule is frozen. A test marked to fail shows it.
 

@@ -248,6 +248,32 @@ test("alone, undo and redo go back and forth through the same texts", async () =
   }
 });
 
+test("undoing a replacement leaves what was added on both sides of it there", async () => {
+  for (let seed = 1; seed <= 40; seed++) {
+    const { ann, bob, bothSee } = await start("abcdefgh");
+    const random = randomFrom(Math.imul(seed, 0x9e3779b1));
+    let code = 0x4e00;
+    const fresh = (count: number) =>
+      String.fromCharCode(...Array.from({ length: count }, () => code++));
+    for (let step = 0; step < 12; step++) {
+      const [text = ""] = bob.lines;
+      const from = random(text.length);
+      const old = text.slice(from, from + 1 + random(5));
+      const [word, left, right] = [fresh(1 + random(3)), fresh(random(2)), fresh(1)];
+      const around = (middle: string) =>
+        text.slice(0, from) + left + middle + right + text.slice(from + old.length);
+      bob.at(old).run(...keys(word));
+      await exchange(bob, ann);
+      ann.at(word, "end").run(...keys(right));
+      ann.at(word, "start").run(...keys(left));
+      await bothSee(around(word));
+      if (random(2) === 0) continue;
+      bob.perform("undo");
+      await bothSee(around(old));
+    }
+  }
+});
+
 test("together, the corrections come to rest, and double no letter", async () => {
   for (let seed = 1; seed <= 150; seed++) {
     const { ann, bob } = await start("abc\ndef");

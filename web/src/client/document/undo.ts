@@ -230,10 +230,15 @@ export class UndoHistory {
   private placeFor(first: Item, restored: ReadonlyMap<Item, Item>): Item {
     if (restored.size === 0) return first;
     const { items } = this.message;
-    const leftOf = (item: Item) => this.parted.get(item) ?? items.next(item, -1);
-    const neighbour = leftOf(first);
-    let left = neighbour;
-    while (left?.deleted && !restored.has(left)) left = leftOf(left);
+    // Only the replacement that is being undone is passed over, not one from before.
+    const hingeOf = (item: Item) => {
+      const hinge = this.parted.get(item);
+      return hinge && restored.has(hinge) ? hinge : undefined;
+    };
+    const isStop = (item: Item) => !item.deleted || restored.has(item) || !!hingeOf(item);
+    const neighbour = hingeOf(first) ?? items.next(first, -1);
+    const stop = hingeOf(first) ?? items.next(first, -1, isStop);
+    const left = stop && !restored.has(stop) ? hingeOf(stop) : stop;
     const copy = left && restored.get(left);
     if (!copy) return first;
     if (left === neighbour) return copy;
