@@ -75,6 +75,7 @@ public final class Submitter {
   private static final class Progress {
     final Key key;
     long sent;
+    long mostSent;
 
     /** The number that was hurried when nothing was known of the writer's earlier ones, or 0. */
     long hurriedFirst;
@@ -104,6 +105,7 @@ public final class Submitter {
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
       writer.sent = delta.number();
+      writer.mostSent = Math.max(writer.mostSent, writer.sent);
       writer.large |= delta.bytes().size() > LIVE_RUN_BYTES;
       waits.end(delta.writer().id() + delta.number());
     }
@@ -316,12 +318,23 @@ public final class Submitter {
       // Two departures do not wait for each other.
       if (other.author().equals(delta.writer().author())
           && !other.equals(delta.writer())
-          && !isDeparture(outbox.after(other, 0).iterator().next())) {
+          && !isDeparture(outbox.after(other, 0).iterator().next())
+          && !hasHadItsTurn(writer.key.conversation(), other)) {
         departing.add(writer);
         return true;
       }
     }
     return false;
+  }
+
+  /** A stopped copy takes no history, so nothing tells it that the host has saved a delta. */
+  private boolean hasHadItsTurn(String conversation, WriterId id) {
+    ConversationCopy copy = term.ledger().conversation(conversation);
+    Progress writer = writers.get(new Key(conversation, id));
+    return copy.stop() != null
+        && writer != null
+        && writer.attempts > 0
+        && writer.mostSent >= copy.outbox().lastNumber(id);
   }
 
   private static boolean isDeparture(Delta delta) {

@@ -73,7 +73,12 @@ public final class Services {
             nodeLoad -> leadership.tellSiblings(Note.newBuilder().setNodeLoad(nodeLoad)));
     rewinds = new Rewinds(scope, ledger, calls);
     scope.execute(ledger.keyClock()::keepSaving);
-    standings = new Standings(scope, ledger, leadership::send);
+    standings =
+        new Standings(
+            scope,
+            ledger,
+            leadership::send,
+            (id, address, wanted) -> views.hostHeads().ask(id, address, wanted, () -> {})::endsBy);
     ReplicatedLog log = environment.log();
     agreement =
         new Agreement(settings, scope, log, ledger, leadership, () -> changed(log.status()));

@@ -4,9 +4,9 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
@@ -38,10 +38,12 @@ final class Reviews implements Standings.Table {
   private final Ledger ledger;
   private final Keys table;
   private final Consumer<Command> leader;
+  private final CurrentCopies current;
   private byte[] from;
   private @Nullable EarlyInvitations early;
 
-  Reviews(Ledger ledger, Keys table, Consumer<Command> leader) {
+  Reviews(Ledger ledger, Keys table, Consumer<Command> leader, CurrentCopies current) {
+    this.current = current;
     this.ledger = ledger;
     this.table = table;
     this.leader = leader;
@@ -65,14 +67,18 @@ final class Reviews implements Standings.Table {
       if (ledger.documents().advance(copy)) {
         return true;
       }
-      Set<String> doubtful = doubtful(copy, keys);
-      if (early == null || !early.isFor(copy.id(), doubtful)) {
-        early = new EarlyInvitations(ledger, copy.id(), doubtful);
+      Set<String> missing = missing(copy, keys);
+      if (early == null || !early.isFor(copy.id(), missing)) {
+        early = new EarlyInvitations(ledger, copy.id(), missing);
       }
       if (early.step(copy)) {
         return true;
       }
-      review(copy, keys, early);
+      // A part of the history may show as an editor someone who is now the only owner.
+      String lost = missing.stream().filter(early::contains).findFirst().orElse(null);
+      if (lost == null || copy.hosted() || current.isCurrent(copy, lost)) {
+        review(copy, keys, early);
+      }
       early = null;
     } catch (Documents.FailedCheck failure) {
       leader.accept(failure.remedy());
@@ -96,25 +102,30 @@ final class Reviews implements Standings.Table {
     return keys;
   }
 
-  /**
-   * Those whom calling unknown would let someone else take over. For one whose account was only
-   * lost, that could not be undone. An operator who disables the account has settled it.
-   */
-  private Set<String> doubtful(ConversationCopy copy, List<byte[]> keys) {
+  /** Those who would be called unknown. An operator who disables an account has settled it. */
+  private Set<String> missing(ConversationCopy copy, List<byte[]> keys) {
     Conversation document = ledger.documents().of(copy);
-    Set<String> doubtful = new HashSet<>();
+    Set<String> missing = new TreeSet<>();
     for (byte[] key : keys) {
       String address = address(copy, key);
-      Role role = document.role(address);
-      if ((role == Role.OWNER || (role == Role.EDITOR && document.isOrphaned()))
+      if (document.role(address) != null
           && Names.isAt(address, ledger.domain())
           && !document.absent().containsKey(address)
           && ledger.invitations().standing(address, copy.id()) == Standing.UNKNOWN
           && ledger.invitations().standing(address) != Standing.DISABLED) {
-        doubtful.add(address);
+        missing.add(address);
       }
     }
-    return doubtful;
+    return missing;
+  }
+
+  /**
+   * Whether calling the address unknown would let someone else take over. For one whose account was
+   * only lost, that could not be undone.
+   */
+  private static boolean holdsOffTakeover(Conversation document, String address) {
+    Role role = document.role(address);
+    return role == Role.OWNER || (role == Role.EDITOR && document.isOrphaned());
   }
 
   private static String address(ConversationCopy copy, byte[] key) {
@@ -129,7 +140,8 @@ final class Reviews implements Standings.Table {
     for (byte[] key : keys) {
       String address = address(copy, key);
       Standing standing = toState(copy, document, address, written);
-      if (standing != null && !unprovable.contains(address)) {
+      if (standing != null
+          && !(unprovable.contains(address) && holdsOffTakeover(document, address))) {
         ops.add(new Op.SetStanding(address, standing));
         id.putBytes(key).putBytes(Ops.encode(ops.getLast()).toByteArray());
       }

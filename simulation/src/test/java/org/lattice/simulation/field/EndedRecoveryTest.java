@@ -15,9 +15,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
+import org.lattice.document.Delta;
+import org.lattice.document.Op;
+import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Inspector.Stopped;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.protocol.proto.ClientProto.Status;
@@ -127,6 +132,32 @@ class EndedRecoveryTest {
     federation.heal(follower.name());
 
     awaitFork();
+  }
+
+  @Test
+  void aDepartureLeavesAForkedCopyBehindItsAuthorsOtherEdits() {
+    loseThreeVersions();
+    OpenConversation alice = federation.user(ALICE).open(PAD);
+    write(alice, 3);
+    federation.heal(follower.name());
+    awaitFork();
+
+    holdOnFirstVersion(1, new Op.SetAttribute("title", "goodbye"));
+    holdOnFirstVersion(2, new Op.RemoveParticipant(BOB));
+
+    federation.await("bob has left", () -> alice.document().role(BOB) == null);
+    assertThat(alice.document().attributes()).containsEntry("title", "goodbye");
+  }
+
+  /** As an HTTP write of bob's is held, on the version that both histories share. */
+  private void holdOnFirstVersion(long writer, Op op) {
+    var services = requireNonNull(follower.leader().domain().services());
+    var copy = services.ledger().conversation(PAD);
+    ByteString hash = services.ledger().histories().hashAt(copy, 1);
+    Delta delta = Delta.of(new WriterId(BOB, writer), 1, 1, hash, ByteString.EMPTY, List.of(op));
+    Hold.Builder hold = Hold.newBuilder().setDelta(delta.bytes()).setSeenVersion(copy.version());
+    Command command = Command.newBuilder().setConversation(PAD).setHold(hold).build();
+    follower.call(_ -> services.leadership().request(command));
   }
 
   private OpenConversation loseThreeVersions() {

@@ -1,19 +1,24 @@
 package org.lattice.simulation.field;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.type;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.relay.fault.Impairment;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
@@ -67,6 +72,41 @@ class LostAccountsTest {
     alice.edit(edit -> edit.setParticipant("bobb@b.test", Role.OWNER));
 
     federation.await("it is stated", () -> absent().get("bobb@b.test") == Standing.UNKNOWN);
+  }
+
+  @Test
+  void anOwnerWhoBeganAsAnEditorStaysWhileTheHistoryComesBack() {
+    ByteString backup = backUp();
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of(BOB));
+    Random random = new Random(1);
+    for (int i = 0; i < 45; i++) {
+      type(alice, random.ints(20_000, 'a', 'z').mapToObj(Character::toString).collect(joining()));
+      federation.await("it is saved", () -> alice.saveState() == SaveState.SAVED);
+    }
+    alice.edit(edit -> edit.setParticipant(BOB, Role.OWNER).setParticipant(ALICE, Role.EDITOR));
+    federation.runFor(ofSeconds(10));
+    federation.relay().change(faults -> faults.impair(thin(faults.impairment())));
+
+    owners.restore(backup, 3);
+    federation.runFor(ofMinutes(2));
+
+    assertThat(absent()).isEmpty();
+  }
+
+  @Test
+  void aLostEditorIsStillFound() {
+    ByteString backup = backUp();
+    federation.user(ALICE).create("pad", ">", List.of(BOB));
+    federation.runFor(ofSeconds(5));
+
+    owners.restore(backup, 3);
+
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+  }
+
+  private static Impairment thin(Impairment usual) {
+    return new Impairment(
+        usual.delays(), usual.jitterMs(), usual.loss(), usual.duplicate(), usual.reorder(), 1);
   }
 
   private OpenConversation handToBob() {
