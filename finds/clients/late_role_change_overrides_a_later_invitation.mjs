@@ -23,10 +23,12 @@ await run(async (federation) => {
     await page.getByLabel("Addresses to add").fill(gina.address);
     await page.getByLabel("Role", { exact: true }).selectOption("reader");
     await page.getByRole("button", { name: "Add", exact: true }).click();
-    await role.waitFor();
-    await sleep(1500);
+    await sleep(2500);
+    const mustWait = !(await role.isVisible());
     federation.relay("SIGCONT");
     await says("Saved");
+    // The dialog may turn the invitation down until the role change has its answer.
+    if (mustWait) await page.getByRole("button", { name: "Add", exact: true }).click();
     await sleep(3000);
     await says("Saved");
     const { participants } = await host.api("GET", `conversations/${id}/participants`);
