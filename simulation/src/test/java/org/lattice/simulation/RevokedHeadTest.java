@@ -56,6 +56,22 @@ class RevokedHeadTest extends CallStory {
     }
   }
 
+  @Test
+  void andOneWhoseLastHeadWasStillOnItsWay() throws Exception {
+    federation.runFor(ofSeconds(30));
+    typeUpTo(2);
+    federation.runFor(ofSeconds(5));
+    typeUpTo(3);
+    Signer old = federation.trust().keyring(A).own();
+    federation.trust().rotate(A);
+    federation.user(ALICE).create("news", ">", List.of(BOB));
+    federation.runFor(ofMinutes(2));
+
+    federation.trust().revoke(old, now() - ofMinutes(10).toMillis());
+
+    assertThat(audit(B, PAD).document().version()).isEqualTo(3);
+  }
+
   private void replaceHostsKey() {
     Signer old = federation.trust().keyring(A).own();
     federation.trust().rotate(A);

@@ -29,6 +29,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  */
 public final class HeadRenewal {
   private static final int PAGE = 32;
+  private static final long SECOND_PASS_NANOS = 30 * SECOND;
 
   /** A host of an earlier release never answers. */
   private static final long LONGEST_REST_NANOS = 3600 * SECOND;
@@ -41,6 +42,9 @@ public final class HeadRenewal {
   private final Alarm alarm;
   private @Nullable Signer hostKey;
   private boolean done;
+
+  /** Whether one more pass is due, for heads that were on their way when the key changed. */
+  private boolean again;
 
   /** Every conversation up to this one has been seen to. */
   private String after = "";
@@ -64,10 +68,10 @@ public final class HeadRenewal {
   public void check() {
     Signer key = link.peerKey();
     if (key != null && !key.equals(hostKey)) {
+      byte[] last = ledger.store().get(Keys.RENEWED_FOR.of(link.peer()));
+      done = Arrays.equals(key.id().toByteArray(), last);
+      again = hostKey != null || last != null;
       hostKey = key;
-      done =
-          Arrays.equals(
-              key.id().toByteArray(), ledger.store().get(Keys.RENEWED_FOR.of(link.peer())));
       after = "";
       asked = List.of();
     }
@@ -119,6 +123,12 @@ public final class HeadRenewal {
       return false;
     }
     List<String> ids = ledger.cache().ids(link.peer() + "/", after, PAGE);
+    if (ids.isEmpty() && again) {
+      again = false;
+      after = "";
+      alarm.after(SECOND_PASS_NANOS);
+      return false;
+    }
     if (ids.isEmpty()) {
       done = true;
       term.rounds()
