@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { HttpApi } from "../../src/client";
+import { HttpApi, type InboxEntry } from "../../src/client";
 import {
   ALICE,
   BOB,
@@ -75,6 +75,28 @@ test("a private reply takes no outsiders", async () => {
   await bob.page.getByLabel("Addresses to add").fill(CAROL);
   await bob.press("Enter");
   await bob.reads(`${CAROL} is not in the conversation that this replies to`);
+});
+
+test("nor does one that was listed before it named what it answers", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Question"));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.page.route(/\/v1\/conversations\?/, async (route) => {
+    const page = (await (await route.fetch()).json()) as { conversations: InboxEntry[] };
+    const conversations = page.conversations.map((entry) =>
+      entry.parent ? { ...entry, version: 1, parent: undefined } : entry,
+    );
+    await route.fulfill({ json: { ...page, conversations } });
+  });
+  await bob.choose(0, "Reply privately");
+  await bob.button("Start private reply").click();
+  await expect.poll(() => bob.conversation).not.toBe(conversation.id);
+  await entryOf(bob, bob.conversation).waitFor();
+  await bob.hasStatus("Saved");
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter");
+  await bob.reads(`${CAROL} is not in the conversation that this replies to`);
+  await bob.page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("with the host down, leaving and dismissing clear the list at once, and the departures follow", async () => {
