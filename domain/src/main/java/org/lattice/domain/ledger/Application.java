@@ -95,6 +95,7 @@ final class Application {
     if (cut != null && copy.hosted()) {
       if (copy.version == cut.getBadVersion()) {
         copy.changedIndex = index;
+        copy.retreatIndex = index;
         Retreat.to(ledger, copy, cut.getGoodVersion());
       }
     } else if (cut != null) {
@@ -370,6 +371,10 @@ final class Application {
 
   private void extend(Segment segment) {
     touch();
+    if (format >= 3 || copy.hosted()) {
+      // Earlier releases gave out a followed version's bare number, even after a restore.
+      ledger.cache().restores().extending(copy);
+    }
     ledger.cache().append(copy, segment);
     copy.changedIndex = index;
     if (!segment.outline().messagesOnly()) {

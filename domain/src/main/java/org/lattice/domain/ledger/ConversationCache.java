@@ -248,7 +248,6 @@ public final class ConversationCache {
   }
 
   void append(ConversationCopy copy, Segment segment) {
-    restores.extending(copy);
     dirtyBytes -= copy.tailBytes;
     histories.append(copy, segment);
     dirtyBytes += copy.tailBytes;

@@ -47,6 +47,9 @@ public final class ConversationCopy {
   /** The first version whose number may have been another entry's, or 0. See {@link Restores}. */
   long reorderedFrom;
 
+  /** The log entry that last took a hosted history back, or 0. */
+  long retreatIndex;
+
   /** Followed entries from this time on must be rebased exactly. 0 while none has to be. */
   long exactFromMillis;
 
@@ -286,6 +289,7 @@ public final class ConversationCopy {
     storedDocumentVersion = row.getDocumentVersion();
     lastDocumentWeight = row.getDocumentWeight();
     reorderedFrom = row.getReorderedFrom();
+    retreatIndex = row.getRetreatIndex();
     exactFromMillis = row.getExactFromMs();
     exactFromVersion = row.getExactFromVersion();
     verifiedAfter = version;
@@ -306,6 +310,7 @@ public final class ConversationCopy {
             .setDocumentVersion(storedDocumentVersion)
             .setDocumentWeight(documentWeight())
             .setReorderedFrom(reorderedFrom)
+            .setRetreatIndex(retreatIndex)
             .setExactFromMs(exactFromMillis)
             .setExactFromVersion(exactFromVersion)
             .setMembers(members.bytes())

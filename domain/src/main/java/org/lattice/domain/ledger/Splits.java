@@ -37,6 +37,9 @@ public final class Splits {
   }
 
   void compare(ConversationCopy copy, LeadersHead head) {
+    if (copy.retreatIndex > head.getAppliedIndex()) {
+      return; // The head is of the branch that every node has since given up.
+    }
     boolean same =
         copy.version >= head.getVersion()
             && histories.hashAt(copy, head.getVersion()).equals(head.getHash())

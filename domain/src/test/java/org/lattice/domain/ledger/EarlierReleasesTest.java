@@ -21,28 +21,16 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Order;
-import org.lattice.domain.proto.LedgerProto.Round;
-import org.lattice.domain.schedule.ScopedLoop;
-import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
-import org.lattice.platform.simulated.MemoryStore;
-import org.lattice.platform.simulated.Scheduler;
-import org.lattice.protocol.Segment;
-import org.lattice.protocol.Version;
-import org.lattice.trust.testing.TestFederation;
 
 /** What earlier releases logged and signed in a conversation of a million writers. */
-class EarlierReleasesTest {
+class EarlierReleasesTest extends LedgerStory {
   private static final String ID = "a.test/bot";
   private static final String ANN = "ann@a.test";
   private static final String BOB = "bob@b.test";
-  private static final long NOW = 1_800_000_000_000L;
 
   private static ByteString atFirstLimit = ByteString.EMPTY;
   private static ByteString crowded = ByteString.EMPTY;
-
-  private final TestFederation trust = new TestFederation(1);
-  private final MemoryStore store = MemoryStore.opened();
 
   @BeforeAll
   static void crowd() throws Refusal {
@@ -151,7 +139,7 @@ class EarlierReleasesTest {
     Ledger follower = ledger("b.test", crowded);
     ConversationCopy copy = follower.conversation(ID);
     Delta invitation = delta(copy.version(), copy.hash(), new Op.SetParticipant(BOB, Role.EDITOR));
-    append(follower, Entry.of(invitation, invitation.ops(), NOW - 1));
+    append(follower, Stored.FORMAT, copy, Entry.of(invitation, invitation.ops(), NOW - 1));
     Delta typed =
         Delta.of(
             new WriterId(BOB, 1),
@@ -163,7 +151,7 @@ class EarlierReleasesTest {
     Hold.Builder hold = Hold.newBuilder().setDelta(typed.bytes()).setSeenVersion(copy.version());
     apply(follower, Stored.FORMAT, command().setHold(hold));
 
-    append(follower, Entry.of(typed, List.of(insert(2, "!")), NOW - 1));
+    append(follower, Stored.FORMAT, copy, Entry.of(typed, List.of(insert(2, "!")), NOW - 1));
 
     assertThatThrownBy(() -> shown(follower)).isInstanceOf(Documents.FailedCheck.class);
     apply(follower, Stored.FORMAT, command().setResume(true));
@@ -205,19 +193,7 @@ class EarlierReleasesTest {
       throws Refusal {
     ConversationCopy copy = ledger.conversation(ID);
     Delta delta = delta(copy.version(), copy.hash(), insert(typedAt, "!"));
-    append(ledger, Entry.of(delta, List.of(insert(savedAt, "!")), timeMillis));
-  }
-
-  private static void append(Ledger ledger, Entry entry) {
-    ConversationCopy copy = ledger.conversation(ID);
-    Version version = new Version(copy.version() + 1, entry, entry.hashAfter(copy.hash()), null);
-    Segment segment = new Segment(ID, copy.hash(), List.of(version), null);
-    apply(ledger, Stored.FORMAT, Appends.command(ledger.domain(), segment, true, 0).toBuilder());
-  }
-
-  private static void apply(Ledger ledger, int format, Command.Builder command) {
-    Round round = Round.newBuilder().setFormat(format).setTimeMs(NOW).addCommands(command).build();
-    ledger.apply(ledger.appliedIndex() + 1, round.toByteArray());
+    append(ledger, Stored.FORMAT, copy, Entry.of(delta, List.of(insert(savedAt, "!")), timeMillis));
   }
 
   private static Command.Builder command() {
@@ -239,16 +215,6 @@ class EarlierReleasesTest {
             .put(Keys.CONVERSATION.of(ID), row.toByteArray())
             .put(Keys.DOCUMENT.of(ID), saved.toByteArray()));
     return ledger(domain);
-  }
-
-  private Ledger ledger(String domain) {
-    return new Ledger(
-        Settings.of(domain, 0, List.of("ws://node0")),
-        new ScopedLoop(new Scheduler(1).newProcess("node")),
-        (_, _, _) -> {},
-        store,
-        trust.keyring(domain),
-        _ -> {});
   }
 
   private static void grow(Conversation document, int versions) throws Refusal {
