@@ -2,6 +2,7 @@
 import { expect, test } from "vitest";
 import { ALICE, BOB, startConversation } from "../support/federation";
 import { linesOn, markup } from "../support/markup";
+import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
 
 type Act = (person: Person) => Promise<void>;
@@ -117,4 +118,16 @@ test("so does one that both restore before they hear of each other", async () =>
   await bob.point(0, "pay");
   await bob.type(".");
   await bothSee("Do not pay.");
+});
+
+test("Enter at a line's start leaves another's keys in the line above", async () => {
+  const { bob, message, aliceTypes } = await neighbours("Pay 15\nNext");
+  await bob.point(0, "Next");
+  await bob.press("Home");
+  bob.linked = false;
+  await aliceTypes(6, "00");
+  await bob.press("Enter");
+  bob.linked = true;
+  await expect.poll(() => message.text.split("\n").length).toBe(3);
+  expect(message.text).toBe("Pay 1500\n\nNext");
 });
