@@ -13,7 +13,7 @@ The host's readers of the dropped branch are told that it diverged. Followers ge
 Key times cannot order branches, since they lag after a restore.
 
 **Cost.** A lagging follower catches up only when the recovery ends. A cut replays the conversation on the loop. A follower of 0.2.0 sends each conversation's last block once more.
-A wall clock that was wrong by more than the time between two branches picks the wrong one.
+A wrong clock could pick the wrong branch: [17.6](bug-17.6-fast-clock-picks-a-branch.md).
 
 ## A thief's branch
 

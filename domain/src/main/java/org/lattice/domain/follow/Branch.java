@@ -18,13 +18,11 @@ final class Branch {
   private final Hallmarks hallmarks;
   private long reached;
   private @Nullable Parting parting;
-  private SignedEnd end = new SignedEnd(ByteString.EMPTY, 0, false);
+  private ByteString hash = ByteString.EMPTY;
+  private BranchEnd end = new BranchEnd(0, 0, false);
 
   /** The last version that both have, and the follower's hashes of it and of the next. */
   private record Parting(long version, ByteString hash, ByteString nextHash) {}
-
-  /** The last entry that has been read, and whether its head has our hallmark. */
-  record SignedEnd(ByteString hash, long timeMillis, boolean hallmarked) {}
 
   /** It starts again from version 0 if the two have parted before {@code after}. */
   Branch(Ledger ledger, long after) {
@@ -37,7 +35,7 @@ final class Branch {
     return reached;
   }
 
-  SignedEnd end() {
+  BranchEnd end() {
     return end;
   }
 
@@ -58,7 +56,7 @@ final class Branch {
   /** Takes a segment that we signed, and that holds the version after {@link #reached}. */
   void read(ConversationCopy copy, Segment segment) throws BadHistoryException {
     if (parting != null) {
-      if (!segment.hashAt(reached).equals(end.hash())) {
+      if (!segment.hashAt(reached).equals(hash)) {
         throw discontinuous(segment);
       }
     } else if (reached <= copy.version()) {
@@ -78,7 +76,8 @@ final class Branch {
       }
     }
     reached = segment.end();
-    end = new SignedEnd(segment.endHash(), segment.outline().timeMillis(), hallmarks.isOn(segment));
+    hash = segment.endHash();
+    end = BranchEnd.of(segment, hallmarks);
   }
 
   private boolean agrees(ConversationCopy copy, Segment segment, long version) {

@@ -14,7 +14,6 @@ import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Stop;
-import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
 import org.lattice.protocol.proto.FederationProto.Position;
@@ -128,15 +127,16 @@ final class Witness implements Fetcher.Owner {
     }
     long common = branch.partsAfter(copy);
     if (common >= 0) {
-      Segment ours = histories.after(copy, copy.version() - 1);
-      boolean later = branch.end().timeMillis() > ours.outline().timeMillis();
-      if (later ? !branch.end().hallmarked() : !isOwn(copy, ours)) {
+      BranchEnd ours =
+          BranchEnd.of(histories.after(copy, copy.version() - 1), term.ledger().hallmarks());
+      boolean later = branch.end().supersedes(ours, false);
+      if (!later && !ours.supersedes(branch.end(), isBackedUp(copy))) {
         if (disputed.add(copy.id())) {
           link.blame(
               copy.id()
                   + ": holds another history after version "
                   + common
-                  + ", and the later of the two may be a thief's");
+                  + ", and neither is surely the one that this domain last had");
         }
         return false;
       }
@@ -161,12 +161,11 @@ final class Witness implements Fetcher.Owner {
             && head.getHash().equals(histories.hashAt(copy, head.getVersion())));
   }
 
-  /** Whether the history that ends in this segment has our hallmark, or is all from the backup. */
-  private boolean isOwn(ConversationCopy copy, Segment last) {
+  /** Whether this recovery has added nothing to the conversation. */
+  private boolean isBackedUp(ConversationCopy copy) {
     byte[] epoch = term.ledger().store().get(Keys.EPOCH.of());
-    return term.ledger().hallmarks().isOn(last)
-        || (epoch != null
-            && copy.changedIndex() <= Stored.parse(Position.parser(), epoch).getIndex());
+    return epoch != null
+        && copy.changedIndex() <= Stored.parse(Position.parser(), epoch).getIndex();
   }
 
   private void cut(ConversationCopy copy, long common, Head head) {

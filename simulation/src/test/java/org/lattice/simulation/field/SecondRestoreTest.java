@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
@@ -33,6 +34,8 @@ class SecondRestoreTest {
 
   private final Federation federation = Federation.of(1, "a.test", B, C, D);
   private final SimulatedDomain host = federation.domain("a.test");
+  private long aheadMillis;
+  private ByteString ofKept = ByteString.EMPTY;
   private ByteString early = ByteString.EMPTY;
   private ByteString ofAbandoned = ByteString.EMPTY;
 
@@ -57,6 +60,19 @@ class SecondRestoreTest {
     branch(3, 2);
 
     host.restore(ofAbandoned, 3);
+
+    awaitKept(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatWasAheadDoesNotMakeTheAbandonedBranchTheLater(boolean backupHoldsKept) {
+    aheadMillis = Duration.ofHours(1).toMillis();
+    branch(2, 2);
+
+    host.restore(backupHoldsKept ? ofKept : early, 3);
+    federation.heal(B);
+    federation.runFor(Duration.ofSeconds(30));
 
     awaitKept(2);
   }
@@ -93,6 +109,7 @@ class SecondRestoreTest {
     early = backUp();
     federation.linkDown(C);
     federation.linkDown(D);
+    host.nodes().forEach(node -> node.moveClock(aheadMillis));
     alice.edit(
         edit -> {
           edit.setParticipant("bob@b.test", Role.READER);
@@ -101,6 +118,7 @@ class SecondRestoreTest {
         });
     write(alice, "x", abandoned - 1);
     ofAbandoned = backUp();
+    host.nodes().forEach(node -> node.moveClock(-aheadMillis));
     user.client().disconnect();
     federation.linkDown(B);
 
@@ -110,6 +128,7 @@ class SecondRestoreTest {
     User again = federation.user(ALICE);
     write(again.open(PAD), "k", kept);
     federation.await("c.test has it", () -> version(C) == 1 + kept);
+    ofKept = backUp();
     again.client().disconnect();
     federation.linkDown(C);
   }
