@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -56,6 +57,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Runnable endTurn = this::endTurn;
   private final Meters meters = new Meters(System::nanoTime);
   private final Stage turns = meters.stage("loop_turn");
+  private final RateLimiter faultLines = RateLimiter.create(1);
   private volatile boolean stopped;
   private boolean inTurn;
   private boolean inLogic;
@@ -148,6 +150,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
     Future<?> timer = eventLoop.schedule(() -> guard(task), delayNanos, NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void survive(RuntimeException fault) {
+    // The cause may come again with every try of every client.
+    if (faultLines.tryAcquire()) {
+      log.error("Gave up a call, connection or conversation after an internal error", fault);
+    }
   }
 
   /** Runs logic now, and sends anything it throws but a StorageException to the fatal handler. */

@@ -7,7 +7,8 @@ import org.lattice.platform.meter.Meters;
  * The one thread that a process's protocol logic runs on, and its only source of time and chance.
  * Logic written against it runs unchanged on sockets and in a seeded simulation.
  *
- * <p>A {@link StorageException} ends only the task that throws it. Any other stops the process.
+ * <p>A {@link StorageException} ends only the task that throws it. Any other stops the process,
+ * unless it comes from an {@link #attempt}.
  */
 public interface Loop extends Timers {
 
@@ -29,6 +30,29 @@ public interface Loop extends Timers {
 
   /** Unpredictable in production. */
   RandomGenerator random();
+
+  /**
+   * Runs work for one call, client or conversation, and returns false if it threw. The caller then
+   * gives that one up. The work must leave nothing that others rely on half changed.
+   */
+  default boolean attempt(Runnable work) {
+    try {
+      work.run();
+      return true;
+    } catch (StorageException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      survive(e);
+    } catch (StackOverflowError e) {
+      survive(new IllegalStateException(e));
+    }
+    return false;
+  }
+
+  /** Hears why an {@link #attempt} failed. That is a bug, so only a server's loop goes on. */
+  default void survive(RuntimeException fault) {
+    throw fault;
+  }
 
   /** A scheduled task. */
   interface Timer {

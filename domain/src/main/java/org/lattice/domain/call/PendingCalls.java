@@ -34,11 +34,12 @@ public final class PendingCalls {
     CompletableFuture<T> result = start();
     Loop.Timer timeout = failWithoutLeader(result);
     log.barrier(
-        scope.guard(
-            () -> {
-              timeout.cancel();
-              result.complete(reader.get());
-            }));
+        loopOf(result)
+            .guard(
+                () -> {
+                  timeout.cancel();
+                  result.complete(reader.get());
+                }));
     return result;
   }
 
@@ -46,10 +47,12 @@ public final class PendingCalls {
   public <T> CompletableFuture<T> inSteps(Consumer<CompletableFuture<T>> step) {
     CompletableFuture<T> result = start();
     background.add(
-        () -> {
-          step.accept(result);
-          return !result.isDone();
-        });
+        loopOf(result)
+            .guardStep(
+                () -> {
+                  step.accept(result);
+                  return !result.isDone();
+                }));
     return result;
   }
 
@@ -68,6 +71,12 @@ public final class PendingCalls {
       fail(result);
     }
     return result;
+  }
+
+  /** For a call's later steps. One that throws fails the call, and nothing else. */
+  public ScopedLoop loopOf(CompletableFuture<?> call) {
+    return scope.attempting(
+        () -> call.completeExceptionally(new IllegalStateException("a step of the call threw")));
   }
 
   /** Fails the call unless the timer is cancelled in time. */

@@ -90,7 +90,7 @@ public final class Comparisons implements Ledger.Listener {
   private void next() {
     String conversation = changed.removeFirst();
     checking = true;
-    background.add(() -> check(term.ledger().conversation(conversation)));
+    background.add(() -> check(term.ledger().conversation(conversation)), this::checked);
   }
 
   private boolean check(ConversationCopy copy) {
@@ -102,6 +102,10 @@ public final class Comparisons implements Ledger.Listener {
     } catch (Documents.FailedCheck failure) {
       term.rounds().add(failure.remedy());
     }
+    return checked();
+  }
+
+  private boolean checked() {
     checking = false;
     if (!changed.isEmpty()) {
       alarm.within(GAP_NANOS);

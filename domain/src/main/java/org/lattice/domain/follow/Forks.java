@@ -3,6 +3,7 @@ package org.lattice.domain.follow;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
@@ -61,8 +62,9 @@ final class Forks {
     }
     String id = copy.id();
     if (examined.size() < MOST_EXAMINED && examined.add(id)) {
+      BooleanSupplier end = () -> !examined.remove(id);
       background.add(
-          () -> step(term.ledger().conversation(id), conflict, proven) || !examined.remove(id));
+          () -> step(term.ledger().conversation(id), conflict, proven) || end.getAsBoolean(), end);
     }
     return true;
   }

@@ -184,7 +184,11 @@ final class Intake implements Rounds.Source {
   /** Returns the writer's queue, or null if the delta must wait for now. */
   @Nullable WriterQueue offer(
       ConversationCopy copy, Delta delta, @Nullable Proof proof, boolean backlog) {
-    boolean now = isOpen() && term.ledger().cache().mayLoad(copy, delta.writer().author());
+    // A document that does not load here would end every node that applied the delta.
+    boolean now =
+        isOpen()
+            && term.ledger().cache().mayLoad(copy, delta.writer().author())
+            && term.loop().attempt(() -> term.ledger().documents().of(copy));
     WriterQueue queue = now ? queue(new Key(copy.id(), delta.writer())) : null;
     if (queue == null) {
       return null;

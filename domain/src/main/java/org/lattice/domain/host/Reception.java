@@ -63,7 +63,7 @@ public final class Reception implements Ledger.Listener {
     if (term.ledger().refusals().covering(copy, delta) != null) {
       intake.keep(copy, delta);
     } else if (delta.creates()) {
-      creations.submit(copy, delta);
+      var _ = term.loop().attempt(() -> creations.submit(copy, delta)); // Or it comes again.
     } else {
       intake.offer(copy, delta, null, false);
     }

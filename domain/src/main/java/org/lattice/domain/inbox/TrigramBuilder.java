@@ -44,7 +44,7 @@ final class TrigramBuilder {
     if (order.size() >= LEAST_CONVERSATIONS && !order.primed) {
       order.primed = true;
       if (waiting.putIfAbsent(address, Place.TOP) == null && waiting.size() == 1) {
-        background.add(this::step);
+        background.add(this::step, this::giveUp);
       }
     }
   }
@@ -61,6 +61,13 @@ final class TrigramBuilder {
       waiting.put(address, next);
       search = null;
     }
+    return !waiting.isEmpty();
+  }
+
+  /** A search makes the rest of this inbox's. */
+  private boolean giveUp() {
+    waiting.pollFirstEntry();
+    search = null;
     return !waiting.isEmpty();
   }
 

@@ -30,7 +30,7 @@ public final class Auditor implements Ledger.Listener {
   public void appended(ConversationCopy copy, Segment segment) {
     if (!copy.hosted() && !copy.pinned() && copy.unchecked() >= UNCHECKED_VERSIONS) {
       if (due.add(copy.id()) && due.size() == 1) {
-        background.add(this::step);
+        background.add(this::step, this::next);
       }
     }
   }
@@ -47,6 +47,10 @@ public final class Auditor implements Ledger.Listener {
     } catch (Documents.FailedCheck failure) {
       leader.accept(failure.remedy());
     }
+    return next();
+  }
+
+  private boolean next() {
     due.removeFirst();
     return !due.isEmpty();
   }

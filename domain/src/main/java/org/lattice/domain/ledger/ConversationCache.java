@@ -21,6 +21,7 @@ import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
+import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 import org.lattice.protocol.Segment;
@@ -319,17 +320,27 @@ public final class ConversationCache {
     for (int i = 0; i < busy.length; i++) {
       ConversationCopy copy = due.get(i);
       busy[i] = Segment.isFull(copy.tailEntries, copy.tailBytes);
-      moveInto(batch, copy);
     }
-    store.write(batch);
+    write(due, batch);
     for (int i = 0; i < busy.length; i++) {
       saver.flushed(due.get(i), busy[i]);
     }
   }
 
   private void write(ConversationCopy copy, Store.Batch batch) {
-    moveInto(batch, copy);
-    store.write(batch);
+    write(List.of(copy), batch);
+  }
+
+  private void write(List<ConversationCopy> due, Store.Batch batch) {
+    try {
+      due.forEach(copy -> moveInto(batch, copy));
+      store.write(batch);
+    } catch (StorageException e) {
+      throw e;
+    } catch (RuntimeException | StackOverflowError e) {
+      // An error, so that no attempt survives it.
+      throw new AssertionError("copies count as stored, and may not be", e);
+    }
   }
 
   /** The copy is then clean, so the batch must be written before anything is read. */

@@ -2,6 +2,8 @@ package org.lattice.domain.ledger;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
@@ -23,6 +25,10 @@ final class DocumentSaver {
   private final Worker aside;
   private final long mostWaitingWeight;
   private final BiConsumer<ConversationCopy, Store.Batch> write;
+
+  /** Their documents could not be encoded, so a load plays the history since the last that was. */
+  private final Set<String> unsavable = new HashSet<>();
+
   private long waitingWeight;
 
   /** {@code write} stores a copy's changes in one batch with what is given. */
@@ -82,6 +88,12 @@ final class DocumentSaver {
   }
 
   private void save(ConversationCopy copy, Conversation document, boolean busy) {
+    if (!unsavable.contains(copy.id()) && !loop.attempt(() -> start(copy, document, busy))) {
+      unsavable.add(copy.id());
+    }
+  }
+
+  private void start(ConversationCopy copy, Conversation document, boolean busy) {
     Job job = new Job(copy, document, !busy);
     // A copy cannot leave memory until it is saved, so the loop must not outrun the worker.
     if (waitingWeight > mostWaitingWeight) {
@@ -100,7 +112,10 @@ final class DocumentSaver {
               job.store();
             }),
         failure -> {
-          throw failure;
+          waitingWeight -= weight;
+          copy.saving = false;
+          unsavable.add(copy.id());
+          loop.survive(failure);
         });
   }
 

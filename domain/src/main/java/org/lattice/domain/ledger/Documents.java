@@ -107,6 +107,9 @@ public final class Documents {
       // A block joins segments, of which another node may have shown those before the bad entry.
       long kept = start < copy.storedVersion() ? document.version() : start;
       throw new FailedCheck(copy, start, kept, segment, e);
+    } catch (RuntimeException | StackOverflowError e) {
+      copy.document = null; // It may hold half an entry.
+      throw e;
     } finally {
       cache.weigh(copy);
     }

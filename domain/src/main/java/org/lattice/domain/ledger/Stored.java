@@ -24,7 +24,7 @@ import org.lattice.protocol.Segment;
 
 /**
  * Reads and writes what this domain's own nodes logged or stored. Those bytes are checksummed and
- * were valid when written, so a failure to parse them is a bug, and stops the node.
+ * were valid when written, so a failure to parse them is a bug.
  */
 public final class Stored {
   /** The version of the log's entries, the store's rows and the siblings' notes. */

@@ -78,7 +78,7 @@ public final class Link {
     this.patience = new Patience(delays);
     this.congestion = new Congestion(now);
     this.pace = new LinkPace(links.paced().pacer(), now);
-    this.incoming = new IncomingPackets(this, links.inbound(), links.handler());
+    this.incoming = new IncomingPackets(loop, this, links.inbound(), links.handler());
     this.urgentSources = new PacedSender.Queue(this, pace.own(), Traffic.URGENT);
     this.bulkSources = new PacedSender.Queue(this, pace.own(), Traffic.BULK);
     this.prober = new Prober(loop, this, links);

@@ -34,6 +34,9 @@ public final class LocalConnection implements ClientLink {
 
     /** The server holds back history while this is large, and gives up if it keeps growing. */
     long unreadBytes();
+
+    /** {@link #receive} has thrown, and the connection has ended. */
+    default void fail() {}
   }
 
   /** The loop must outlive the store, or the Goodbye that its replacement causes would be lost. */
@@ -94,8 +97,9 @@ public final class LocalConnection implements ClientLink {
   private void deliver() {
     ByteString frame = frames.remove();
     frameBytes -= frame.size();
-    if (input != null) {
-      listener.receive(frame);
+    if (input != null && !loop.attempt(() -> listener.receive(frame))) {
+      hangUp();
+      listener.fail();
     }
   }
 }

@@ -57,6 +57,11 @@ final class Submission implements LocalConnection.Listener {
   }
 
   @Override
+  public void fail() {
+    stopWaiting(unanswered());
+  }
+
+  @Override
   public long unreadBytes() {
     return 0;
   }

@@ -50,6 +50,14 @@ public final class BackgroundWork {
     }
   }
 
+  /**
+   * For steps that concern one call or conversation. If one throws, {@code failed} takes its place.
+   */
+  public void add(BooleanSupplier step, BooleanSupplier failed) {
+    boolean[] more = {false};
+    add(() -> loop.attempt(() -> more[0] = step.getAsBoolean()) ? more[0] : failed.getAsBoolean());
+  }
+
   public boolean isCrowded() {
     return queue.size() >= CROWD;
   }

@@ -1,6 +1,8 @@
 package org.lattice.domain.schedule;
 
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Meters;
@@ -8,21 +10,41 @@ import org.lattice.platform.meter.Meters;
 /** A loop whose waiting tasks can all be dropped at once, as when a leadership ends. */
 public final class ScopedLoop implements Loop {
   private final Loop loop;
+  private final ScopedLoop scope;
+  private final @Nullable Runnable failed;
   private boolean closed;
 
   public ScopedLoop(Loop loop) {
     this.loop = loop;
+    this.scope = this;
+    this.failed = null;
+  }
+
+  private ScopedLoop(ScopedLoop scope, Runnable failed) {
+    this.loop = scope.loop;
+    this.scope = scope;
+    this.failed = failed;
+  }
+
+  /** The same scope, in which each task is an attempt. {@code failed} runs if one throws. */
+  public ScopedLoop attempting(Runnable failed) {
+    return new ScopedLoop(scope, failed);
   }
 
   public void close() {
-    closed = true;
+    scope.closed = true;
   }
 
   /** The task, made to do nothing once this scope is closed. */
   public Runnable guard(Runnable task) {
     return () -> {
-      if (!closed) {
+      if (scope.closed) {
+        return;
+      }
+      if (failed == null) {
         task.run();
+      } else if (!attempt(task)) {
+        failed.run();
       }
     };
   }
@@ -30,6 +52,20 @@ public final class ScopedLoop implements Loop {
   /** The worker, made to call back only while this scope is open. */
   public Worker guard(Worker worker) {
     return (job, done, failed) -> worker.submit(job, guard(done), failed);
+  }
+
+  /** A step for {@link BackgroundWork}, guarded like a task. One that throws is the last. */
+  public BooleanSupplier guardStep(BooleanSupplier step) {
+    return () -> {
+      boolean[] more = {false};
+      guard(() -> more[0] = step.getAsBoolean()).run();
+      return more[0];
+    };
+  }
+
+  @Override
+  public void survive(RuntimeException fault) {
+    loop.survive(fault);
   }
 
   @Override

@@ -256,6 +256,11 @@ final class Session implements ClientInput, Inboxes.Watcher {
     }
   }
 
+  /** Work for this client has thrown. */
+  void fail() {
+    goodbye(Goodbye.Cause.UNAVAILABLE, "the server failed; its log says why");
+  }
+
   void forget(String conversation) {
     viewers.remove(conversation);
   }
@@ -342,8 +347,8 @@ final class Session implements ClientInput, Inboxes.Watcher {
   /** Carries on with an Open, if it is still held back. */
   void resume(String conversation) {
     Open open = heldBack.remove(conversation);
-    if (open != null && !closed) {
-      view(open);
+    if (open != null && !closed && !sessions.loop().attempt(() -> view(open))) {
+      fail();
     }
   }
 

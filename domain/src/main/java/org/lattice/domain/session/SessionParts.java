@@ -1,5 +1,6 @@
 package org.lattice.domain.session;
 
+import java.util.function.BooleanSupplier;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -17,6 +18,16 @@ public record SessionParts(
     ReplicatedLog log,
     Leadership leadership,
     BackgroundWork background) {
+  /** The same, for the work on one conversation. {@code failed} runs if any of it throws. */
+  SessionParts attempting(Runnable failed) {
+    return new SessionParts(loop.attempting(failed), ledger, log, leadership, background);
+  }
+
+  /** Repeats a step in the background for as long as it returns true. */
+  void inSteps(BooleanSupplier step) {
+    background.add(loop.guardStep(step));
+  }
+
   /** Runs a task once this node has applied the domain's latest commit. */
   void barrier(Runnable task) {
     log.barrier(loop.guard(task));

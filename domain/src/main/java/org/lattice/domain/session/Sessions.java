@@ -246,7 +246,8 @@ public final class Sessions implements Ledger.Listener {
           }
           return false;
         };
-    parts.barrier(() -> parts.background().add(step));
+    SessionParts own = parts.attempting(session::fail);
+    own.barrier(() -> own.inSteps(step));
   }
 
   Outflow outflow() {

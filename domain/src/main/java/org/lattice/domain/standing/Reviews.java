@@ -87,6 +87,14 @@ final class Reviews implements Standings.Table {
     return true;
   }
 
+  @Override
+  public boolean skip() {
+    List<byte[]> keys = nextKeys();
+    early = null;
+    from = keys.isEmpty() ? from : Keys.next(keys.getLast());
+    return !keys.isEmpty();
+  }
+
   /** Some rows of one conversation. */
   private List<byte[]> nextKeys() {
     List<byte[]> keys = new ArrayList<>();

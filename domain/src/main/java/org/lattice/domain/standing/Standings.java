@@ -37,6 +37,11 @@ public final class Standings implements Ledger.Listener {
 
     /** Returns whether the pass has more steps. */
     boolean step();
+
+    /** The last step threw. Returns whether the pass can go on without what it was about. */
+    default boolean skip() {
+      return false;
+    }
   }
 
   /** The way to a followed conversation's host. */
@@ -102,12 +107,20 @@ public final class Standings implements Ledger.Listener {
     private void start() {
       if (leading && !running && table.rewind()) {
         running = true;
-        background.add(this::step);
+        background.add(this::step, this::skip);
       }
     }
 
     private boolean step() {
-      running = leading && table.step();
+      return goOn(leading && table.step());
+    }
+
+    private boolean skip() {
+      return goOn(table.skip());
+    }
+
+    private boolean goOn(boolean more) {
+      running = more;
       if (!running) {
         next.within(RETRY_NANOS);
       }

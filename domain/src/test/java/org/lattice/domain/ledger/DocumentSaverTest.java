@@ -17,6 +17,7 @@ import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
+import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.trust.testing.TestFederation;
 
@@ -26,7 +27,8 @@ class DocumentSaverTest {
   private static final int LONG_MESSAGE = 200_000;
 
   private final Scheduler scheduler = new Scheduler(1);
-  private final ScopedLoop loop = new ScopedLoop(scheduler.newProcess("node"));
+  private final SimulatedProcess process = scheduler.newProcess("node");
+  private final ScopedLoop loop = new ScopedLoop(process);
   private final MemoryStore store = MemoryStore.opened();
   private final TestFederation trust = new TestFederation(1);
   private final ScriptedHistory history =
@@ -100,6 +102,22 @@ class DocumentSaverTest {
     saver.keep(copy(), false);
     assertThat(store.get(Keys.DOCUMENT.of(other.id()))).isNull();
     assertThat(store.get(Keys.DOCUMENT.of(ID))).isNotNull();
+  }
+
+  @Test
+  void aDocumentThatCannotBeEncodedIsLeftToItsHistory() throws Exception {
+    List<RuntimeException> faults = process.surviveFaults();
+    type(100);
+    DocumentSaver saver =
+        new DocumentSaver(
+            loop, (_, _, failed) -> failed.accept(new ArithmeticException()), 0, (_, _) -> {});
+
+    saver.keep(copy(), false);
+    saver.keep(copy(), false);
+
+    assertThat(faults).singleElement().isInstanceOf(ArithmeticException.class);
+    assertThat(copy().saving).isFalse();
+    assertThat(copy().storedDocumentVersion).isZero();
   }
 
   @Test

@@ -94,6 +94,13 @@ final class EventStream implements LocalConnection.Listener {
     return out.queuedBytes() + frameBytes;
   }
 
+  /** The reader reconnects, and misses nothing. */
+  @Override
+  public void fail() {
+    dropFrames();
+    out.abort();
+  }
+
   private void start() {
     Runnable hangUp = subscription.start(server.loop(), this);
     out.whenClosed(
@@ -133,6 +140,10 @@ final class EventStream implements LocalConnection.Listener {
               () -> {
                 renderFirst();
                 return false;
+              },
+              () -> {
+                fail();
+                return false;
               });
     }
   }
@@ -155,7 +166,7 @@ final class EventStream implements LocalConnection.Listener {
 
   private void rendered(byte[] bytes, @Nullable Throwable failure) {
     if (failure != null) {
-      out.abort(); // The reader reconnects, and misses nothing.
+      fail();
     } else if (!shed) {
       write(bytes);
     }

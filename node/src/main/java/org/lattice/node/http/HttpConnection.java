@@ -271,7 +271,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
           response.headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
         ResponseStream body = startBody(request, response, thread.node);
-        thread.toNode(() -> streamed.writer().accept(body));
+        thread.toNode(() -> body.runWriter(() -> streamed.writer().accept(body)));
       }
       case Response.Upgrade upgrade -> upgrade(request, upgrade);
     }

@@ -103,6 +103,13 @@ public final class ResponseStream {
     }
   }
 
+  /** A writer that throws costs only its own response. */
+  void runWriter(Runnable writer) {
+    if (!loop.attempt(writer)) {
+      abort();
+    }
+  }
+
   void shed(String reason) {
     Consumer<String> lastWords = whenShed;
     whenShed = null;
@@ -158,7 +165,8 @@ public final class ResponseStream {
       ended = true;
       channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(_ -> sent.run());
     } else if (whenWritable != null && channel.isWritable()) {
-      loop.execute(whenWritable);
+      Runnable next = whenWritable;
+      loop.execute(() -> runWriter(next));
       whenWritable = null;
     }
   }

@@ -277,6 +277,21 @@ class HttpServerTest {
     assertThatThrownBy(() -> send(to("/broken"))).isInstanceOf(IOException.class);
   }
 
+  @Test
+  void aWriterThatThrowsBreaksOnlyItsResponse() throws Exception {
+    Runnable bug =
+        () -> {
+          throw new IllegalStateException();
+        };
+    router.add("GET", "/first", _ -> Response.stream("text/plain", _ -> bug.run()).now());
+    router.add(
+        "GET", "/later", _ -> Response.stream("text/plain", out -> out.whenWritable(bug)).now());
+    assertThatThrownBy(() -> send(to("/first"))).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> send(to("/later"))).isInstanceOf(IOException.class);
+    assertThat(send(to("/other")).statusCode()).isEqualTo(404);
+    assertThat(fatal).isNotDone();
+  }
+
   private static void pump(ResponseStream out, int pieces) {
     if (pieces == 0) {
       out.end();

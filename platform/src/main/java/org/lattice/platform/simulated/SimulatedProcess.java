@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.meter.Meters;
@@ -22,6 +23,7 @@ public final class SimulatedProcess implements Loop {
   private final Queue<Task> overdue = new ArrayDeque<>();
   private final List<Runnable> killListeners = new ArrayList<>();
   private final Meters meters = new Meters(this::nanos);
+  private @Nullable List<RuntimeException> faults;
   private long wallOffsetMillis;
   private boolean alive = true;
   private boolean paused;
@@ -92,6 +94,20 @@ public final class SimulatedProcess implements Loop {
   @Override
   public Meters meters() {
     return meters;
+  }
+
+  /** From now on it survives a failed attempt, as a server does. Returns their growing list. */
+  public List<RuntimeException> surviveFaults() {
+    faults = new ArrayList<>();
+    return faults;
+  }
+
+  @Override
+  public void survive(RuntimeException fault) {
+    if (faults == null) {
+      throw new AssertionError("an attempt failed on " + name, fault);
+    }
+    faults.add(fault);
   }
 
   public boolean isAlive() {
