@@ -98,17 +98,22 @@ final class Listing {
     parts
         .background()
         .add(
-            () -> {
-              paused = false;
-              checking = false;
-              step(result);
-              if ((paused || checking) && parts.loop().nanos() - startNanos > DEADLINE_NANOS) {
-                result.complete(page());
-              } else if (paused) {
-                parts.loop().schedule(LOAD_PAUSE_NANOS, () -> work(result));
-              }
-              return !paused && !result.isDone();
-            });
+            parts
+                .calls()
+                .loopOf(result)
+                .guardStep(
+                    () -> {
+                      paused = false;
+                      checking = false;
+                      step(result);
+                      if ((paused || checking)
+                          && parts.loop().nanos() - startNanos > DEADLINE_NANOS) {
+                        result.complete(page());
+                      } else if (paused) {
+                        parts.loop().schedule(LOAD_PAUSE_NANOS, () -> work(result));
+                      }
+                      return !paused && !result.isDone();
+                    }));
   }
 
   private void step(CompletableFuture<InboxPage> result) {

@@ -114,7 +114,7 @@ record Absence(DomainAccess domain, String address, String conversation) {
             "what the call names has not arrived from %s, which may have it"
                 .formatted(copy.host()));
       } else {
-        services.loop().schedule(LOOK_NANOS, this::look);
+        services.calls().loopOf(done).schedule(LOOK_NANOS, this::look);
       }
     }
 

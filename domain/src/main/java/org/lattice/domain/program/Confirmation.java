@@ -45,7 +45,7 @@ final class Confirmation {
                   if (failure != null) {
                     done.completeExceptionally(failure);
                   } else if (isAnswerDue()) {
-                    services.loop().schedule(LOOK_NANOS, this::look);
+                    services.calls().loopOf(done).schedule(LOOK_NANOS, this::look);
                   } else {
                     done.complete(null);
                   }

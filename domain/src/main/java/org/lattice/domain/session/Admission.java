@@ -267,7 +267,7 @@ final class Admission {
     viewer.position = version;
     viewer.state = version == view.shown() ? State.LIVE : State.RESUMING;
     if (viewer.state == State.RESUMING) {
-      parts.background().add(() -> resume(viewer));
+      parts.inSteps(() -> resume(viewer));
     }
   }
 
@@ -294,7 +294,7 @@ final class Admission {
     Conversation document = view.document();
     // After a cut, the history below what was shown may be new and unchecked.
     if (viewer.session.unreadBytes() > UNREAD_BYTES || document == null) {
-      parts.loop().schedule(READER_PAUSE_NANOS, () -> parts.background().add(() -> resume(viewer)));
+      parts.loop().schedule(READER_PAUSE_NANOS, () -> parts.inSteps(() -> resume(viewer)));
       return false;
     }
     List<Version> next =

@@ -80,6 +80,10 @@ final class Submissions {
         .forEach(run -> run.defer(reason));
   }
 
+  void deferAll(String reason) {
+    all().forEach(run -> run.defer(reason));
+  }
+
   /** These versions have just been shown. */
   void saved(List<Version> versions) {
     for (int i = 0; i < versions.size() && !runs.isEmpty(); i++) {

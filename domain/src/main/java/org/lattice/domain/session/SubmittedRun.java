@@ -191,7 +191,7 @@ final class SubmittedRun {
     long saved = document.lastNumber(writer);
     if (pending.firstKey() <= saved && !searching) {
       searching = true;
-      parts.background().add(() -> searching = search());
+      parts.inSteps(() -> searching = search());
     }
     Refusal refusal = parts.ledger().refusals().of(copy, writer);
     if (refusal != null) {

@@ -85,8 +85,8 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     void closed(ConversationCopy copy);
   }
 
-  View(SessionParts parts, Limits limits, Targets targets, Owner owner, ConversationCopy copy) {
-    this.parts = parts;
+  View(SessionParts shared, Limits limits, Targets targets, Owner owner, ConversationCopy copy) {
+    this.parts = shared.attempting(this::fail);
     this.limits = limits;
     this.owner = owner;
     this.ledger = parts.ledger();
@@ -121,7 +121,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   HostHeads.Question askHost(String address, BooleanSupplier wanted, Runnable answered) {
-    return owner.hostHeads().ask(copy.id(), address, wanted, answered);
+    return owner.hostHeads().ask(copy.id(), address, wanted, parts.loop().guard(answered));
   }
 
   /** Runs {@code done} once the status is true of a snapshot. */
@@ -242,6 +242,12 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   @Override
   public void refresh() {
+    if (!parts.loop().attempt(this::showNews)) {
+      fail();
+    }
+  }
+
+  private void showNews() {
     if (working) {
       return;
     }
@@ -304,7 +310,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   private void work() {
     working = true;
-    parts.background().add(this::step);
+    parts.inSteps(this::step);
   }
 
   private boolean step() {
@@ -338,6 +344,16 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       }
     }
     submissions.defer(account, reason);
+  }
+
+  /** Work on the conversation has thrown. Its clients lose nothing, and may come back. */
+  private void fail() {
+    working = false;
+    List.copyOf(viewers).forEach(viewer -> viewer.close(Closed.Cause.TOO_MANY));
+    submissions.deferAll("the server failed on this conversation; its log says why");
+    if (equals(copy.reader())) {
+      mayBeUnused();
+    }
   }
 
   /** Checks one more segment. Returns whether more remain. */
