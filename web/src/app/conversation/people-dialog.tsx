@@ -4,7 +4,7 @@ import { type Absence, type Conversation, type Edits, hostOf, type Role } from "
 import { type Session, useSession } from "../account/session";
 import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
-import { describe } from "../ui/explanations";
+import { describe, isUnanswered } from "../ui/explanations";
 import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
 import { findMistake, HISTORY_WARNING, parseAddresses } from "./addresses";
 import { PeopleField } from "./people-field";
@@ -169,7 +169,16 @@ async function findOutsider(
 ): Promise<string | undefined> {
   const parent = parentOf(session, reply)?.conversation;
   if (!parent) return undefined;
-  const { participants } = await session.api.participants(parent);
-  const outsider = addresses.find((address) => !participants.some((it) => it.address === address));
+  const findUnlisted = (participants: readonly { address: string }[]) =>
+    addresses.find((address) => !participants.some((it) => it.address === address));
+  const outsider = await session.api.participants(parent).then(
+    ({ participants }) => findUnlisted(participants),
+    (error: unknown) => {
+      // Offline, the inbox can vouch for those whom it lists, which may not be everyone.
+      const listed = session.inbox.entry(parent)?.participants ?? [];
+      if (!isUnanswered(error) || findUnlisted(listed)) throw error;
+      return undefined;
+    },
+  );
   return outsider && `${outsider} is not in the conversation that this replies to.`;
 }

@@ -42,7 +42,9 @@ export function useStartingPoint(
     else if (target) stage.reveal(target);
     else stage.list?.scrollToEnd();
     const isEmpty = stage.document.messages.length === 0;
-    if (!isReplaced && isEmpty && stage.canEdit()) stage.actions.write(0);
+    // A conversation may open late, when the person has begun a search.
+    const isInField = document.activeElement?.matches("input:not(dialog *)");
+    if (!isReplaced && isEmpty && !isInField && stage.canEdit()) stage.actions.write(0);
     else if (!document.activeElement?.matches(isReplaced ? ":not(body)" : "input"))
       stage.list?.scroller.focus({ preventScroll: true, focusVisible: false });
     void findUnread(stage, conversation).then(() => {
