@@ -15,6 +15,12 @@ Key times cannot order branches, since they lag after a restore.
 **Cost.** A lagging follower catches up only when the recovery ends. A cut replays the conversation on the loop. A follower of 0.2.0 sends each conversation's last block once more.
 A wrong clock could pick the wrong branch: [17.6](bug-17.6-fast-clock-picks-a-branch.md).
 
+## The abandoned branch stopped others
+
+`SecondRestoreTest` later failed after a change of timing. A follower of the kept branch showed its head to the holder of the abandoned one, which answered with its own, and so stopped it as a fork.
+A follower whose copy is stopped, or that has not caught up with the host, now keeps the evidence and does not answer. Asking only whether it was stopped was not enough: it had not yet heard from the host.
+So a dishonest host can arrange that only one of two followers learns of a fork.
+
 ## A thief's branch
 
 That fix let a thief with a valid host key replace even the backup's history, by dating his own later. Under 0.2.0 he could only add to it, or be first.

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
@@ -34,13 +35,19 @@ public final class Comparisons implements Ledger.Listener {
   private final SignerGate signerGate;
   private final BackgroundWork background;
   private final Links links;
+  private final Predicate<String> confirmed;
   private final Forks forks;
   private final Alarm alarm;
   private final LinkedHashSet<String> changed = new LinkedHashSet<>();
   private boolean checking;
 
   public Comparisons(
-      LeaderTerm term, SignerGate signerGate, BackgroundWork background, Links links) {
+      LeaderTerm term,
+      SignerGate signerGate,
+      BackgroundWork background,
+      Links links,
+      Predicate<String> confirmed) {
+    this.confirmed = confirmed;
     this.term = term;
     this.signerGate = signerGate;
     this.background = background;
@@ -80,10 +87,17 @@ public final class Comparisons implements Ledger.Listener {
         && version > 0
         && version <= copy.version()
         && !term.ledger().histories().hashAt(copy, version).equals(theirs.getHash())) {
+      // A copy that its host has not confirmed may be a branch that a restore gave up. Its head
+      // would stop those who have what the host has now.
+      boolean answers = copy.stop() == null && confirmed.test(copy.id());
       forks.examine(
           copy,
           new Forks.Conflict(theirs, version, theirs.getHash()),
-          forked -> link.out().addComparisons(headAfter(forked, version - 1)));
+          forked -> {
+            if (answers) {
+              link.out().addComparisons(headAfter(forked, version - 1));
+            }
+          });
     }
   }
 

@@ -124,7 +124,13 @@ final class Peers implements Links.Handler {
             links,
             publisher,
             () -> recovery.takesEdits() && repeats.isDone());
-    this.comparisons = new Comparisons(term, signerGate, background, links);
+    this.comparisons =
+        new Comparisons(
+            term,
+            signerGate,
+            background,
+            links,
+            id -> host(Names.hostOf(id)).subscription().isCaughtUp());
     this.exchange =
         new Exchange(
             term.loop(),
