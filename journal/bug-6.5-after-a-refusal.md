@@ -17,7 +17,7 @@ A store that fails could always have done that. So a carried-on writer's new del
 for each listing, in steps, and without telling someone who was removed about later versions. That was not built.
 
 **Tests.** `client.test.ts`: "takes keys" (two) and "refused text lacks a letter". `placement.test.ts`: "after a crash", "are all saved", "a failed store", "stored typing reads as it stood", and the seeded cases, which compare the stored text with the document's.
-`refusals.test.ts`: "leaves the caret". `StoredRefusedTextTest` shows the open part.
+`refusals.test.ts`: "leaves the caret". `OpenBugsTest` shows the open part.
 
 **Cost.** In the browser, a key that is typed before the last one is saved waits for one synced write before it is sent, or 2 s if the disk hangs. The screen does not wait. On four busy cores, key to socket took a median of 11 ms (p95 41, 60 keys), against 5 ms (p95 7, 40 keys) for keys that did not wait. If saved edits never come back, a refusal is told 10 s late.
 Stored deltas have a new optional field. Each refusal copies the document.

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Attributes;
 import org.lattice.document.Delta;
@@ -79,31 +78,6 @@ class StoredRefusedTextTest extends Story {
     assertThat(federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts())
         .extracting(RefusedTexts.Text::text)
         .containsExactly("https://x.test");
-  }
-
-  @Test
-  @ExpectedToFail("positions are not compared across bases, so the deleted letter is listed")
-  void aLetterThatWasDeletedAfterSomeoneElsesChangeIsNotListed() {
-    OpenConversation alice = startPad(BOB);
-    awaitSaved(alice);
-    OpenConversation bob = federation.user(BOB).open(PAD);
-    awaitText(bob, ">");
-    alice.edit(edit -> edit.insert(User.FIRST_MESSAGE, 0, "So"));
-    awaitSaved(alice);
-    long version = bob.version();
-    bob.edit(
-        edit ->
-            edit.setParticipant("typo@a.test", Role.EDITOR)
-                .insert(User.FIRST_MESSAGE, bob.document().length(User.FIRST_MESSAGE), "wordz"));
-    bob.endDelta();
-    federation.await("alice's change", () -> bob.version() > version);
-    int length = bob.document().length(User.FIRST_MESSAGE);
-    bob.edit(edit -> edit.delete(User.FIRST_MESSAGE, length - 1, 1));
-    converge();
-
-    assertThat(federation.domain(B).call(domain -> new RefusedTexts(domain, BOB).list()).texts())
-        .extracting(RefusedTexts.Text::text)
-        .containsExactly("word");
   }
 
   private void store(long number, String text) {
