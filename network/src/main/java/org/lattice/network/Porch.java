@@ -10,6 +10,8 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Loop;
 
 /**
  * Where a port's connections are until their hello has been accepted. Anyone can get this far, so
@@ -35,15 +37,30 @@ final class Porch {
   /** After so much work for strangers, the loop has as long again for everything else. */
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
 
-  private final NettyLoop loop;
-  private final int places =
-      Math.clamp(Transport.mostOpenFiles() / FILES_PER_PLACE, LEAST_PLACES, MOST_PLACES);
+  private static final long MOST_EXCUSED_NANOS = 50 * SLICE_NANOS;
+
+  private final Loop loop;
+  private final Gate gate;
+  private final int places = places();
   private final Strangers strangers = new Strangers();
-  private final FairQueue<Place> waiting = new FairQueue<>();
+
+  // The two take turns, so that a crowd's first handshakes end before its last have begun.
+  private final FairQueue<Place> beginning = new FairQueue<>();
+  private final FairQueue<Place> continuing = new FairQueue<>();
+  private boolean beginnersTurn;
+
   private long spentNanos;
 
-  Porch(NettyLoop loop) {
+  /** Work that turned out to be for peers, for which the loop is owed no rest. */
+  private long excusedNanos;
+
+  Porch(Loop loop) {
     this.loop = loop;
+    this.gate = new Gate(loop);
+  }
+
+  static int places() {
+    return Math.clamp(Transport.mostOpenFiles() / FILES_PER_PLACE, LEAST_PLACES, MOST_PLACES);
   }
 
   /** Becomes the first handler of a new channel. */
@@ -56,17 +73,29 @@ final class Porch {
 
   private void serve() {
     while (spentNanos < SLICE_NANOS) {
-      Place next = waiting.poll();
+      Place next = poll();
       if (next == null) {
         return;
       }
       long start = loop.nanos();
       next.passOn();
-      spentNanos += loop.nanos() - start;
+      long nanos = loop.nanos() - start;
+      spentNanos += nanos;
+      next.workNanos += nanos;
+      if (next.admitted) {
+        excusedNanos = Math.min(MOST_EXCUSED_NANOS, excusedNanos + next.workNanos);
+      }
       if (spentNanos >= SLICE_NANOS) {
-        loop.schedule(SLICE_NANOS, this::resume);
+        long excused = Math.min(SLICE_NANOS, excusedNanos);
+        excusedNanos -= excused;
+        loop.schedule(SLICE_NANOS - excused, this::resume);
       }
     }
+  }
+
+  private @Nullable Place poll() {
+    beginnersTurn = continuing.size() == 0 || (!beginnersTurn && beginning.size() > 0);
+    return (beginnersTurn ? beginning : continuing).poll();
   }
 
   private void resume() {
@@ -79,7 +108,9 @@ final class Porch {
     private final Channel channel;
     private final Queue<ByteBuf> held = new ArrayDeque<>(2);
     private String network = "";
+    private FairQueue<Place> waiting = beginning;
     private long bytes;
+    private long workNanos;
     private boolean admitted;
 
     private final DefaultMaxMessagesRecvByteBufAllocator buffers =
@@ -102,7 +133,8 @@ final class Porch {
     /** The peer has shown who it is. */
     void admit() {
       admitted = true;
-      strangers.remove(channel);
+      gate.admitted();
+      leave();
     }
 
     @Override
@@ -112,6 +144,9 @@ final class Porch {
         strangers.dropOne();
       }
       strangers.add(channel);
+      if (strangers.count() >= places) {
+        gate.shut(channel.parent());
+      }
       context.fireChannelActive();
     }
 
@@ -149,10 +184,19 @@ final class Porch {
       waiting.remove(network, this);
       held.forEach(ByteBuf::release);
       held.clear();
+      leave();
       context.fireChannelInactive();
     }
 
+    private void leave() {
+      strangers.remove(channel);
+      if (strangers.count() < places) {
+        gate.open();
+      }
+    }
+
     private void passOn() {
+      waiting = continuing;
       ChannelHandlerContext context = channel.pipeline().context(this);
       for (ByteBuf input = held.poll(); input != null; input = held.poll()) {
         context.fireChannelRead(input);
