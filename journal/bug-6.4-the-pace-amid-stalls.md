@@ -1,11 +1,43 @@
-# 6.4: The pace takes stalls for queues (open)
+# 6.4: The pace took stalls, and one peer's queue, for a queue on its own link
 
-**Found by** the project's own runs: see [what-passes-for-a-queue](what-passes-for-a-queue.md).
+**Found by** the project's own runs: see [what-passes-for-a-queue](what-passes-for-a-queue.md). It had been shown only in a model of the pacer.
 
-**Shown** in a model of the pacer alone, not on the real system. With 10 ms of jitter and stalls for two thirds of the time, a new pace stays at 0-2% of a 200 Mbit/s link. Without the jitter, or with stalls for half of the time, it mostly reaches 50-95%.
+## Stalls
 
-**Tried.** A delay that falls by half at once was taken for a stall's end, and not for a queue. That gave 1-14%, and raised the queue's p99 from 61 to 104 ms on a long link and from 17 to 29 ms on a wide one. It was taken out again.
+**Shown** by `finds/operator/keystrokes_wait_on_a_link_that_stalls.py`. A proxy holds the host's frames for 60 ms at a time, and for two thirds of all time. Pastes go to eight peers over 1 Gbit/s.
+The pace fell to 257 kB/s, and keystrokes waited up to 7.5 s. With one peer it did not show, in four tries: that peer reports only the least delay of the frames that a stall lets go.
 
-**Not run:** `hot.json` at `--rate 5`.
+**Cause.** A few long reports in a row were a queue. The frames of a low pace, or of one among many links, can each meet another stall. Every false cut made them sparser still.
 
-**Test.** `PacerTest.aPaceThatStartsAmidStallsStillGrows`, expected to fail.
+**Fix.** A queue that the pace has made does not shrink before anything is cut. For 10 s after a delay has, `StandingQueue` asks for twelve long reports that came apart, or three rises in a row.
+The same script then gave 1.3-1.7 MB/s, and waits of at most 0.4 s.
+
+| In the model, eight seeds: share of 200 Mbit/s, and the p99 of the queue made | Before | After |
+|---|---|---|
+| No stalls (100 Mbit/s) | 93%, 20 ms | The same |
+| 60 ms, with gaps of 30 | 4%, 2 ms | 89%, 28 ms |
+| 30 ms, with gaps of 30 | 41%, 11 ms | 89%, 22 ms |
+| 200 ms, with gaps of 100 | 59%, 67 ms | 85%, 61 ms |
+
+**What failed.**
+- Taking a delay that falls by half for a stall's end gave 1-14%, and raised the queue's p99 from 61 to 104 ms on a long link.
+- Learning for how long stalls had lately lasted, and waiting three times that, gave 83%. But real queues then grew to 0.1-2 s.
+- Counting reports alone let blocks of 64 KB queue for 4 s on 3 Mbit/s. Hence the rises.
+
+## One slow peer
+
+**Shown** by `finds/operator/one_slow_peer_holds_up_keystrokes_to_others.py`, while looking for relatives. One peer caught up over 256 kbit/s, and a keystroke to another waited 7.6 s behind two pastes.
+
+**Cause.** That peer's queue cut the pace that all links share. One peer's reports cannot tell whose link is full.
+
+**Fix.** `SharedPace` remembers whether a second peer saw the queue. If none did, the cut passes to that peer's own pace as soon as it would hold up something urgent for another. The wait was then 1.0 s.
+A cut's pause is also at most a second. It was up to four round trips, which a relay can make minutes.
+
+That last case showed only in the model. On the old programs, frames held for 120 s, or delayed by 5 and 10 s, kept another peer's keystrokes for at most 1.1 s.
+
+## Tests and cost
+
+`PacerTest.aPaceThatStartsAmidStallsStillGrows` and `aDelayOfMinutesStopsThePaceOnlyBriefly`, and `SharedPaceTest`.
+
+On a link that stalls, a real queue is believed later. In the model its p99 rose from 38 to 55 ms with one peer on 200 Mbit/s, and from 319 to 651 ms with large blocks on 3 Mbit/s.
+Two thin peers that catch up together still pass for the host's own link, and lower the pace for all.

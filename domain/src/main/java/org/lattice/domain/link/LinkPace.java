@@ -10,13 +10,15 @@ final class LinkPace {
   private static final int MOST_REPORTS_OWED = 64;
 
   private final Pacer own;
+  private final SharedPace sharedPace;
   private final Pacer shared;
   private long unreportedBytes;
   private int reportsOwed;
 
-  LinkPace(Pacer shared, long now) {
+  LinkPace(SharedPace sharedPace, long now) {
     this.own = new Pacer(FIRST_BYTES_PER_SECOND, now);
-    this.shared = shared;
+    this.sharedPace = sharedPace;
+    this.shared = sharedPace.pacer();
   }
 
   Pacer own() {
@@ -55,7 +57,7 @@ final class LinkPace {
     // Otherwise one peer's stream of false reports could slow what is sent to all the others.
     if (reportsOwed > 0) {
       reportsOwed--;
-      shared.reported(queueNanos, roundTripNanos, now);
+      sharedPace.reported(own, queueNanos, roundTripNanos, now);
     }
   }
 }

@@ -36,6 +36,7 @@ public final class PacedSender {
   private final Loop loop;
   private final BackgroundWork background;
   private final Pacer shared;
+  private final SharedPace sharedPace;
   private final Alarm wake;
   private final LiveWork urgentWork;
   private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
@@ -70,6 +71,7 @@ public final class PacedSender {
     this.loop = loop;
     this.background = background;
     this.shared = new Pacer(FIRST_BYTES_PER_SECOND, loop.nanos());
+    this.sharedPace = new SharedPace(shared);
     this.wake = new Alarm(loop, this::schedule);
     this.urgentWork = new LiveWork(loop, this::urgentStep);
   }
@@ -98,8 +100,8 @@ public final class PacedSender {
     shared.assume((double) peers * FIRST_BYTES_PER_SECOND_AND_PEER, loop.nanos());
   }
 
-  Pacer pacer() {
-    return shared;
+  SharedPace pacer() {
+    return sharedPace;
   }
 
   void add(Queue queue, Source source) {
@@ -138,6 +140,11 @@ public final class PacedSender {
   }
 
   private boolean urgentStep() {
+    if (!urgent.isEmpty()) {
+      // If any is not the lone witness, then one of these is not.
+      sharedPace.needed(urgent.getFirst().pacer, loop.nanos());
+      sharedPace.needed(urgent.getLast().pacer, loop.nanos());
+    }
     boolean sent = step(urgent, URGENT_LEAD_NANOS);
     scheduleBulk(); // Bulk may have earned a turn.
     return sent;

@@ -22,6 +22,9 @@ final class Pacer {
   private static final double THIN_BYTES_PER_SECOND = 2 << 20;
   private static final long THIN_MEMORY_NANOS = 30 * SECOND;
 
+  /** A relay can delay some peers' frames for minutes, and the others share a pace with them. */
+  private static final long LONGEST_PAUSE_NANOS = SECOND;
+
   private static final long FORGET_NANOS = 10 * SECOND;
   private static final long LONG_AGO_NANOS = 3600 * SECOND;
   private static final int BURST_BYTES = 16 << 10;
@@ -42,7 +45,7 @@ final class Pacer {
   private double firstRate;
   private long lastCutQueueNanos;
 
-  private final StandingQueue standing = new StandingQueue();
+  private final StandingQueue standing;
   private final ProvenRate proven;
   private double lastDeliveryRate;
 
@@ -59,6 +62,7 @@ final class Pacer {
     this.firstRate = firstBytesPerSecond;
     this.rate = firstRate;
     this.proven = new ProvenRate(now);
+    this.standing = new StandingQueue(now);
     this.delivered = new Throughput(150 * MILLI, now);
     this.live = new Throughput(SECOND / 2, now);
     this.readyNanos = now - SECOND;
@@ -135,7 +139,8 @@ final class Pacer {
     lastDeliveryRate = delivered.bytesPerSecond(now);
   }
 
-  void reported(long queueNanos, long roundTripNanos, long now) {
+  /** Returns whether it has cut the rate. */
+  boolean reported(long queueNanos, long roundTripNanos, long now) {
     long roundTrip = Math.max(roundTripNanos, LEAST_ROUND_TRIP_NANOS);
     long tolerated = Math.max(TOLERATED_NANOS, roundTrip / 16);
     proven.carried(queueNanos <= tolerated ? Math.min(rate, lastDeliveryRate) : 0, now);
@@ -143,8 +148,10 @@ final class Pacer {
     double safeRate = SAFE_SHARE * proven.bytesPerSecond();
     boolean safe = rate < safeRate;
     long patience = safe ? 2 * roundTrip : roundTrip / 2;
-    long excess = standing.reported(queueNanos - tolerated, patience, now);
+    long excess = standing.reported(queueNanos, tolerated, patience, now);
     boolean limiting = isLimiting(roundTripNanos, now);
+    long sinceReport = now - lastReportNanos;
+    lastReportNanos = now;
     if (excess > 0) {
       if (excess > LONG_QUEUE_NANOS
           && live.bytesPerSecond(now) + delivered.bytesPerSecond(now) < THIN_BYTES_PER_SECOND) {
@@ -155,17 +162,37 @@ final class Pacer {
           && hasFeltLastCut(excess, roundTrip, now)) {
         lastCutQueueNanos = excess;
         cut(excess, roundTrip, now);
+        return true;
       }
     } else if (limiting
         && queueNanos <= 2 * tolerated
         && rate < MOST_AHEAD_OF_DELIVERY * lastDeliveryRate) {
       double calm = (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS;
-      double roundTrips = Math.min(1, (double) (now - lastReportNanos) / roundTrip);
+      double roundTrips = Math.min(1, (double) sinceReport / roundTrip);
       double quick = rate * (1 + FIRST_GROWTH_PER_ROUND_TRIP * roundTrips);
       double cautious = rate * (1 + GROWTH_PER_ROUND_TRIP * Math.min(1, calm) * roundTrips);
       rate = isFirstGrowth(roundTrip, now) ? quick : Math.clamp(safeRate, cautious, quick);
     }
-    lastReportNanos = now;
+    return false;
+  }
+
+  /** For how long what has been sent holds back the next. */
+  long aheadNanos(long now) {
+    return readyNanos - now;
+  }
+
+  /** The queue was on a part of the way that the other paces. */
+  void handCutsTo(Pacer other, long now) {
+    if (rate < other.rate) {
+      other.rate = rate;
+      other.rateAtCut = rateAtCut;
+      other.lastCutNanos = lastCutNanos;
+      other.lastCutQueueNanos = lastCutQueueNanos;
+    }
+    long pause = Math.min(aheadNanos(now), LONGEST_PAUSE_NANOS);
+    other.readyNanos = now + Math.max(other.aheadNanos(now), pause);
+    rate = Math.max(rate, firstRate);
+    readyNanos = now;
   }
 
   /** A queue that is already shrinking gets longer to drain. */
@@ -194,7 +221,8 @@ final class Pacer {
             : rate;
     rate = Math.max(leastRate(now), Math.clamp(carried, HARSHEST_CUT * rate, most));
     // A lower rate alone would drain the queue only slowly.
-    readyNanos = now + Math.max(0, readyNanos - now) + Math.min(excessNanos, 4 * roundTripNanos);
+    long pause = Math.min(excessNanos, Math.min(4 * roundTripNanos, LONGEST_PAUSE_NANOS));
+    readyNanos = now + Math.max(0, aheadNanos(now)) + pause;
     lastCutNanos = now;
   }
 

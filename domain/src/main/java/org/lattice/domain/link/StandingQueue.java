@@ -1,11 +1,13 @@
 package org.lattice.domain.link;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 /**
  * Tells a queue on a link from everything else that delays a frame. Jitter and a slow peer delay
  * only some frames. A stalled processor delays all, but then lets them go at once. Only a queue
- * delays every frame while the reports of it keep coming.
+ * delays every frame while the reports of it keep coming. Stalls that follow each other closely can
+ * do that for a few reports, so a link whose delay has lately fallen by itself needs more of them.
  */
 final class StandingQueue {
   /** The shorter the queue, the more reports must agree, since jitter could have made them. */
@@ -13,25 +15,65 @@ final class StandingQueue {
 
   private static final int LEAST_REPORTS = 3;
 
+  /** The few frames of a low pace can each meet another stall, but seldom this many in a row. */
+  private static final int ARRIVALS_AMID_STALLS = 12;
+
+  /** Nor do they meet an ever longer one. */
+  private static final int RISES_AMID_STALLS = 3;
+
+  /** Reports that are closer together were let go at once. */
+  private static final long APART_NANOS = 5 * MILLI;
+
+  private static final long STALL_MEMORY_NANOS = 10 * SECOND;
+
   private long sinceNanos;
   private long lastExcessNanos;
   private long evidenceNanos;
+  private int arrivals;
+  private int rises;
+  private boolean stands;
+  private long arrivalNanos;
+  private long stallNanos;
+
+  StandingQueue(long now) {
+    this.stallNanos = now - STALL_MEMORY_NANOS;
+  }
 
   /**
    * Returns by how much a standing queue exceeds what is tolerated, or 0 without evidence of one.
    *
-   * @param excessNanos by how much a report's delay does
-   * @param patienceNanos for how long such reports must keep coming before they count
+   * @param patienceNanos for how long longer reports must keep coming before they count
    */
-  long reported(long excessNanos, long patienceNanos, long now) {
-    long lesser = Math.min(excessNanos, lastExcessNanos);
-    lastExcessNanos = excessNanos;
+  long reported(long queueNanos, long toleratedNanos, long patienceNanos, long now) {
+    long excess = queueNanos - toleratedNanos;
+    long lesser = Math.min(excess, lastExcessNanos);
+    // A queue that the pace has made does not shrink before it has been believed.
+    if (!stands && lastExcessNanos - excess > 2 * toleratedNanos) {
+      stallNanos = now;
+    }
+    rises = lesser > 0 && excess > lastExcessNanos ? rises + 1 : 0;
+    lastExcessNanos = excess;
     if (lesser <= 0) {
       sinceNanos = now;
       evidenceNanos = 0;
-    } else if (now - sinceNanos >= patienceNanos) {
-      evidenceNanos += Math.min(excessNanos, EVIDENCE_NANOS / LEAST_REPORTS);
+      arrivals = 0;
+      stands = false;
+      return 0;
     }
-    return evidenceNanos >= EVIDENCE_NANOS ? lesser : 0;
+    if (now - arrivalNanos >= APART_NANOS) {
+      arrivalNanos = now;
+      arrivals++;
+    }
+    if (now - sinceNanos >= patienceNanos) {
+      evidenceNanos += Math.min(excess, EVIDENCE_NANOS / LEAST_REPORTS);
+    }
+    stands |= evidenceNanos >= EVIDENCE_NANOS && !couldBeStalls(now);
+    return stands ? lesser : 0;
+  }
+
+  private boolean couldBeStalls(long now) {
+    return now - stallNanos < STALL_MEMORY_NANOS
+        && arrivals < ARRIVALS_AMID_STALLS
+        && rises < RISES_AMID_STALLS;
   }
 }

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A pacer in simulated time, sending into a first-in, first-out link whose speed it is not told.
@@ -106,10 +106,10 @@ class PacerTest {
     assertThat((double) pacer.sentBytes()).isGreaterThan(0.7 * offered * END_NANOS / SECOND);
   }
 
-  @Test
-  @ExpectedToFail("a pace that starts amid jitter and frequent stalls stays near 1% of its link")
-  void aPaceThatStartsAmidStallsStillGrows() {
-    var random = new SplittableRandom(1);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aPaceThatStartsAmidStallsStillGrows(long seed) {
+    var random = new SplittableRandom(seed);
     Pacer pacer = new Pacer(320 << 10, 0);
     var reports = new ArrayDeque<Report>();
     long stallStart = 0;
@@ -132,6 +132,20 @@ class PacerTest {
       }
     }
     assertThat(pacer.sentBytes() / (END_NANOS / SECOND)).isGreaterThan(5 << 20);
+  }
+
+  @Test
+  void aDelayOfMinutesStopsThePaceOnlyBriefly() {
+    Pacer pacer = new Pacer(1 << 20, 0);
+    for (long now = 0; now < 120 * SECOND; now += 10 * MILLI) {
+      long wait = pacer.waitNanos(0, now);
+      assertThat(wait).isLessThan(2 * SECOND);
+      if (wait == 0) {
+        pacer.sent(16 << 10, now);
+      }
+      pacer.reported(now < SECOND ? 0 : 120 * SECOND, 60 * SECOND, now);
+    }
+    assertThat(pacer.bytesPerSecond()).isLessThan(1 << 20);
   }
 
   @Test
