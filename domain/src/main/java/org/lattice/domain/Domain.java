@@ -38,29 +38,23 @@ import org.lattice.replication.ReplicatedLog;
 public final class Domain implements DomainAccess {
   private final Settings settings;
   private final Environment environment;
+  private final Withdrawals withdrawals;
   private @Nullable Services services;
-  private @Nullable Withdrawals withdrawals;
 
   public Domain(Settings settings, Environment environment) {
     this.settings = settings;
     this.environment = environment;
+    this.withdrawals =
+        new Withdrawals(
+            settings,
+            environment.loop(),
+            () -> environment.log().status().serving() ? services : null,
+            () -> requireNonNull(services).changed(environment.log().status()));
   }
 
   /** Comes before {@link #start}. {@code logged} runs once the node needs them no longer. */
   public void withdraw(List<Withdrawal> found, Runnable logged) {
-    withdrawals =
-        new Withdrawals(
-            environment.loop(),
-            found,
-            () -> environment.log().status().serving() ? services : null,
-            () -> {
-              logged.run();
-              requireNonNull(services).changed(environment.log().status());
-            });
-  }
-
-  private ReplicatedLog.Status limit(ReplicatedLog.Status status) {
-    return withdrawals == null ? status : withdrawals.limit(status);
+    withdrawals.set(found, logged);
   }
 
   public void start() {
@@ -107,7 +101,7 @@ public final class Domain implements DomainAccess {
 
   @Override
   public ReplicatedLog.Status logStatus() {
-    ReplicatedLog.Status status = limit(environment.log().status());
+    ReplicatedLog.Status status = withdrawals.limit(environment.log().status());
     return services == null ? status : services.limit(status);
   }
 
@@ -194,7 +188,7 @@ public final class Domain implements DomainAccess {
         leaderships.add(1);
       }
       if (services != null) {
-        services.changed(limit(status));
+        services.changed(withdrawals.limit(status));
       }
     }
 

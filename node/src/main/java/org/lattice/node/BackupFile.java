@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,9 +13,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.lattice.domain.admin.Restore;
+import org.lattice.domain.admin.WithdrawalSearch;
+import org.lattice.domain.admin.Withdrawals;
 import org.lattice.platform.Store;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.replication.Backup;
@@ -52,7 +56,13 @@ public final class BackupFile {
       throw new IOException(
           "that is not a backup of " + config.domain() + ", or a later release took it");
     }
-    Consumer<Store> prepare = Restore::prepare;
+    AtomicReference<ByteString> epoch = new AtomicReference<>(ByteString.EMPTY);
+    Consumer<Store> prepare =
+        store -> {
+          epoch.set(Restore.epoch(store));
+          Restore.prepare(store);
+          Withdrawals.await(store);
+        };
     Path folder = config.paths().data();
     Path staged = folder.resolve("restoring");
     try (DataFolder own = NodeData.lock(config, Runnable::run)) {
@@ -70,8 +80,8 @@ public final class BackupFile {
       OwnerFile.claim(folder, config);
       delete(staged);
       own.storage().store().open();
-      return new Restored(
-          aside, WithdrawalsFile.write(config, own.storage().store(), backup.index()));
+      var taken = new WithdrawalSearch.Moment(epoch.get(), backup.index());
+      return new Restored(aside, WithdrawalsFile.write(config, own.storage().store(), taken));
     }
   }
 

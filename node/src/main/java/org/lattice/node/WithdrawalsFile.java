@@ -28,17 +28,16 @@ final class WithdrawalsFile {
   private WithdrawalsFile() {}
 
   /** Searches all the data that was ever set aside. Returns the folders that could not be read. */
-  static List<Path> write(NodeConfig config, Store restored, long backupIndex) throws IOException {
+  static List<Path> write(NodeConfig config, Store restored, WithdrawalSearch.Moment backup)
+      throws IOException {
     Path folder = config.paths().data();
     WithdrawalList.Builder list = WithdrawalList.newBuilder();
     List<Path> unreadable = new ArrayList<>();
     for (Path aside : NodeData.setAsideFolders(folder)) {
       try (DataFolder data = DataFolder.open(aside, Runnable::run);
           Leftovers leftovers = new Leftovers(data.storage())) {
-        if (leftovers.open() > backupIndex) {
-          list.addAllWithdrawals(
-              WithdrawalSearch.run(config.domain(), restored, backupIndex, leftovers));
-        }
+        leftovers.open();
+        list.addAllWithdrawals(WithdrawalSearch.run(config.domain(), restored, backup, leftovers));
       } catch (IOException | RuntimeException e) {
         // Damage of any kind may be the very reason for the restore.
         LOG.debug("Cannot read {}", aside, e);

@@ -1,7 +1,7 @@
 package org.lattice.replication;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
@@ -19,15 +19,14 @@ public final class Leftovers implements AutoCloseable {
     this.files = new LogFiles(storage.disk());
   }
 
-  /**
-   * Returns the index of the last entry that they know of.
-   *
-   * @throws StorageException if either cannot be read
-   */
-  public long open() {
+  /** Throws {@link StorageException} if either cannot be read. */
+  public void open() {
     storage.store().open();
     settledIndex = SettledMark.recover(storage.store()).index();
     files.scan();
+  }
+
+  public long lastIndex() {
     return Math.max(settledIndex, files.newest().last());
   }
 
@@ -35,9 +34,11 @@ public final class Leftovers implements AutoCloseable {
     return storage.store();
   }
 
-  /** In order, the entries after an index that the store may lack. The last may be uncommitted. */
-  public void forEachEntry(long afterIndex, Consumer<ByteString> visitor) {
-    files.forEachPayload(Math.max(afterIndex, settledIndex), visitor);
+  /**
+   * In order, the entries that the store may lack, with their indexes. The last may be uncommitted.
+   */
+  public void forEachEntry(ObjLongConsumer<ByteString> visitor) {
+    files.forEachPayload(settledIndex, visitor);
   }
 
   @Override

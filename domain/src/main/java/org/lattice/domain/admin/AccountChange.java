@@ -27,6 +27,7 @@ final class AccountChange {
   private final Set<String> missing = new HashSet<>();
   private final Set<String> disabledOrEnabled = new LinkedHashSet<>();
   private boolean endsTokens;
+  private long readMillis;
 
   byte @Nullable [] read(Services services, byte[] key) {
     byte[] value = services.ledger().store().get(key);
@@ -40,6 +41,7 @@ final class AccountChange {
 
   /** An account that does not exist has an empty row. */
   AccountRow readAccount(Services services, String name) {
+    readMillis = services.loop().wallMillis();
     byte[] row = read(services, Keys.ACCOUNT.of(name));
     if (row == null) {
       missing.add(name);
@@ -49,6 +51,15 @@ final class AccountChange {
   }
 
   void write(String name, AccountRow old, AccountRow row) {
+    boolean changed =
+        row.getGeneration() != old.getGeneration()
+            || row.getDisabled() != old.getDisabled()
+            || !row.getPasswordHash().equals(old.getPasswordHash());
+    long millis = changed ? Math.max(readMillis, old.getChangedMs() + 1) : old.getChangedMs();
+    writeAsDated(name, old, row.toBuilder().setChangedMs(millis).build());
+  }
+
+  void writeAsDated(String name, AccountRow old, AccountRow row) {
     endsTokens |= row.getGeneration() != old.getGeneration();
     write(Stored.put(Keys.ACCOUNT.of(name), row.toByteString()));
     if (missing.contains(name)) {
@@ -60,6 +71,10 @@ final class AccountChange {
 
   void write(Row row) {
     command.getRowsBuilder().addRows(row);
+  }
+
+  boolean isEmpty() {
+    return command.getRows().getRowsCount() == 0;
   }
 
   void endsTokens() {

@@ -1,7 +1,9 @@
 package org.lattice.domain.admin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.lattice.domain.ledger.Keys;
@@ -15,6 +17,11 @@ public final class Restore {
   private static final int ROWS_PER_BATCH = 10_000;
 
   private Restore() {}
+
+  /** The row that names the backup's epoch, or nothing. Comes before {@link #prepare}. */
+  public static ByteString epoch(Store store) {
+    return Stored.wrap(requireNonNullElse(store.get(Keys.EPOCH.of()), Keys.NOTHING));
+  }
 
   /** Makes the same change on every node. The first leader then names the epoch. */
   public static void prepare(Store store) {

@@ -12,6 +12,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
@@ -39,14 +40,16 @@ public final class RepeatedChanges implements Ledger.Listener {
     this.term = term;
     this.time = time;
     this.next = new Alarm(term.loop(), this::propose);
-    this.waiting = !nextRows(term.ledger()).isEmpty();
+    this.waiting = areBeingLogged(term.ledger()) || !nextRows(term.ledger()).isEmpty();
     if (waiting) {
       next.after(0);
     }
   }
 
   public static boolean isOfParticipants(Op op) {
-    return op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant;
+    return op instanceof Op.SetParticipant
+        || op instanceof Op.RemoveParticipant
+        || op instanceof Op.SetStanding;
   }
 
   /** The row that asks for a delta's changes of participants to be repeated. */
@@ -57,6 +60,11 @@ public final class RepeatedChanges implements Ledger.Listener {
   /** Whether some are left that wait for nothing but the leader. */
   public static boolean areDue(Ledger ledger) {
     return !ledger.isRecovering() && !nextRows(ledger).isEmpty();
+  }
+
+  /** Whether some restored node may yet have more. */
+  public static boolean areBeingLogged(Ledger ledger) {
+    return ledger.store().get(Keys.WITHDRAWING.of()) != null;
   }
 
   public boolean isDone() {
@@ -74,7 +82,7 @@ public final class RepeatedChanges implements Ledger.Listener {
   }
 
   private void propose() {
-    if (proposed || term.ledger().isRecovering()) {
+    if (proposed || term.ledger().isRecovering() || areBeingLogged(term.ledger())) {
       return;
     }
     List<Row> rows = nextRows(term.ledger());
@@ -97,22 +105,25 @@ public final class RepeatedChanges implements Ledger.Listener {
     ConversationCopy copy = term.ledger().conversation(Keys.name(row.getKey().toByteArray(), 1));
     Conversation document = term.ledger().documents().of(copy);
     Delta lost = Stored.delta(row.getValue());
-    List<Op> ops = lost.ops().stream().filter(this::isRepeatable).toList();
+    List<Op> ops = lost.ops().stream().filter(RepeatedChanges::isOfParticipants).toList();
     if (copy.version() > 0
         && !ops.isEmpty()
         && document.lastNumber(lost.writer()) < lost.number()) {
       Delta delta = Delta.of(writer(lost), 1, copy.version(), copy.hash(), ByteString.EMPTY, ops);
-      Order.Builder order = time.stamp(Order.newBuilder().setDelta(delta.bytes()));
+      Order.Builder order =
+          time.stamp(Order.newBuilder().setDelta(delta.bytes()).setRepeated(true));
+      if (ops.stream().anyMatch(this::namesLostAccount)) {
+        // As with any invitation from before the restore, nobody may take over from that address.
+        term.rounds().add(Stored.write(Invitations.began(order.getTimeMs() + 1)));
+      }
       term.rounds().add(Command.newBuilder().setConversation(copy.id()).setOrder(order).build());
     }
   }
 
-  /** An account that was made after the backup is gone. */
-  private boolean isRepeatable(Op op) {
+  private boolean namesLostAccount(Op op) {
     return op instanceof Op.SetParticipant set
-        ? !Names.isAt(set.address(), term.ledger().domain())
-            || term.ledger().invitations().standing(set.address()) != Standing.UNKNOWN
-        : isOfParticipants(op);
+        && Names.isAt(set.address(), term.ledger().domain())
+        && term.ledger().invitations().standing(set.address()) == Standing.UNKNOWN;
   }
 
   /** The same whichever node found the delta, so that the history takes it once. */

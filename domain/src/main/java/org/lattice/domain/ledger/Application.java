@@ -139,7 +139,9 @@ final class Application {
       if (format == 1) {
         entry = document.orderAsFirstRelease(delta, order.getTimeMs());
       } else {
-        checkAccounts(document, delta);
+        if (!order.getRepeated()) {
+          checkAccounts(document, delta);
+        }
         if (format >= 3) {
           checkDomains(document, delta);
           checkRoleChanges(document, delta);

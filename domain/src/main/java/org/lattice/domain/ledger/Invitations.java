@@ -35,7 +35,11 @@ public final class Invitations {
 
   /** Accounts from before this time may have been lost. 0 for a store of an earlier release. */
   public long beganMillis() {
-    byte[] row = store.get(Keys.BEGAN.of());
+    return beganMillis(store::get);
+  }
+
+  public static long beganMillis(Tokens.Rows rows) {
+    byte[] row = rows.get(Keys.BEGAN.of());
     return row == null ? 0 : Longs.fromByteArray(row);
   }
 

@@ -72,6 +72,8 @@ public enum Keys {
   DENIAL('N'),
   /** Conversation, time, number: a lost delta whose changes of participants are to be repeated. */
   REPEAT('M'),
+  /** No parts, while restored nodes log their withdrawals; and each node: how many it has left. */
+  WITHDRAWING('O'),
   /** Signer id: signer info. */
   SIGNER('s'),
   /** Name, SHA-256 of the token: TokenRow. */

@@ -34,7 +34,7 @@ public final class Members {
     this.bytes = list.build().toByteString();
   }
 
-  static Members parse(ByteString bytes) {
+  public static Members parse(ByteString bytes) {
     Map<String, Long> removedAt = new TreeMap<>();
     for (Member member : Stored.parse(MemberList.parser(), bytes.toByteArray()).getMembersList()) {
       removedAt.put(member.getDomain().intern(), member.getRemovedAt());

@@ -2,6 +2,8 @@ package org.lattice.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -128,6 +130,95 @@ class RestoredAccessTest {
     assertThat(dave.call("GET " + PAD).status()).isEqualTo(401);
   }
 
+  @Test
+  void whatWasLostBeforeTheBackupIsNotRepeated() throws Exception {
+    Program erin = Program.signUp(domain, "erin");
+    byte[] first = backup();
+    restore(first);
+    for (int i = 0; i < 200; i++) {
+      alice.call("POST " + PAD + "/messages", "{'text':'lost'}").ok();
+    }
+    give(alice, erin, "editor");
+    restore(first);
+    give(alice, erin, "owner");
+
+    restore(backup());
+
+    assertThat(roles()).contains("erin@a.test owner");
+  }
+
+  @Test
+  void anotherDomainsOwnerStaysDemoted() throws Exception {
+    String bob = "PUT " + PAD + "/participants/bob@b.test";
+    alice.call(bob, "{'role':'owner'}").ok();
+    byte[] backup = backup();
+    alice.call(bob, "{'role':'editor'}").ok();
+
+    restore(backup);
+
+    assertThat(roles()).contains("bob@b.test editor");
+  }
+
+  @Test
+  void aStoreThatIsOlderThanTheBackupUndoesNothing() throws Exception {
+    domain.admin().disable("dave");
+    restore(backup()); // So every store has that on its disk.
+    domain.admin().enable("dave");
+    Program enabled = dave.bearing(domain.admin().issueToken("dave", "a script").token());
+    byte[] backup = backup();
+    alice.call("POST " + PAD + "/messages", "{'text':'later'}").ok();
+
+    restore(backup);
+
+    enabled.call("GET " + PAD).ok();
+  }
+
+  @Test
+  void aRemovalStandsWhoseAuthorsAccountIsNewerThanTheBackup() throws Exception {
+    byte[] backup = backup();
+    Program newcomer = Program.signUp(domain, "newcomer");
+    give(alice, newcomer, "owner");
+    remove(newcomer, dave).ok();
+    remove(alice, alice).ok();
+
+    restore(backup);
+
+    assertThat(roles()).containsExactly("ann@a.test editor", "newcomer@a.test owner");
+  }
+
+  @Test
+  void theLatestPasswordWinsWhicheverNodeLagged() throws Exception {
+    setPassword("the first password");
+    byte[] backup = backup();
+    for (LocalNode lagging : domain.nodes()) {
+      setPassword("a password for a while");
+      lagging.process().stop();
+      LocalNode other = domain.nodes().get((lagging.index() + 1) % 3);
+      var latest = new Admin.NewAccount("carol", "the latest password " + lagging.index(), null);
+      other.admin().putAccounts(List.of(latest), true);
+
+      restore(backup);
+
+      assertThat(signIn("the latest password " + lagging.index())).isBetween(200, 299);
+    }
+  }
+
+  @Test
+  void aNodeWithoutOldDataWaitsForItsSiblings() throws Exception {
+    byte[] backup = backup();
+    remove(alice, ann).ok();
+    for (LocalNode node : domain.nodes()) {
+      node.process().stop();
+    }
+    LocalNode emptied = domain.nodes().getFirst();
+    MoreFiles.deleteRecursively(emptied.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
+
+    restoreAndStart(backup, true);
+    emptied.awaitReady();
+
+    assertThat(ann.through(emptied.url()).call("GET " + PAD).status()).isEqualTo(404);
+  }
+
   private static void give(Program by, Program to, String role) throws Exception {
     by.call("PUT " + PAD + "/participants/" + to.address(), "{'role':'" + role + "'}").ok();
   }
@@ -167,6 +258,14 @@ class RestoredAccessTest {
   }
 
   private List<Path> restore(byte[] backup, boolean keepTokens) throws Exception {
+    List<Path> unreadable = restoreAndStart(backup, keepTokens);
+    for (LocalNode node : domain.nodes()) {
+      node.awaitReady();
+    }
+    return unreadable;
+  }
+
+  private List<Path> restoreAndStart(byte[] backup, boolean keepTokens) throws Exception {
     domain.nodes().forEach(node -> node.process().kill());
     List<Path> unreadable = new ArrayList<>();
     for (LocalNode node : domain.nodes()) {
@@ -174,9 +273,6 @@ class RestoredAccessTest {
           BackupFile.restore(node.config(), new ByteArrayInputStream(backup), keepTokens)
               .unreadable());
       node.process().start();
-    }
-    for (LocalNode node : domain.nodes()) {
-      node.awaitReady();
     }
     return unreadable;
   }

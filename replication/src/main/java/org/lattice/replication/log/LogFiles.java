@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
@@ -170,7 +170,7 @@ public final class LogFiles implements AutoCloseable {
   }
 
   /** Visits what each run holds after an index, oldest first. */
-  public void forEachPayload(long afterIndex, Consumer<ByteString> visitor) {
+  public void forEachPayload(long afterIndex, ObjLongConsumer<ByteString> visitor) {
     for (Run run : runs) {
       long last = run.entries.isEmpty() ? 0 : run.entries.last();
       for (long index = Math.max(afterIndex + 1, run.entries.first()); index <= last; index++) {
@@ -183,7 +183,7 @@ public final class LogFiles implements AutoCloseable {
                 .orElseThrow();
         ByteString payload = segment.read(address, next - address).payload();
         if (payload != null) {
-          visitor.accept(payload);
+          visitor.accept(payload, index);
         }
       }
     }
