@@ -270,9 +270,9 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 5.13 | [A refused departure stayed off the list, and a second invitation had no badge](bug-5.13-departures-and-invitations.md) |
 | 5.13 | [A refused departure stayed off the list](bug-5.13-refused-departure.md) |
 | 6.1 | [A bad entry made a follower drop versions that it had shown](bug-6.1-shown-versions-dropped.md) |
-| 6.2 | [A restore gives access back (open)](bug-6.2-restore-gives-access-back.md) |
-| 6.3 | [A copy that nobody watches is called `live` while it is behind](bug-6.3-unwatched-copies.md) |
-| 6.4 | [The pace takes stalls for queues (open)](bug-6.4-the-pace-amid-stalls.md) |
+| 6.2 | [A restore gave access back](bug-6.2-restore-gives-access-back.md) |
+| 6.3 | [A copy that nobody watches was called `live` while it was behind](bug-6.3-unwatched-copies.md) |
+| 6.4 | [The pace took stalls, and one peer's queue, for a queue on its own link](bug-6.4-the-pace-amid-stalls.md) |
 | 6.5 | [No keys after a refusal, a letter that came back, and typing after a crash](bug-6.5-after-a-refusal.md) |
 | 6.6 | [A host can call a silent owner's domain undelivered](bug-6.6-undelivered-owner.md) |
 | 6.7 | [Cursors over an ended token, double guesses, and lockouts](bug-6.7-cursors-guesses-and-lockouts.md) |
@@ -305,16 +305,46 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 9.5 | [A private reply called a new participant an outsider](bug-9.5-private-reply-outsider.md) |
 | 9.6 | [An open of a forked conversation got no answer](bug-9.6-open-of-a-fork.md) |
 | 10.1 | [Replacing nodes never ended a split](bug-10.1-replaced-nodes-copied-each-other.md) |
-| 10.2 | [The upgrade changes edits that 0.2.0 has just misplaced (open)](bug-10.2-upgrade-redecides-misplaced-edits.md) |
+| 10.2 | [The upgrade changed edits that 0.2.0 had just misplaced](bug-10.2-upgrade-redecides-misplaced-edits.md) |
 | 11.1 | [A name of sigmas froze a node](bug-11.1-sign-in-of-sigmas.md) |
 | 11.2 | [Issuing tokens held off a change of password](bug-11.2-tokens-held-off-a-password-change.md) |
 | 11.3 | [Refused opens froze a node](bug-11.3-nameless-opens.md) |
 | 12.1 | [A creation under a denied write's key answered 404](bug-12.1-creation-under-a-denied-key.md) |
-| 12.2 | [A stopped copy answers 404 to someone invited since (open)](bug-12.2-stopped-copy-denies-a-newcomer.md) |
-| 13.1 | [A role change is lost by leaving or reloading](bug-13.1-role-change-lost.md) |
+| 12.2 | [A stopped copy answered 404 to someone invited since](bug-12.2-stopped-copy-denies-a-newcomer.md) |
+| 13.1 | [A role change was lost by leaving or reloading](bug-13.1-role-change-lost.md) |
 | 13.2 | [Undo in an inline reply lost its first words](bug-13.2-undo-in-an-inline-reply.md) |
 | 13.3 | [Enter splits a word that someone is typing in the line above](bug-13.3-enter-splits-the-line-above.md) |
 | 13.4 | [Undoing Enter moved the caret to the line above](bug-13.4-caret-after-undoing-enter.md) |
 | 13.5 | [A correction lands after words that someone added meanwhile](bug-13.5-correction-after-added-words.md) |
 | 14.1 | [A backdated revocation misses edits whose key time lagged](bug-14.1-revocation-misses-lagging-key-times.md) |
+| 15.1 | [After a repeated outage, copies said `live` while they lacked all that it had held up](bug-15.1-live-after-a-repeated-outage.md) |
+| 15.2 | [A departure never left a forked copy](bug-15.2-departure-from-a-fork.md) |
+| 15.3 | [A recovery made nodes with one history call themselves split](bug-15.3-head-read-before-a-cut.md) |
+| 16.1 | [Firefox lost keys typed where someone else's caret rested](bug-16.1-firefox-typed-into-a-caret.md) |
+| 16.2 | [A refusal took the focus, and the rest of a search was saved in a message](bug-16.2-refusal-took-the-focus.md) |
+| 16.3 | [A waiting role change overrode a later removal and invitation](bug-16.3-late-role-change.md) |
+| 16.4 | [Over a round trip above 4 s, the web app never connected](bug-16.4-long-round-trip.md) |
+| 16.5 | [An empty conversation that opened late took the focus from the search box](bug-16.5-late-opening-took-the-focus.md) |
+| 16.7 | [Nobody could be added to a private reply offline](bug-16.7-private-reply-offline.md) |
+| 17.1 | [A token that was ended after a restore came back](bug-17.1-token-ended-after-a-restore.md) |
+| 17.2 | [Release 0.2.0 restored a backup that it could not serve](bug-17.2-old-release-restores-a-newer-backup.md) |
+| 17.3 | [`restore` crashed beside a node of 0.2.0](bug-17.3-restore-beside-an-old-node.md) |
+| 17.4 | [A restored follower gets nothing from other followers (open)](bug-17.4-restored-follower-and-a-gone-host.md) |
+| 17.5 | [A restored domain deposed an owner who had begun as an editor](bug-17.5-owner-who-began-as-editor.md) |
+| 17.6 | [A clock that was ahead made a restore take an abandoned branch](bug-17.6-fast-clock-picks-a-branch.md) |
+| 17.7 | [An upgrade ended streams in a domain that had once been restored](bug-17.7-upgrade-ends-streams.md) |
+| 18.1 | ["Not all saved" hid where later typing was](bug-18.1-refused-text-hid-the-status.md) |
+| 18.2 | [Undo doubled a word, or passed over one](bug-18.2-undo-beside-others.md) |
+| 18.3 | [An outsider could be added to a private reply that had just begun](bug-18.3-outsider-in-a-new-private-reply.md) |
+| 19.1 | [A copy that had just caught up said `catching_up`, and one that was catching up said `host_unreachable`](bug-19.1-caught-up-copy-not-live.md) |
+| 20.1 | [An exception in a later step ended the node](bug-20.1-a-later-step-ended-the-node.md) |
+| 21.1 | [A restore repeated changes from before its backup](bug-21.1-restore-repeats-an-abandoned-history.md) |
+| 21.2 | [A restore undid a removal whose author had gained the right since the backup](bug-21.2-restore-undoes-a-newcomers-removal.md) |
+| 21.3 | [A restore undid a demotion](bug-21.3-restore-undoes-a-demotion.md) |
+| 21.4 | [A lagging node's old data brought back a password](bug-21.4-lagging-node-restores-a-password.md) |
+| 21.5 | [A store that was older than the backup passed for a later change](bug-21.5-stale-store-undoes-a-backed-up-password.md) |
+| 21.6 | [A node without old data served before its siblings had logged their finds](bug-21.6-emptied-node-serves-too-soon.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
+|  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
+|  | [Two rebuilds waited for each other](bug-two-rebuilds-waited-for-each-other.md) |
+|  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
