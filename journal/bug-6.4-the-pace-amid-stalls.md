@@ -35,6 +35,20 @@ A cut's pause is also at most a second. It was up to four round trips, which a r
 
 That last case showed only in the model. On the old programs, frames held for 120 s, or delayed by 5 and 10 s, kept another peer's keystrokes for at most 1.1 s.
 
+## `hot.json` at `--rate 5`
+
+One run each, of 10 or 15 s, with every process on the same four cores of a busy machine. Every promise held in each.
+
+| Run | Actions a second | Wait for the pace, p99 ms | Delivered, p99 and longest, ms |
+|---|---|---|---|
+| Four real domains, `--typists 0.1`, before | 1,000 | 12 | 289, 626 |
+| The same, after | 1,000 | 16 | 333, 574 |
+| 30 domains, `--focus 0 --typists 0.1`, after | 1,000 | 57 | No samples. Saved: 523, 762 |
+| 30 domains, `--focus 0`, after | 10,000 | No samples | 25,068, 34,468 |
+
+So writers of 33 keys a second are paced as an import, and that cost them little. The last run says nothing either way: its cores were full, the load tool itself was 1.3 s late, and no paced send
+was completed in its 10 s. It needs a larger machine.
+
 ## Tests and cost
 
 `PacerTest.aPaceThatStartsAmidStallsStillGrows` and `aDelayOfMinutesStopsThePaceOnlyBriefly`, and `SharedPaceTest`.
