@@ -10,4 +10,8 @@ Cost: a barrier for each batch, at most ten a second on a node, and cursors arri
 Test: `TokenApiTest.onlyTheTokenThatChangedAPasswordMayRepeatThatAndItEndsNothingMore`.
 
 **Lockouts.** Five addresses could use up an account's 50 attempts, and keep them used up. The last 10 are now kept for addresses with fewer than three wrong guesses at it in about a day.
-Test: `AttemptsTest.thoseWhoKeepGuessingCannotLockTheOwnerOutOfANewPlace`. Thousands of addresses can still do it: a limit for the account cannot tell its owner's first try from a guesser's.
+Test: `AttemptsTest.thoseWhoKeepGuessingCannotLockTheOwnerOutOfANewPlace`. About 400 new addresses an hour could still do it, by taking each attempt as it came free.
+
+A limit for the account cannot tell its owner's first try from a guesser's, and letting every new address try once would give a /48 of IPv6 65,536 guesses. So newcomers now stand in line.
+A refused one is given the next free attempt, and its 429 says when. Each IPv4 /16 or IPv6 /32 has one place at a time, and guessers gain no attempts. Test: `ManyGuessersTest`.
+Cost: the owner waits 10 s for each range that guessers use. Guessers with many addresses in the owner's own range can still take its place every time.

@@ -1,6 +1,7 @@
 package org.lattice.network;
 
 import io.netty.util.NetUtil;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -39,6 +40,12 @@ public final class Addresses {
   static boolean needsLookup(InetSocketAddress address) {
     return address.isUnresolved()
         && NetUtil.createByteArrayFromIpAddressString(address.getHostString()) == null;
+  }
+
+  /** What one provider is taken to control: an IPv4 /16, or an IPv6 /32. */
+  public static String provider(InetAddress source) {
+    byte[] address = source.getAddress();
+    return HexFormat.of().formatHex(address, 0, source instanceof Inet4Address ? 2 : 4);
   }
 
   /** What one sender is taken to control: an IPv4 address, or the whole /64 of an IPv6 one. */
