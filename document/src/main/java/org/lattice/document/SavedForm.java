@@ -8,6 +8,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -17,7 +18,10 @@ import java.util.zip.CRC32C;
  * and messages as untagged protobuf values, then a CRC-32C of all that.
  */
 final class SavedForm {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
+
+  /** It is read the same way, and only repeats each writer's author in full. */
+  private static final int OLDEST_FORMAT = 4;
 
   private SavedForm() {}
 
@@ -72,14 +76,17 @@ final class SavedForm {
   }
 
   static boolean isOutdated(ByteString saved) {
-    return !saved.isEmpty() && saved.byteAt(0) >= 1 && saved.byteAt(0) < FORMAT;
+    return !saved.isEmpty() && saved.byteAt(0) >= 1 && saved.byteAt(0) < OLDEST_FORMAT;
   }
 
   static Conversation read(ByteString saved) {
     CodedInputStream in = saved.newCodedInput();
     try {
       int format = in.readUInt32();
-      checkArgument(format == FORMAT, "a saved conversation has the unknown format %s", format);
+      checkArgument(
+          format >= OLDEST_FORMAT && format <= FORMAT,
+          "a saved conversation has the unknown format %s",
+          format);
       int end = Math.max(saved.size() - Integer.BYTES, 0);
       checkArgument(
           checksum(saved.substring(0, end)) == saved.substring(end).newCodedInput().readFixed32(),
@@ -146,9 +153,15 @@ final class SavedForm {
   private static void writeWriters(CodedOutputStream out, Writers.Frozen writers)
       throws IOException {
     out.writeUInt32NoTag(writers.count());
+    // One author may have millions. All but the first have no address, and that one's index.
+    Map<String, Integer> firsts = new HashMap<>();
     writers.forEach(
         (id, writer) -> {
-          out.writeStringNoTag(id.author());
+          Integer first = firsts.putIfAbsent(id.author(), writer.index);
+          out.writeStringNoTag(first == null ? id.author() : "");
+          if (first != null) {
+            out.writeUInt32NoTag(first);
+          }
           out.writeUInt64NoTag(id.id());
           out.writeUInt64NoTag(writer.number);
           out.writeUInt32NoTag(writer.base);
@@ -159,7 +172,9 @@ final class SavedForm {
 
   private static void readWriters(CodedInputStream in, Writers writers) throws IOException {
     for (int left = in.readUInt32(); left > 0; left--) {
-      WriterId id = new WriterId(in.readString(), in.readUInt64());
+      String address = in.readString();
+      String author = address.isEmpty() ? writers.author(in.readUInt32()) : address;
+      WriterId id = new WriterId(author, in.readUInt64());
       Writers.Writer writer = writers.get(id);
       writer.number = in.readUInt64();
       writer.base = in.readUInt32();

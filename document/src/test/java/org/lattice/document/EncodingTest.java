@@ -304,7 +304,7 @@ final class EncodingTest {
       damaged[i] ^= 4;
       assertThatIllegalArgumentException()
           .isThrownBy(() -> Conversation.load(ByteString.copyFrom(damaged)))
-          .withMessageContaining(i == 0 ? "unknown format 0" : "damaged");
+          .withMessageContaining(i == 0 ? "unknown format 1" : "damaged");
       ByteString cut = saved.substring(0, i);
       assertThatIllegalArgumentException().isThrownBy(() -> Conversation.load(cut));
     }

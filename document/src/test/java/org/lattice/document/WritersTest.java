@@ -41,6 +41,20 @@ final class WritersTest {
   }
 
   @Test
+  void aSaveHoldsAnAddressOnceHoweverManyWritersItHas() throws Exception {
+    String bot = "b".repeat(60) + "@a.example";
+    host.submit(ALICE, new Op.SetParticipant(bot, Role.EDITOR));
+    for (int i = 0; i < 5000; i++) {
+      host.submit(i % 100 == 0 ? BOB : bot, RETITLE);
+    }
+    ByteString saved = host.conversation.save();
+
+    assertThat(saved.size()).isLessThan(5000 * bot.length() / 2);
+    assertThat(Conversation.load(saved).writers.countOf(bot)).isEqualTo(4950);
+    assertThat(Conversation.load(saved).save()).isEqualTo(saved);
+  }
+
+  @Test
   void aSaveHasTheWritersAsTheyWereWhenItBegan() throws Exception {
     Editor packed = host.open(BOB);
     packed.type(0, "a");
