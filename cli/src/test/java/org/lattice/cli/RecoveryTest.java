@@ -74,6 +74,8 @@ class RecoveryTest {
     beta.process().kill();
     restore(early);
     awaitStatus(alpha, "until lattice end-recovery: beta.test");
+    assertThat(on(alpha, "export", PAD, dir.resolve("old")).succeeds())
+        .contains("may lack later changes");
     try (User alice = signIn(alpha, "alice")) {
       User.Page page = alice.open(PAD).type(" other");
       assertThat(on(alpha, "end-recovery").fails()).contains("waiting for beta.test", "--yes");
@@ -86,7 +88,9 @@ class RecoveryTest {
     awaitStatus(beta, "lattice resume");
     assertThat(status(beta)).contains(PAD, "alpha.test signed two different histories");
     awaitStatus(alpha, "node 0: beta.test has stopped following conversations of ours");
-    on(beta, "export", PAD, dir.resolve("evidence")).succeeds();
+    assertThat(on(beta, "export", PAD, dir.resolve("evidence")).succeeds())
+        .contains("may lack later changes", "stopped");
+    assertThat(on(alpha, "export", PAD, dir.resolve("live")).succeeds()).doesNotContain("may lack");
 
     restore(late);
     on(beta, "resume", PAD).succeeds();

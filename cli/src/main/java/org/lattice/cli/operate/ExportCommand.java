@@ -2,6 +2,7 @@ package org.lattice.cli.operate;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.AdminClient;
@@ -20,8 +21,12 @@ public final class ExportCommand extends DomainCommand {
   int run(NodeConfig config) throws IOException {
     AdminClient node = servingNode(config);
     String id = Spellings.conversation(conversation);
-    long bytes = Download.save(file, out -> node.export(id, out), new Progress(err()));
+    var state = new AtomicReference<String>();
+    long bytes = Download.save(file, out -> state.set(node.export(id, out)), new Progress(err()));
     out().printf("Saved %s to %s (%s).%n", id, file, Progress.megabytes(bytes));
+    if (!"live".equals(state.get())) {
+      err().printf("It may lack later changes: the state of this copy is %s.%n", state.get());
+    }
     return 0;
   }
 }

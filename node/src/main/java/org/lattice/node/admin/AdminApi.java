@@ -27,7 +27,7 @@ public final class AdminApi {
       throws IOException {
     Worker worker = new Worker(node.loop(), "admin", MOST_WAITING_JOBS);
     var accounts = new AccountCalls(node.domain().accounts(), passwords, worker);
-    var conversations = new ConversationCalls(node.loop(), node.domain().inspector(), worker);
+    var conversations = new ConversationCalls(node.loop(), node.domain(), worker);
     var control = new ControlCalls(node);
     var problems = new Problems(node);
     node.loop().execute(problems::watch);

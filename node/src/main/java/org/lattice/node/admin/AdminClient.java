@@ -27,6 +27,7 @@ import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -196,10 +197,14 @@ public final class AdminClient {
   }
 
   /** Writes the signed history, as {@code lattice verify} reads it. */
-  public void export(String conversation, OutputStream out) throws IOException {
-    try (InputStream in = send(request("/admin/export?conversation=" + encode(conversation)))) {
+  public String export(String conversation, OutputStream out) throws IOException {
+    ClassicHttpResponse response =
+        execute(request("/admin/export?conversation=" + encode(conversation)));
+    try (InputStream in = bodyOf(response)) {
       in.transferTo(out);
     }
+    Header state = response.getFirstHeader("Lattice-Status");
+    return state == null ? "unknown" : state.getValue();
   }
 
   /** Writes a backup of the whole domain. Unless this returns, what was written is not one. */
@@ -275,12 +280,18 @@ public final class AdminClient {
 
   /** Closing the body frees the connection. */
   private InputStream send(ClassicHttpRequest request) throws IOException {
-    ClassicHttpResponse response;
+    return bodyOf(execute(request));
+  }
+
+  private ClassicHttpResponse execute(ClassicHttpRequest request) throws IOException {
     try {
-      response = http.executeOpen(HttpHost.create(url), request, null);
+      return http.executeOpen(HttpHost.create(url), request, null);
     } catch (IOException e) {
       throw new IOException(url + " does not answer: " + reason(e), e);
     }
+  }
+
+  private InputStream bodyOf(ClassicHttpResponse response) throws IOException {
     HttpEntity entity = response.getEntity();
     InputStream body = entity == null ? InputStream.nullInputStream() : entity.getContent();
     if (response.getCode() >= 300) {

@@ -2,13 +2,18 @@ package org.lattice.node.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
+import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.program.Reads;
+import org.lattice.domain.service.Services;
 import org.lattice.node.admin.Admin.Checked;
 import org.lattice.node.admin.Admin.History;
 import org.lattice.node.admin.Admin.Range;
@@ -24,13 +29,15 @@ final class ConversationCalls {
   private static final long ANSWER_BYTES = 2 << 20;
 
   private final Loop loop;
+  private final Domain domain;
   private final Inspector inspector;
   private final Worker worker;
 
-  ConversationCalls(Loop loop, Inspector inspector, Worker worker) {
+  ConversationCalls(Loop loop, Domain domain, Worker worker) {
     this.worker = worker;
     this.loop = loop;
-    this.inspector = inspector;
+    this.domain = domain;
+    this.inspector = domain.inspector();
   }
 
   CompletableFuture<Response> page(Request request) {
@@ -73,7 +80,34 @@ final class ConversationCalls {
   }
 
   CompletableFuture<Response> export(Request request) {
-    return HistoryExport.respond(inspector, request.query("conversation"));
+    String id = request.query("conversation");
+    return inspector
+        .head(id)
+        .thenCompose(_ -> state(id))
+        .thenCompose(
+            state ->
+                HistoryExport.respond(inspector, id)
+                    .thenApply(response -> response.header("Lattice-Status", state)));
+  }
+
+  /** Of the copy, once it is as fresh as a participant's read would make it. */
+  private CompletableFuture<String> state(String id) {
+    ConversationCopy copy = services().ledger().conversation(id);
+    CompletableFuture<Void> fresh =
+        copy.hosted() || copy.locals().isEmpty() || !domain.logStatus().serving()
+            ? CompletableFuture.completedFuture(null)
+            : new Reads(domain, copy.locals().iterator().next()).prepare(id);
+    return fresh
+        .thenApply(_ -> services().views().status(services().ledger().conversation(id)))
+        .thenApply(status -> Ascii.toLowerCase(status.getState().name()));
+  }
+
+  private Services services() {
+    Services services = domain.services();
+    if (services == null) {
+      throw HttpException.unavailable("the node is repairing itself");
+    }
+    return services;
   }
 
   private <T> CompletableFuture<T> aside(String id, Function<FrozenConversation, T> reader) {
