@@ -8,4 +8,4 @@ Found by the tester of the fixes to bugs 2.17 and 2.18. One account's frames, ea
 
 **Test.** `ClientLimitsTest.opensThatAreRefusedCountTowardsTheRate`, which failed on the old code. **Cost.** None.
 
-**What remains.** Parsing 4 MiB of tiny messages takes about 0.2 s of the loop, so one account's share of them still delays others by a second or two.
+**What remained.** Parsing 4 MiB of tiny messages took about 0.2 s of the loop, which is [20.2](bug-20.2-tiny-messages.md).

@@ -41,6 +41,14 @@ public final class Strangers {
     channel.closeFuture().addListener(_ -> remove(channel));
   }
 
+  /** For one that was removed and is idle now. Its owner's idle ones count like a network's. */
+  public synchronized void addIdle(Channel channel, String owner) {
+    remove(channel);
+    if (channel.isOpen()) {
+      add(channel, "idle " + owner);
+    }
+  }
+
   synchronized void add(Channel channel, String from) {
     Network network = networks.computeIfAbsent(from, Network::new);
     if (!network.channels.isEmpty()) {

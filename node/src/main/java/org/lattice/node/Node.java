@@ -1,5 +1,6 @@
 package org.lattice.node;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,6 +20,7 @@ import org.lattice.network.TcpSiblings;
 import org.lattice.node.admin.AdminApi;
 import org.lattice.node.admin.Machinery;
 import org.lattice.node.api.UserApi;
+import org.lattice.node.http.AcceptLimits;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.HttpServer;
 import org.lattice.node.http.Response;
@@ -100,7 +102,7 @@ public final class Node {
         socketThreads > 0
             ? NettyLoop.several("sockets", socketThreads, NettyLoop::halt)
             : List.of(loop);
-    data = NodeData.open(config, loop::execute);
+    data = NodeData.openOnceWritable(config, loop::execute, () -> sleepUninterruptibly(1, SECONDS));
     var addresses = config.nodes().stream().map(NodeConfig.Member::address).toList();
     siblings =
         new TcpSiblings(
@@ -122,7 +124,8 @@ public final class Node {
         new Domain(
             Settings.of(config.domain(), config.index(), urls)
                 .withSocketThreads(socketThreads)
-                .withBudget(new Budget(Runtime.getRuntime().maxMemory())),
+                .withBudget(
+                    new Budget(Runtime.getRuntime().maxMemory(), AcceptLimits.mostConnections())),
             new Environment(
                 loop,
                 data.encoder(),

@@ -14,9 +14,13 @@ import org.lattice.platform.StorageException;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.platform.local.Folders;
 import org.lattice.replication.log.EarlierLogs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data folder, which says whose it is so that it is never run as another node's. */
 public final class NodeData {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeData.class);
+
   /**
    * What a {@link DataFolder} holds. A store without its log is an old disk, but a log without its
    * store is damage, so the log leaves first and comes last.
@@ -42,6 +46,21 @@ public final class NodeData {
       throw e;
     }
     return data;
+  }
+
+  /** As {@link #open}, for a node, which outwaits a full disk now as it would later. */
+  static DataFolder openOnceWritable(NodeConfig config, Executor loop, Runnable pause)
+      throws IOException {
+    for (boolean first = true; ; first = false) {
+      try {
+        return open(config, loop);
+      } catch (Secrets.UnwrittenException e) {
+        if (first) {
+          LOG.warn("{}. Trying again until it can be", e.getMessage());
+        }
+        pause.run();
+      }
+    }
   }
 
   private static boolean hadSiblings(DataFolder data) throws IOException {

@@ -13,6 +13,13 @@ import org.lattice.platform.local.Folders;
 public final class Secrets {
   public static final int UNGUESSABLE_LENGTH = 40;
 
+  /** The folder takes new files, but this one could not be written, as on a full disk. */
+  static final class UnwrittenException extends IOException {
+    UnwrittenException(Path file, IOException cause) {
+      super(file + " cannot be written: " + cause.getMessage(), cause);
+    }
+  }
+
   private Secrets() {}
 
   /** Lower-case letters and digits, five bits each. */
@@ -33,8 +40,13 @@ public final class Secrets {
   public static void write(Path file, String text) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     Path temporary = Files.createTempFile(folder, ".new", "");
-    Files.writeString(temporary, text + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.writeString(temporary, text + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      Files.deleteIfExists(temporary);
+      throw new UnwrittenException(file, e);
+    }
     Folders.sync(folder);
   }
 }

@@ -5,7 +5,9 @@ package org.lattice.domain.budget;
  * than four fifths of it, and each is divided again so that no account can take it all. See
  * journal/one-budget-of-bytes.md.
  */
-public record Budget(long heapBytes) {
+public record Budget(long heapBytes, int mostConnections) {
+  public static final int MOST_CONNECTIONS = 20_000;
+
   /** For the heap of node.options. */
   public static final Budget USUAL = new Budget(1536L << 20);
 
@@ -14,6 +16,15 @@ public record Budget(long heapBytes) {
 
   /** A use's bytes, and how many of them one owner may have. */
   public record Part(long totalBytes, long shareBytes) {}
+
+  public Budget(long heapBytes) {
+    this(heapBytes, MOST_CONNECTIONS);
+  }
+
+  /** One account's sockets, streams and waiting writes. A low limit on open files lowers it. */
+  public int sessionsOfAccount() {
+    return Math.min(MOST_CONNECTIONS / 4, mostConnections / 2);
+  }
 
   /** Unread output and unfinished input, on every kind of connection. */
   public Part connections() {

@@ -27,6 +27,7 @@ final class Submission implements LocalConnection.Listener {
   private final Alarm deadline;
   private final long waitUntilNanos;
   private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+  private boolean welcomed;
   private boolean held;
 
   /** Once held, the delta waits for the host until {@code waitMillis} from now. */
@@ -78,6 +79,7 @@ final class Submission implements LocalConnection.Listener {
             result.complete(
                 new Outcome.Refused(
                     message.getRefused().getCode(), message.getRefused().getReason()));
+        case WELCOME -> welcomed = true;
         case HELD -> {
           held = true;
           deadline.after(waitUntilNanos - loop.nanos());
@@ -93,6 +95,8 @@ final class Submission implements LocalConnection.Listener {
     // The delta is well formed and the caller's own, which leaves one way to be a bad request.
     if (goodbye.getCause() == Goodbye.Cause.BAD_REQUEST) {
       result.completeExceptionally(keyReused());
+    } else if (!welcomed && goodbye.getCause() == Goodbye.Cause.UNAVAILABLE) {
+      stopWaiting(new UnavailableException(goodbye.getReason()));
     } else {
       // Even a revoked token leaves it open whether the delta got through first.
       stopWaiting(unanswered());

@@ -21,6 +21,9 @@ public interface ClientLink {
   /** What the connection holds now counts against this account's share. */
   default void signedIn(String address) {}
 
+  /** So much of its input waits to be handled. While that is much, no more should be read. */
+  default void setBacklog(long bytes) {}
+
   /** Whether the node is well within its limit on connections. */
   default boolean hasRoom() {
     return true;

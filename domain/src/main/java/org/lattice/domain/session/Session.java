@@ -77,6 +77,9 @@ final class Session implements ClientInput, Inboxes.Watcher {
   /** Frames that followed Hello while its token was being looked up. */
   private @Nullable List<ByteString> early;
 
+  /** Null while its frames are handled as they come. */
+  private @Nullable Backlog backlog;
+
   private int earlyBytes;
   private int greetingBytesLeft = MOST_GREETING_BYTES;
   private ByteString unsent = ByteString.EMPTY;
@@ -119,11 +122,14 @@ final class Session implements ClientInput, Inboxes.Watcher {
     }
     try {
       ByteString rest = greeted ? frame : takeGreeting(frame);
+      if (rest.isEmpty()) {
+        return;
+      }
       if (early == null) {
-        ClientFrames.parse(rest).forEach(this::receive);
-      } else if (!rest.isEmpty()) {
+        take(rest);
+      } else {
         early.add(rest);
-        earlyBytes += rest.size() + 64;
+        earlyBytes += ClientFrames.weight(rest);
         if (earlyBytes > MOST_EARLY_BYTES) {
           goodbye(Goodbye.Cause.UNAVAILABLE, "the token is still being checked");
         }
@@ -134,6 +140,47 @@ final class Session implements ClientInput, Inboxes.Watcher {
           greeted
               ? "the frame is not a ClientFrame"
               : "the frame is not a ClientFrame, or its Hello is too long");
+    }
+  }
+
+  private void take(ByteString frame) throws IOException {
+    if (backlog == null
+        && account.takesPromptly(ClientFrames.weight(frame), sessions.loop().nanos())) {
+      ClientFrames.parse(frame).forEach(this::receive);
+      return;
+    }
+    if (backlog == null) {
+      backlog = new Backlog();
+      sessions.giveTurns(this);
+    }
+    backlog.add(frame);
+    link.setBacklog(backlog.bytes());
+  }
+
+  /** Handles a little of its backlog. Returns whether more remains. */
+  boolean catchUp() {
+    Backlog waiting = backlog;
+    if (waiting == null) {
+      return false;
+    }
+    if (!sessions.loop().attempt(() -> receiveSome(waiting))) {
+      fail();
+    }
+    if (closed || waiting.isEmpty()) {
+      backlog = null;
+      welcoming = false;
+    }
+    link.setBacklog(closed ? 0 : waiting.bytes());
+    return backlog != null;
+  }
+
+  private void receiveSome(Backlog waiting) {
+    try {
+      ClientFrames.parse(waiting.take()).forEach(this::receive);
+    } catch (IOException e) {
+      goodbye(
+          Goodbye.Cause.BAD_REQUEST,
+          "the frame is not a ClientFrame, or a message has too many fields");
     }
   }
 
@@ -153,6 +200,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
   public void closed() {
     if (!closed) {
       closed = true;
+      backlog = null;
       // Later, because a caller may be walking the very lists that this changes.
       sessions.later(this::release);
     }
@@ -174,7 +222,7 @@ final class Session implements ClientInput, Inboxes.Watcher {
     if (waiting != null) {
       welcoming = true;
       waiting.forEach(this::receive);
-      welcoming = false;
+      welcoming = backlog != null;
     }
   }
 

@@ -36,9 +36,6 @@ public final class Sessions implements Ledger.Listener {
   private static final long LIST_AGAIN_NANOS = 2 * SECOND;
   private static final long INVITE_AGAIN_NANOS = 60 * SECOND;
 
-  /** A quarter of a node's connections. Streams and waiting writes count too. */
-  private static final int MOST_PER_ACCOUNT = 5000;
-
   private final Settings settings;
   private final SessionParts parts;
   private final Loop loop;
@@ -165,6 +162,23 @@ public final class Sessions implements Ledger.Listener {
     loop.execute(task);
   }
 
+  /** An account's backlogs have one place in the background, however many connections it has. */
+  void giveTurns(Session session) {
+    ArrayDeque<Session> behind = session.account().behind;
+    behind.add(session);
+    if (behind.size() == 1) {
+      parts.inSteps(
+          () -> {
+            boolean more = behind.getFirst().catchUp();
+            Session served = behind.removeFirst();
+            if (more) {
+              behind.add(served);
+            }
+            return !behind.isEmpty();
+          });
+    }
+  }
+
   void remove(Session session) {
     all.remove(session);
     standbys.remove(session);
@@ -262,7 +276,7 @@ public final class Sessions implements Ledger.Listener {
     }
     String address = name + "@" + settings.domain();
     AccountUse account = accounts.computeIfAbsent(address, _ -> new AccountUse());
-    if (account.sessions >= MOST_PER_ACCOUNT) {
+    if (account.sessions >= settings.budget().sessionsOfAccount()) {
       session.goodbye(Goodbye.Cause.UNAVAILABLE, "you have too many connections to this node");
       return true;
     }

@@ -3,11 +3,11 @@ package org.lattice.node.http;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import org.lattice.domain.budget.Budget;
 import org.lattice.network.Transport;
 
 /** Which connections are closed as they are accepted, before any handshake has been paid for. */
-final class AcceptLimits {
-  private static final int MOST_CONNECTIONS = 20_000;
+public final class AcceptLimits {
 
   /** Kept for the store and the log. A node that cannot open a file stops serving everyone. */
   private static final int RESERVED_FILES = 1000;
@@ -22,12 +22,12 @@ final class AcceptLimits {
 
   private AcceptLimits() {}
 
-  static int mostConnections() {
+  public static int mostConnections() {
     return mostConnections(Transport.mostOpenFiles());
   }
 
   static int mostConnections(long files) {
-    return (int) Math.min(MOST_CONNECTIONS, files - Math.min(RESERVED_FILES, files / 2));
+    return (int) Math.min(Budget.MOST_CONNECTIONS, files - Math.min(RESERVED_FILES, files / 2));
   }
 
   /** Whether its client has gone, or soon will. Only Linux says. */

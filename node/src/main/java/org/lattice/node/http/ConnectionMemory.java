@@ -24,9 +24,10 @@ final class ConnectionMemory {
   private final String source;
   private final Pool.Claim claim;
   private @Nullable Shedder shedder;
+  private @Nullable String user;
   private long inputBytes;
   private long tlsBytes;
-  private long earlyBytes;
+  private long keptBytes;
   private long outputBytes;
   private boolean shedding;
   private boolean closed;
@@ -49,7 +50,8 @@ final class ConnectionMemory {
   void chargeTo(String account) {
     traffic.strangers.remove(channel);
     synchronized (pool) {
-      earlyBytes = 0;
+      user = account;
+      keptBytes = 0;
       count();
       claim.moveTo(account);
     }
@@ -59,13 +61,17 @@ final class ConnectionMemory {
   void chargeToSource() {
     synchronized (pool) {
       claim.moveTo(source);
+      if (user != null) {
+        traffic.strangers.addIdle(channel, user);
+        user = null;
+      }
     }
   }
 
-  /** Counts messages that the node keeps until it knows whose they are. */
-  void setEarlyInput(long bytes) {
+  /** Counts messages that the node keeps, until it knows whose they are or has time for them. */
+  void setKeptInput(long bytes) {
     synchronized (pool) {
-      earlyBytes = bytes;
+      keptBytes = bytes;
       count();
     }
   }
@@ -118,7 +124,7 @@ final class ConnectionMemory {
 
   private void count() {
     if (!closed && !shedding) {
-      claim.set(inputBytes + tlsBytes + earlyBytes + outputBytes);
+      claim.set(inputBytes + tlsBytes + keptBytes + outputBytes);
     }
   }
 

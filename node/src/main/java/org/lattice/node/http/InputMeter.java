@@ -37,6 +37,7 @@ final class InputMeter extends ChannelDuplexHandler {
   private long arrivedBytes;
   private boolean nodeBehind;
   private boolean outputBehind;
+  private boolean backlogged;
   private Loop.@Nullable Timer deadline;
 
   InputMeter(
@@ -69,6 +70,12 @@ final class InputMeter extends ChannelDuplexHandler {
       outputBehind = behind;
       channel.config().setAutoRead(reads());
     }
+  }
+
+  /** Nor is one whose messages the node has put off. */
+  void setBacklogged(boolean now) {
+    backlogged = now;
+    channel.config().setAutoRead(reads());
   }
 
   /** A whole request or frame has been taken out of the decoder. */
@@ -155,7 +162,7 @@ final class InputMeter extends ChannelDuplexHandler {
   }
 
   private boolean reads() {
-    return !nodeBehind && !outputBehind;
+    return !nodeBehind && !outputBehind && !backlogged;
   }
 
   private static void close(ChannelHandlerContext context) {

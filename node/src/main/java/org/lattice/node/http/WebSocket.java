@@ -33,6 +33,7 @@ public final class WebSocket {
   private long sentBytes;
   private long earlyBytes;
   private boolean signedIn;
+  private boolean backlogged;
 
   WebSocket(
       SocketThread thread,
@@ -56,12 +57,24 @@ public final class WebSocket {
     memory.chargeTo(account);
   }
 
+  /**
+   * Counts the messages that the listener keeps for later, and reads no more while they are many.
+   */
+  public void setBacklog(long bytes) {
+    memory.setKeptInput(bytes);
+    boolean much = bytes > ConnectionMemory.PIECE_BYTES;
+    if (much != backlogged) {
+      backlogged = much;
+      thread.fromNode(() -> connection.setBacklogged(much));
+    }
+  }
+
   /** Until someone has signed in, the listener may keep what it is given. */
   void received(int bytes) {
     if (!signedIn) {
       earlyBytes += MESSAGE_BYTES + bytes;
       if (earlyBytes > UNCOUNTED_EARLY_BYTES) {
-        memory.setEarlyInput(Math.min(earlyBytes, MOST_EARLY_BYTES));
+        memory.setKeptInput(Math.min(earlyBytes, MOST_EARLY_BYTES));
       }
     }
   }

@@ -116,6 +116,10 @@ final class WebSocketConnection {
     enqueue(FrameQueue.BINARY, message);
   }
 
+  void setBacklogged(boolean backlogged) {
+    meter.setBacklogged(backlogged);
+  }
+
   /** How much of all that it was given to send no longer waits. For any thread. */
   long goneBytes() {
     return goneBytes;

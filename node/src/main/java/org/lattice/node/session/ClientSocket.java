@@ -44,6 +44,11 @@ public final class ClientSocket {
     }
 
     @Override
+    public void setBacklog(long bytes) {
+      socket.setBacklog(bytes);
+    }
+
+    @Override
     public boolean hasRoom() {
       return socket.serverHasRoom();
     }

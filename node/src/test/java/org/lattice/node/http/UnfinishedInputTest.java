@@ -122,6 +122,28 @@ class UnfinishedInputTest {
   }
 
   @Test
+  void anAccountsIdleConnectionsThatFillThePortGiveWayToANewcomer() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (var loop = new NettyLoop("test", NettyLoop::halt)) {
+      Router router =
+          new Router().add("GET", "/own", _ -> Response.empty(204).forAccount("amy").now());
+      int port =
+          new HttpServer(loop, List.of(loop), router, new Traffic(loop, Budget.USUAL, 5, NEVER))
+              .listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+      for (int i = 0; i < 6; i++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        assertThat(answers(sockets.getLast(), i < 5 ? "/own" : "/none"))
+            .as("number %s", i)
+            .isTrue();
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void aRequestThatHasBegunOutlastsTheLimitForIdleConnections() throws IOException {
     try (var loop = new NettyLoop("test", NettyLoop::halt)) {
       int port =

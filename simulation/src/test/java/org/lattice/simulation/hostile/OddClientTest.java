@@ -2,9 +2,12 @@ package org.lattice.simulation.hostile;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -81,6 +84,52 @@ class OddClientTest {
     OpenConversation after =
         federation.user("bea@b.test").create("after", "Hi", List.of("alice@a.test"));
     federation.await("a new conversation is saved", () -> after.version() == 1);
+  }
+
+  /** What a turn allocates stands for its work, since it does not depend on the machine's load. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aFrameFullOfAnyMessageTakesNoLongTurn(long seed) {
+    Federation federation = Federation.of(seed, "a.test");
+    String amy = WRITERS.getFirst();
+    String token = federation.account(amy).token();
+    OpenConversation alice = federation.user("alice@a.test").create("pad", "Hello", List.of(amy));
+    federation.runFor(ofSeconds(3));
+    Mutator mutator = new Mutator(new SplittableRandom(seed), List.of(PAD, amy));
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    for (int kind = 2; kind < 7; kind++) {
+      List<ClientMessage.Builder> script = script(token, new WriterId(amy, kind), alice);
+      ClientInput connection = federation.domain("a.test").leader().domain().connect(new Deaf());
+      connection.receive(frame(script.get(1)).concat(frame(script.get(2))));
+      federation.runFor(ofSeconds(1));
+      mutator.mutate(script.get(kind));
+      ByteString one = frame(script.get(kind));
+      int times = Math.max(1, (4 << 20) / one.size());
+      ByteString full = ByteString.copyFrom(ByteString.copyFrom(nCopies(times, one)).toByteArray());
+
+      long[] before = {threads.getCurrentThreadAllocatedBytes()};
+      long[] most = {0};
+      connection.receive(full);
+      var _ =
+          federation
+              .scheduler()
+              .runUntil(
+                  () -> {
+                    long now = threads.getCurrentThreadAllocatedBytes();
+                    most[0] = Math.max(most[0], now - before[0]);
+                    before[0] = now;
+                    return false;
+                  },
+                  ofSeconds(1));
+      connection.closed();
+
+      assertThat(most[0]).as("%s", script.get(kind).getKindCase()).isLessThan(48L << 20);
+    }
+  }
+
+  private static ByteString frame(ClientMessage.Builder message) {
+    return ClientFrame.newBuilder().addMessages(message).build().toByteString();
   }
 
   private static List<ClientMessage.Builder> script(
