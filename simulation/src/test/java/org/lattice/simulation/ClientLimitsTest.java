@@ -72,7 +72,7 @@ class ClientLimitsTest extends Story {
             .build()
             .toByteString());
 
-    assertThat(client.isClosed()).isTrue();
+    federation.await("it is closed", client::isClosed);
     assertThat(client.received(ServerMessage::hasClosed).size()).isEqualTo(20_000);
   }
 

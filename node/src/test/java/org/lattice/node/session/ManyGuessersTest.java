@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.node.http.HttpException;
 
 class ManyGuessersTest {
@@ -13,11 +14,21 @@ class ManyGuessersTest {
 
   @Test
   void theOwnerGetsATryAtANewPlaceWithinAnHour() {
+    assertAdmittedAmong("10.0.");
+  }
+
+  @Test
+  @ExpectedToFail("guessers at the owner's own provider take its place in line every time")
+  void theOwnerGetsATryAmongGuessersOfItsOwnProvider() {
+    assertAdmittedAmong("198.51.");
+  }
+
+  private void assertAdmittedAmong(String provider) {
     int guessers = 0;
     boolean admitted = false;
     for (int second = 0; second < 3600; second++) {
       nanos += SECONDS.toNanos(1);
-      while (tries("10.0." + guessers / 256 + "." + guessers % 256)) {
+      while (tries(provider + guessers / 256 + "." + guessers % 256)) {
         guessers++;
       }
       admitted |= tries("198.51.100.1");
