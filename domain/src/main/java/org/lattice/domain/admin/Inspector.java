@@ -40,6 +40,9 @@ public final class Inspector {
   private static final int MOST_UNTRUSTED = 20;
   private static final int PAGE_BYTES = 4 << 20;
 
+  /** Of entries, which can take twenty times as much once they are decoded. */
+  private static final int DECODED_PAGE_BYTES = 256 << 10;
+
   private final DomainAccess domain;
 
   /**
@@ -169,17 +172,23 @@ public final class Inspector {
    */
   public CompletableFuture<List<Version>> history(String conversation, long after, int limit) {
     List<Version> versions = new ArrayList<>();
+    long[] bytes = {0};
     return walk(
             conversation,
             after,
             (ledger, copy, at) -> {
               Segment segment = ledger.histories().after(copy, at);
               long checked = ledger.documents().of(copy).version();
-              segment.versionsAfter(at).stream()
-                  .filter(version -> version.number() <= checked)
-                  .limit((long) limit - versions.size())
-                  .forEach(versions::add);
-              return versions.size() < limit && segment.end() <= checked ? segment : null;
+              for (Version version : segment.versionsAfter(at)) {
+                if (version.number() > checked
+                    || versions.size() >= limit
+                    || bytes[0] >= DECODED_PAGE_BYTES) {
+                  return null;
+                }
+                versions.add(version);
+                bytes[0] += version.entry().bytes().size();
+              }
+              return versions.size() < limit && bytes[0] < DECODED_PAGE_BYTES ? segment : null;
             })
         .thenApply(_ -> versions);
   }
