@@ -325,6 +325,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 16.3 | [A waiting role change overrode a later removal and invitation](bug-16.3-late-role-change.md) |
 | 16.4 | [Over a round trip above 4 s, the web app never connected](bug-16.4-long-round-trip.md) |
 | 16.5 | [An empty conversation that opened late took the focus from the search box](bug-16.5-late-opening-took-the-focus.md) |
+| 16.6 | [One account took every connection](bug-16.6-one-account-takes-every-connection.md) |
 | 16.7 | [Nobody could be added to a private reply offline](bug-16.7-private-reply-offline.md) |
 | 17.1 | [A token that was ended after a restore came back](bug-17.1-token-ended-after-a-restore.md) |
 | 17.2 | [Release 0.2.0 restored a backup that it could not serve](bug-17.2-old-release-restores-a-newer-backup.md) |
@@ -338,6 +339,11 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 18.3 | [An outsider could be added to a private reply that had just begun](bug-18.3-outsider-in-a-new-private-reply.md) |
 | 19.1 | [A copy that had just caught up said `catching_up`, and one that was catching up said `host_unreachable`](bug-19.1-caught-up-copy-not-live.md) |
 | 20.1 | [An exception in a later step ended the node](bug-20.1-a-later-step-ended-the-node.md) |
+| 20.2 | [One account's tiny messages delayed everyone on its node](bug-20.2-tiny-messages.md) |
+| 20.3 | [Pages of changes outgrew their cost](bug-20.3-pages-of-changes.md) |
+| 20.4 | [A saved document repeated an address for each writer](bug-20.4-an-address-for-each-writer.md) |
+| 20.5 | [The first start on a full disk exited](bug-20.5-first-start-on-a-full-disk.md) |
+| 20.6 | [`lattice export` hid the state of the copy](bug-20.6-export-hid-the-state.md) |
 | 21.1 | [A restore repeated changes from before its backup](bug-21.1-restore-repeats-an-abandoned-history.md) |
 | 21.2 | [A restore undid a removal whose author had gained the right since the backup](bug-21.2-restore-undoes-a-newcomers-removal.md) |
 | 21.3 | [A restore undid a demotion](bug-21.3-restore-undoes-a-demotion.md) |
