@@ -7,11 +7,10 @@ import { isPassing } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 import { bestMatches } from "./signposts";
 import type { Stage } from "./stage";
+import { editedByOthers } from "./unread";
 
 const MARK_READ_GAP_MS = 1500;
 const PRIVATE_REPLIES_GAP_MS = 1000;
-/** How far past the last visit to look for what is new. */
-const UNREAD_VERSIONS = 5000;
 
 /** Starts at the message that was linked to or searched for, or else at the first new one. */
 export function useStartingPoint(
@@ -62,11 +61,7 @@ async function findUnread(stage: Stage, { id }: Conversation): Promise<void> {
   const entry = inbox.entry(id);
   // On a first visit everything is new, which is not worth marking.
   if (!entry || entry.unread === 0 || entry.readVersion === 0) return;
-  const page = await api.changes(id, entry.readVersion, UNREAD_VERSIONS).catch(() => undefined);
-  const ops = (page?.changes ?? []).flatMap((change) =>
-    change.author === address ? [] : change.ops,
-  );
-  stage.unread.value = new Set(ops.flatMap((op) => (op.kind === "edit" ? [op.message] : [])));
+  stage.unread.value = await editedByOthers(api, id, entry.readVersion, address);
 }
 
 /** Tells the signposts of others' edits, and of what is in the search box. */
