@@ -247,6 +247,25 @@ test("a delta waits for its own write, not for an earlier one's", async () => {
   expect(bob.link.deltas.map(({ number }) => number)).toEqual([1n, 2n]);
 });
 
+test("a tab that adopts deltas after another has taken them gives way to its copy", async () => {
+  const [taker, adopter] = [await anotherTab(), await anotherTab()];
+  const tabs = [bob, taker, adopter];
+  for (const tab of tabs) tellOthers(tab, () => tabs);
+  for (const tab of tabs) tab.cut();
+  bob.type(" one");
+  await tick();
+  bob.client.siblings.share();
+  const left = bob.close();
+  tabs.shift();
+  taker.type(" two");
+  await tick();
+  adopter.adopt(left);
+  taker.client.siblings.share();
+  expect(adopter.message.text).toBe("Start here one two");
+  adopter.type(" three");
+  await expectSaved("Start here one two three", taker, adopter);
+});
+
 test("two tabs show each other's unsaved typing, and each types after it", async () => {
   const other = await anotherTab();
   for (const tab of [bob, other]) tellOthers(tab, () => [bob, other]);

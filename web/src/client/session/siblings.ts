@@ -50,9 +50,20 @@ export class Siblings {
   hear(news: SiblingNews): void {
     const conversation = this.conversations.get(news.conversation);
     this.during(() => {
+      if (news.kind === "copy" && this.yieldIfBehind(news)) conversation?.dropWriter(news.writer);
       if (news.kind === "copy") conversation?.receiveCopy(news.writer, news.submissions);
       else if (news.kind === "outdated") conversation?.dropCopy(news.writer);
       else if (this.outbox.yield(news.writer, news.number)) conversation?.dropWriter(news.writer);
     });
+  }
+
+  /** A slow store can hand this client a writer's deltas after it has heard that they were taken. */
+  private yieldIfBehind({ conversation, writer, submissions }: SiblingNews & { kind: "copy" }) {
+    const backlog = this.outbox.of(conversation).find((it) => it.writer === writer);
+    const last = backlog?.submissions.at(-1);
+    const same = submissions.slice(0, -1).find(({ number }) => number === last?.number);
+    return (
+      last && same?.bytes.join() === last.bytes.join() && this.outbox.yield(writer, last.number)
+    );
   }
 }
