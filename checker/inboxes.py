@@ -73,15 +73,16 @@ class Inboxes:
             any(author != address and version > mark for author, version in typed.items())
             for typed in reading.typed.values()
         )
-        written = any(
-            delta.writer.author == address and delta.ops != [_departure(address)]
+        own = [
+            delta
             for delta in self._history.deltas[: entry["version"]]
-        )
+            if delta.writer.author == address
+        ]
         true = {
             "title": reading.title,
             "participantCount": len(reading.participants),
             "unread": unread,
-            "invited": mark == 0 and not written,
+            "invited": mark == 0 and not own,
         }
         for name, value in true.items():
             problem = f"the history gives another {name} at version {entry['version']}"

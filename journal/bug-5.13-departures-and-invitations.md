@@ -4,9 +4,10 @@
 
 **Cause.** Only a follower told inboxes of a refusal. Dismissing an invitation counted as having written there.
 
-**Fix.** A host tells them too. A delta that is only its author's departure is not writing.
+**Fix.** A host tells them too. A new field, `newGuest`, does not count a bare departure as writing, and the app's badge follows it.
 
 **What failed first.** Any departure started the account afresh, so one who had written, left and come back was `invited`, against the documents. The record tester's `unread` check caught it.
+The second try still changed `invited` itself, and blamed that check for the rest. A later tester showed that the check was the released sentence, word for word, so `invited` means again what it did.
 
 **Test.** `InboxTruthTest.aDepartureThatOnesOwnDomainRefusesIsAnnounced`, `anInvitationAfterADismissalIsNewUntilItsGuestWrites` and `oneWhoHasWrittenIsNotANewGuestAfterLeaving`.
 

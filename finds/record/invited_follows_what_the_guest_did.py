@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`invited` marks a conversation that its guest has neither read nor written in (H19).
+"""`newGuest` marks a conversation that its guest has not read, and has at most left (H19).
 
 Bob and Cat each leave, and are invited again. Bob had posted, so he is no new guest. Cat had only
 dismissed it, twice, which is not writing. With --control Ann removes them instead.
@@ -20,10 +20,11 @@ def scenario(fed: rig.Federation, control: bool) -> str | None:
         version = fed.must(ANN, "PUT", place, {"role": "editor"})["version"]
         fed.must(guest, "GET", f"{path}?version={version}")
 
-    for guest, invited, unread in ((BOB, False, 1), (CAT, True, 2)):
+    for guest, new, unread in ((BOB, False, 1), (CAT, True, 2)):
         entry = fed.must(guest, "GET", "/v1/conversations")["conversations"][0]
-        if entry["invited"] != invited or entry["unread"] != unread:
-            return f"{guest} has invited {entry['invited']} and unread {entry['unread']}"
+        seen = entry["newGuest"], entry["invited"], entry["unread"]
+        if seen != (new, new and control, unread):
+            return f"{guest} has newGuest, invited and unread {seen}"
     return None
 
 

@@ -30,6 +30,8 @@ export interface InboxEntry {
   readonly participants: readonly { readonly address: string }[];
   /** Whether this account was added, and has neither read it nor written in it. */
   readonly invited: boolean;
+  /** As `invited`, but having left it before does not count as writing. */
+  readonly newGuest: boolean;
   /** In a search, the message that the snippet is from. */
   readonly match?: number;
   /** `conversation#message`, for a private reply. */

@@ -14,8 +14,8 @@ export interface InboxView {
   readonly more: boolean;
 }
 
-export function isUnread({ unread, invited }: InboxEntry): boolean {
-  return unread > 0 || invited;
+export function isUnread({ unread, newGuest }: InboxEntry): boolean {
+  return unread > 0 || newGuest;
 }
 
 /** The list of conversations, or of those that match a search, kept up to date. */

@@ -138,7 +138,7 @@ function Entry({ entry, query }: { entry: InboxEntry; query: string }) {
   const session = useSession();
   const me = session.address;
   const unread = isBeingRead(entry.id) ? 0 : entry.unread;
-  const invited = entry.invited && !isBeingRead(entry.id);
+  const invited = entry.newGuest && !isBeingRead(entry.id);
   const others = entry.participants
     .map(({ address }) => address)
     .filter((address) => address !== me);

@@ -139,9 +139,10 @@ class InboxTruthTest extends CallStory {
     var leave = new Change.Plain(List.of(new Op.RemoveParticipant(guest)));
     await(write(guest, "leave").apply(PAD, leave));
     save(new Op.SetParticipant(guest, Role.EDITOR));
-    assertThat(first(guest, "").invited()).isTrue();
+    assertThat(first(guest, "").newGuest()).isTrue();
+    assertThat(first(guest, "").invited()).as("a departure is one of the writes").isFalse();
     await(post(guest, "k", "hello"));
-    assertThat(first(guest, "").invited()).isFalse();
+    assertThat(first(guest, "").newGuest()).isFalse();
   }
 
   @Test
@@ -149,7 +150,7 @@ class InboxTruthTest extends CallStory {
     await(post(BOB, "k", "hello"));
     await(write(BOB, "leave").apply(PAD, new Change.Plain(List.of(new Op.RemoveParticipant(BOB)))));
     save(new Op.SetParticipant(BOB, Role.EDITOR));
-    assertThat(first(BOB, "").invited()).isFalse();
+    assertThat(first(BOB, "").newGuest()).isFalse();
   }
 
   @Test

@@ -12,7 +12,8 @@ import org.lattice.document.Role;
  * A conversation as one account's inbox shows it.
  *
  * @param unread the messages with text that others typed after {@code readVersion}
- * @param invited whether the account has neither read it nor written in it since it last left
+ * @param invited whether the account has neither read it nor written in it
+ * @param newGuest as {@code invited}, but leaving, as in dismissing an invitation, is not writing
  * @param match the message that a search found
  * @param participants the first few, by address
  * @param parent what a private reply answers
@@ -25,6 +26,7 @@ public record Summary(
     long readVersion,
     int unread,
     boolean invited,
+    boolean newGuest,
     @Nullable Long match,
     long updatedMillis,
     Map<String, Role> participants,
@@ -38,7 +40,7 @@ public record Summary(
       long updatedMillis,
       String address,
       long readVersion,
-      boolean invited,
+      boolean newGuest,
       Search.@Nullable Match match,
       @Nullable String parent) {
     Activity activity = Activity.of(document, address, readVersion);
@@ -57,7 +59,8 @@ public record Summary(
         document.version(),
         readVersion,
         activity.unread(),
-        invited,
+        readVersion == 0 && !document.authors().contains(address),
+        newGuest,
         match == null ? null : match.message(),
         updatedMillis,
         ImmutableMap.copyOf(Iterables.limit(document.participants().entrySet(), MOST_PARTICIPANTS)),
@@ -66,6 +69,6 @@ public record Summary(
   }
 
   boolean isUnread() {
-    return unread > 0 || invited;
+    return unread > 0 || newGuest;
   }
 }

@@ -745,7 +745,7 @@ components:
               by: { type: string }
     InboxEntry:
       type: object
-      required: [id, title, snippet, version, readVersion, unread, invited, updatedMs, participants, participantCount, copy]
+      required: [id, title, snippet, version, readVersion, unread, invited, newGuest, updatedMs, participants, participantCount, copy]
       properties:
         copy: { $ref: "#/components/schemas/CopyStatus" }
         id: { $ref: "#/components/schemas/ConversationId" }
@@ -755,6 +755,7 @@ components:
         readVersion: { $ref: "#/components/schemas/Version" }
         unread: { type: integer, description: Messages with text that others typed since then. }
         invited: { type: boolean, description: You have neither read it nor written in it. }
+        newGuest: { type: boolean, description: You have not read it and have done nothing in it but leave. }
         match: { $ref: "#/components/schemas/MessageId" }
         updatedMs: { $ref: "#/components/schemas/Time" }
         participants:
