@@ -12,3 +12,4 @@ If the spans overlap, or the times deny the hallmarks, the recovery waits for th
 **Test.** `SecondRestoreTest.aClockThatWasAheadDoesNotMakeTheAbandonedBranchTheLater`, and `finds/operator/fast_clock_makes_a_restore_take_an_abandoned_branch.py`.
 
 **Cost.** Some recoveries wait that used to guess. Where both branches come from after a restore, a clock that was behind, or ahead alike with a peer's, can still pick the wrong one.
+`SecondRestoreTest.itDoesSoTooIfTwoClocksWereAheadAlike` shows the second, and is expected to fail.

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
@@ -51,6 +52,21 @@ class LaggingKeyTimeTest {
 
     assertRevoked(A);
     assertRevoked(B);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no peer's clock agrees, so the entry is judged at its lagging key time",
+      withExceptions = AssertionError.class)
+  void itAlsoReachesItIfThePeersClocksAreALittleOff() {
+    moveClocks(List.of(B, C), ofSeconds(90));
+    powerCycle(ofDays(1));
+    long before = now();
+    bobPosts();
+
+    revoke(before - ofHours(23).toMillis());
+
+    assertRevoked(A);
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
@@ -35,6 +36,8 @@ class SecondRestoreTest {
   private final Federation federation = Federation.of(1, "a.test", B, C, D);
   private final SimulatedDomain host = federation.domain("a.test");
   private long aheadMillis;
+  private List<String> ahead = List.of("a.test");
+  private boolean restoredBefore;
   private ByteString ofKept = ByteString.EMPTY;
   private ByteString early = ByteString.EMPTY;
   private ByteString ofAbandoned = ByteString.EMPTY;
@@ -77,6 +80,32 @@ class SecondRestoreTest {
     awaitKept(2);
   }
 
+  @Test
+  void ofTwoBranchesFromAfterARestoreTheLaterComesBack() {
+    assertKeptWithClocksAhead(Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both branches have hallmarks, and two clocks agreed on the abandoned one's time",
+      withExceptions = AssertionError.class)
+  void itDoesSoTooIfTwoClocksWereAheadAlike() {
+    assertKeptWithClocksAhead(Duration.ofHours(1));
+  }
+
+  private void assertKeptWithClocksAhead(Duration by) {
+    restoredBefore = true;
+    ahead = List.of("a.test", B);
+    aheadMillis = by.toMillis();
+    branch(2, 3);
+
+    host.restore(ofKept, 3);
+    List.of(B, C, D).forEach(federation::heal);
+    federation.runFor(Duration.ofSeconds(30));
+
+    assertThat(version("a.test")).as("the kept branch's length").isEqualTo(4);
+  }
+
   private void awaitKept(int kept) {
     List.of(B, C, D).forEach(federation::heal);
     federation.runFor(Duration.ofSeconds(5));
@@ -106,10 +135,14 @@ class SecondRestoreTest {
     OpenConversation alice =
         user.create("pad", ">", List.of(ANN, "bob@b.test", "carol@c.test", "dan@d.test"));
     federation.runFor(Duration.ofSeconds(5));
+    if (restoredBefore) {
+      host.restore(backUp(), 3);
+      federation.runFor(Duration.ofSeconds(30));
+    }
     early = backUp();
     federation.linkDown(C);
     federation.linkDown(D);
-    host.nodes().forEach(node -> node.moveClock(aheadMillis));
+    moveClocks(aheadMillis);
     alice.edit(
         edit -> {
           edit.setParticipant("bob@b.test", Role.READER);
@@ -118,7 +151,7 @@ class SecondRestoreTest {
         });
     write(alice, "x", abandoned - 1);
     ofAbandoned = backUp();
-    host.nodes().forEach(node -> node.moveClock(-aheadMillis));
+    moveClocks(-aheadMillis);
     user.client().disconnect();
     federation.linkDown(B);
 
@@ -131,6 +164,13 @@ class SecondRestoreTest {
     ofKept = backUp();
     again.client().disconnect();
     federation.linkDown(C);
+  }
+
+  private void moveClocks(long millis) {
+    ahead.forEach(name -> federation.domain(name).nodes().forEach(node -> node.moveClock(millis)));
+    if (ahead.size() > 1) {
+      federation.runFor(Duration.ofSeconds(30));
+    }
   }
 
   private void write(OpenConversation open, String letter, int versions) {
