@@ -10,4 +10,4 @@ and after a restart they cannot be proven without it.
 
 **Fix.** None. Going on would bring back the loss that 1.2 had with two bad disks, so the wait stays, although the promises say that one bad disk repairs itself.
 
-**Test.** `finds/operator/unreadable_log_and_a_power_cut_stop_a_domain.py`.
+**Test.** `finds/operator/unreadable_log_and_a_power_cut_stop_a_domain.py`, and `UnreadableLogTest.aLogThatIsLostAltogetherIsRepairedAfterAllThreeHaveRestarted`, expected to fail.

@@ -7,6 +7,8 @@
 **Cause.** `View.isWatched` counts a resumed viewer at once, though a resume does not ask the host. So `Glances` does not ask either, and for one round trip the node calls the copy `live` without what the host has gathered.
 It is a relative of [6.3](bug-6.3-unwatched-copies.md). The inbox and snapshots use the same test.
 
-**Fix.** None yet, for lack of time. A resumed viewer should count as watching only once the host has answered. Thousands resume in a failover, so the read should ask, and not the resume.
+**Fix.** A viewer who resumed counts as watching only after 5 s, which is longer than a host holds changes back. Until then a read asks. Thousands resume in a failover, so the resume itself does not.
 
-**Test.** `finds/record/read_after_a_resume_is_stale_but_live.py`, which still shows it.
+**Test.** `CopyStateTest.aSocketsResumeDoesNotPassForTheHostsWord`.
+
+**Cost.** In those 5 s, a first read or snapshot takes a round trip to the host.

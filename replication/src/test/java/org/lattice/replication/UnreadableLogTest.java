@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.platform.Disk;
 import org.lattice.platform.simulated.MemoryDisk;
 import org.lattice.platform.simulated.SimulatedStorage;
@@ -126,6 +127,18 @@ class UnreadableLogTest {
     domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
     domain.restart(0);
     domain.commitEverywhere(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no sibling can be proven without this node, so it keeps its log",
+      withExceptions = AssertionError.class)
+  void aLogThatIsLostAltogetherIsRepairedAfterAllThreeHaveRestarted() {
+    SimulatedDomain domain = whole();
+    domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
+    ALL.forEach(domain::restart);
+    domain.runFor(120_000);
+    assertThat(domain.leader()).isPresent();
   }
 
   private static SimulatedDomain whole() {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
@@ -169,6 +170,17 @@ class CopyStateTest extends CallStory {
     typeUnwatched();
     assertThat(inbox().version()).isEqualTo(3);
     assertThat(state()).isEqualTo(Status.State.LIVE);
+  }
+
+  @Test
+  void aSocketsResumeDoesNotPassForTheHostsWord() {
+    ByteString first = alice.hash();
+    setRelay(150, Double.POSITIVE_INFINITY);
+    typeUnwatched();
+    RawClient bob = open(BOB, pad().setVersion(1).setHash(first));
+    federation.await("it resumes", () -> !bob.received(ServerMessage::hasResumed).isEmpty());
+
+    assertThat(inbox().version()).isEqualTo(3);
   }
 
   @Test

@@ -40,6 +40,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   /** More than this is checked in the background. */
   private static final int PROMPT_VERSIONS = 256;
 
+  /** A resume does not ask the host, which by then has sent what it was gathering. */
+  private static final long RESUMED_NANOS = 5 * SECOND;
+
   private static final long LINGER_NANOS = SECOND;
   private static final long LOAD_PAUSE_NANOS = 100 * MILLI;
 
@@ -144,7 +147,12 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   /** Whether someone has had it open for long enough that the host holds nothing back. */
   boolean isWatched() {
     return viewers.stream()
+        .filter(viewer -> !viewer.resumes() || nanos() - viewer.openedNanos >= RESUMED_NANOS)
         .anyMatch(viewer -> viewer.state != Viewer.State.SYNCING && viewer.asStranger == null);
+  }
+
+  long nanos() {
+    return parts.loop().nanos();
   }
 
   /** Why the account cannot open it now, or null if it can. */

@@ -50,7 +50,10 @@ final class Viewer {
   /** While resuming, the last version sent. */
   long position;
 
+  final long openedNanos;
+
   Viewer(Session session, View view, Open open) {
+    this.openedNanos = view.nanos();
     this.session = session;
     this.view = view;
     this.open = open;
