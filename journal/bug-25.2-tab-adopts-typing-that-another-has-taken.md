@@ -8,10 +8,10 @@ words shown as "On this device" were lost under "Saved". Only the second case wa
 **Cause.** A tab read a closed tab's deltas from the store, and a third tab took the same writer from its copy before the read returned. The adopter heard `taken` while it had nothing to yield,
 then kept the old deltas and ignored every later copy. Its next keys reused the taker's numbers, and replaced the taker's records in the store.
 
-**Fix.** A client yields a writer when a copy holds its own last delta, byte for byte, and goes further.
+**What failed.** A first fix yielded the writer when a sibling's copy went further. But the copy came a second after the typing, and keys typed before then could still replace the other tab's.
 
-**Still open.** The copy comes a second after the taker's typing is stored. Keys typed in the adopter before then can still replace the taker's.
+**Fix.** The sharing of typing between tabs [was undone](bug-4.12-takeovers-between-tabs.md).
 
-**Tests.** "a tab that adopts deltas after another has taken them..." in `placement.test.ts`, and `finds/clients/tab_adopts_typing_that_another_has_taken.mjs`.
+**Test.** `finds/clients/tab_adopts_typing_that_another_has_taken.mjs`.
 
-**Cost.** None.
+**Cost.** A second tab again sees typing only once it is saved.

@@ -6,10 +6,11 @@
 
 **Fix.** A tab hands typing to the one that shows its conversation, by storing it under a name that the other adopts. A takeover waits, with the notice and the document editable, until `EarlierWriters` knows that the document holds all that came before; if only a snapshot can tell, it asks for one and keeps its document. It now also works in a tab whose own typing is saved. A leap for another writer is answered with a new `Open`.
 
-**A second tab** at first saw the typing of a tab that still showed the conversation only once it was saved. Now a tab sends the others copies of deltas that have waited for a second, and they show them as they would a closed tab's.
-Whichever tab edits next takes the writer, and the others drop it until the next copy. If two do so at once, the server takes one delta, and the other is refused with its text kept.
-Moving the typing to the tab that has the focus was rejected: a glance at another tab would have cost the first its caret and its undo.
+**Left.** A tab that still shows the conversation keeps its own unsaved typing, so a second tab sees that only once it is saved. `open-bugs.test.ts` shows it.
 
-**Tests.** `placement.test.ts` (six cases, and the two seeded ones), and "gets its held typing from the tab that adopted it" and "two tabs show each other's held typing" in the browser.
+**A fix for that was undone.** A tab sent the others copies of deltas that had waited a second, and whichever edited next took the writer. That moved carets (25.1) and could lose typing (25.2), which is worse than seeing it late.
+Two tabs must never both carry on one writer, and messages between tabs do not ensure that. A lock would. Moving the typing to the tab with the focus was rejected too: a glance at another tab would cost the first its caret and its undo.
 
-**Cost.** At most one more snapshot for a takeover. While another tab types on, a tab lacks the unsaved text until a second after the last key, and it loses its undo. What browsers have stored is unchanged.
+**Tests.** `placement.test.ts` (four cases, and the seeded one), and "gets its held typing from the tab that adopted it" in the browser.
+
+**Cost.** At most one more snapshot for a takeover. What browsers have stored is unchanged.

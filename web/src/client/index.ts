@@ -24,6 +24,5 @@ export type { Access, Conversation, HostStatus } from "./session/conversation";
 export { Listeners } from "./session/listeners";
 export type { Refusal, SaveState, SubmissionStore, Wait } from "./session/outbox";
 export { type Peer, type Place, samePlace } from "./session/presence";
-export type { SiblingNews } from "./session/siblings";
 export { typedText } from "./session/typed-text";
 export type { Submission } from "./session/writer";

@@ -102,29 +102,6 @@ test("a tab that opens a conversation gets its held typing from the tab that ado
   await expect.poll(() => markup(conversation)).toBe("Start. first second");
 });
 
-test("two tabs show each other's held typing, and each types on after it", async () => {
-  const conversation = await start();
-  const bob = await Person.arrive(BOB, conversation.id);
-  const wake = freeze(homeOf(ALICE).pids);
-  await append(bob, " first");
-  const first = bob.page;
-  bob.page = await bob.newTab(conversation.id);
-  const second = bob.page;
-  await bob.sees("Start. first");
-  await append(bob, " second");
-  bob.page = first;
-  await bob.sees("Start. first second");
-  await append(bob, " third");
-  bob.page = second;
-  await bob.sees("Start. first second third");
-  await first.close();
-  await append(bob, " fourth");
-
-  wake();
-  await expect.poll(() => markup(conversation)).toBe("Start. first second third fourth");
-  await bob.hasStatus("Saved");
-});
-
 test("held typing stands in its place after the browser has crashed", async () => {
   const conversation = await start();
   const profile = newProfile();

@@ -35,7 +35,6 @@ export class Tab {
           expect(this.mayBeRefused).toBe(true);
           drop((it) => it.writer === refusal.writer);
         },
-        taken: (writer) => drop((it) => it.writer === writer),
         written: () => this.written(),
       },
     });

@@ -1,7 +1,7 @@
 // Clients against a host that orders their deltas: each letter must be saved where it was typed.
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { attributesOf, type SiblingNews, typedText } from "../../src/client";
+import { attributesOf, typedText } from "../../src/client";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
 import { randomFrom, typeAt } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
@@ -29,12 +29,6 @@ async function anotherTab(): Promise<Tab> {
   const tab = new Tab(host, BOB);
   await settle(tab);
   return tab;
-}
-
-function tellOthers(tab: Tab, all: () => Tab[]): void {
-  tab.client.siblings.news.subscribe((news) => {
-    for (const other of all()) if (other !== tab) other.client.siblings.hear(news);
-  });
 }
 
 beforeEach(async () => {
@@ -247,65 +241,7 @@ test("a delta waits for its own write, not for an earlier one's", async () => {
   expect(bob.link.deltas.map(({ number }) => number)).toEqual([1n, 2n]);
 });
 
-test("a tab that adopts deltas after another has taken them gives way to its copy", async () => {
-  const [taker, adopter] = [await anotherTab(), await anotherTab()];
-  const tabs = [bob, taker, adopter];
-  for (const tab of tabs) tellOthers(tab, () => tabs);
-  for (const tab of tabs) tab.cut();
-  bob.type(" one");
-  await tick();
-  bob.client.siblings.share();
-  const left = bob.close();
-  tabs.shift();
-  taker.type(" two");
-  await tick();
-  adopter.adopt(left);
-  taker.client.siblings.share();
-  expect(adopter.message.text).toBe("Start here one two");
-  adopter.type(" three");
-  await expectSaved("Start here one two three", taker, adopter);
-});
-
-test("two tabs show each other's unsaved typing, and each types after it", async () => {
-  const other = await anotherTab();
-  for (const tab of [bob, other]) tellOthers(tab, () => [bob, other]);
-  for (const tab of [bob, other]) tab.cut();
-  for (const [tab, word] of [
-    [bob, " one"],
-    [other, " two"],
-    [bob, " three"],
-  ] as const) {
-    tab.type(word);
-    await tick();
-    tab.client.siblings.share();
-    expect(other.message.text).toBe(bob.message.text);
-  }
-  expect([bob.stored.length, other.stored.length]).toEqual([3, 0]);
-  await expectSaved("Start here one two three", bob, other);
-});
-
-test("if two tabs carry on one writer at once, one is refused and keeps its text", async () => {
-  const other = await anotherTab();
-  const late: SiblingNews[] = [];
-  bob.client.siblings.news.subscribe((news) => late.push(news));
-  bob.type(" one");
-  bob.client.siblings.share();
-  for (const news of late.splice(0)) other.client.siblings.hear(news);
-  tellOthers(other, () => [bob]);
-  bob.type(" two");
-  other.type("!");
-  for (const news of late.splice(0)) other.client.siblings.hear(news);
-  other.mayBeRefused = true;
-  await settle(bob);
-  await settle(other);
-  expect([other.conversation.refusal?.text, other.message.text]).toEqual([
-    "!",
-    "Start here one two",
-  ]);
-});
-
-/** With `share`, one account's tabs also show each other's unsaved typing, and take its writer. */
-async function typeAtRandom(share: boolean): Promise<void> {
+test("every letter lands where it was typed, through slow links, reopenings, closed tabs and edits in listeners", async () => {
   for (let seed = 1; seed <= 60; seed++) {
     const random = randomFrom(Math.imul(seed, 0x9e3779b1));
     host = new FakeHost("<>", [ANN, BOB]);
@@ -338,12 +274,7 @@ async function typeAtRandom(share: boolean): Promise<void> {
       tab.conversation.changes.subscribe(mayEdit);
       return tab;
     };
-    const arrive = (address: string): Tab => {
-      const tab = listen(new Tab(host, address));
-      if (share && address === BOB) tellOthers(tab, () => tabs.slice(1));
-      return tab;
-    };
-    const tabs = [ANN, BOB, BOB].map(arrive);
+    const tabs = [ANN, BOB, BOB].map((address) => listen(new Tab(host, address)));
     for (let step = 0; step < 600; step++) {
       const index = random(tabs.length);
       const tab = tabs[index] ?? expect.unreachable();
@@ -359,11 +290,10 @@ async function typeAtRandom(share: boolean): Promise<void> {
         tab.reopen();
         listen(tab);
       } else if (index > 0) {
-        tabs[index] = arrive(BOB);
+        tabs[index] = listen(new Tab(host, BOB));
         tabs[1 + random(2)]?.adopt(tab.close());
       }
       await tick();
-      if (share && random(10) === 0) tab.client.siblings.share();
       const { access, document, version } = tab.conversation;
       if (access === "open" && step % 5 === 0)
         expect(document?.withoutUnsaved().content()).toEqual(host.contents.get(version));
@@ -396,12 +326,4 @@ async function typeAtRandom(share: boolean): Promise<void> {
     await expectSaved(host.text, ...tabs);
     for (const tab of tabs) tab.close();
   }
-}
-
-test(
-  "every letter lands where it was typed, through slow links, reopenings, closed tabs and edits in listeners",
-  () => typeAtRandom(false),
-  300_000,
-);
-
-test("so it does when tabs share their typing", () => typeAtRandom(true), 300_000);
+}, 300_000);

@@ -139,15 +139,14 @@ export class DeviceStore implements SubmissionStore {
     this.refusals.value = [...this.refusalsBut(kept.writer), kept];
   }
 
-  taken(writer: number): void {
-    for (const stored of this.deltas.get(writer)?.values() ?? []) this.unwritten.delete(stored);
-    this.deltas.delete(writer);
-  }
-
   /** Leaves these deltas on the disk for another tab to adopt. If that fails, they stay this one's. */
   async handOver(submissions: readonly Submission[], to: string): Promise<void> {
     const parcel = this.tabs.newName();
-    for (const { writer } of submissions) this.taken(writer);
+    for (const { writer, number } of submissions) {
+      const stored = this.deltas.get(writer)?.get(number);
+      if (stored) this.unwritten.delete(stored);
+    }
+    for (const { writer } of submissions) this.deltas.delete(writer);
     try {
       const tx = this.db.transaction("unsaved", "readwrite", { durability: "strict" });
       const puts = submissions.map((it) => tx.store.put({ ...it, tab: parcel }));

@@ -15,7 +15,6 @@ import { DeviceStore } from "./device-store";
 import { Inbox } from "./inbox";
 import { answers, knownNodes, rememberNodes } from "./nodes";
 import { RefusedTexts } from "./refused-texts";
-import { shareTyping } from "./shared-typing";
 import { endSignIn } from "./sign-outs";
 import { TypingStatus } from "./typing-status";
 import { listUndone } from "./undone";
@@ -70,7 +69,6 @@ export class Session {
     for (const unsubscribe of [
       store.tabs.refusalChanges.subscribe(() => void this.refused.loadFromServer()),
       store.tabs.wants.subscribe(({ conversation, tab }) => this.handOver(conversation, tab)),
-      shareTyping(this.client, store),
     ])
       signal.addEventListener("abort", unsubscribe);
     addEventListener("pagehide", () => store.writeNow(), { signal });

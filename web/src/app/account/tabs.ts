@@ -1,12 +1,11 @@
 import { signal } from "@preact/signals";
-import { Listeners, type SiblingNews } from "../../client";
+import { Listeners } from "../../client";
 import { SAVED, type TypingState } from "./typing-state";
 
 type Post =
   | { readonly kind: "hello" | "refusals" | "adopted"; readonly tab: string }
   | { readonly kind: "state"; readonly tab: string; readonly state: TypingState }
   | { readonly kind: "showing"; readonly tab: string; readonly conversation: string }
-  | { readonly kind: "news"; readonly tab: string; readonly news: SiblingNews }
   | { readonly kind: "offer"; readonly tab: string; readonly to: string };
 
 /** A tab that has gone may be reloading, and should get its own typing back, to show it in place. */
@@ -28,8 +27,6 @@ export class Tabs {
   readonly refusalChanges = new Listeners();
   /** Fires when another tab shows a conversation, and so wants the typing that waits for it. */
   readonly wants = new Listeners<{ readonly tab: string; readonly conversation: string }>();
-  /** Fires with what another tab's client has to tell this one's. */
-  readonly news = new Listeners<SiblingNews>();
   private readonly shown = new Set<string>();
   private readonly channel: BroadcastChannel;
   private readonly watched = new Set<string>();
@@ -61,14 +58,6 @@ export class Tabs {
     this.greet();
     for (const tab of await Tabs.living(this.group)) this.watch(tab);
     for (const tab of earlier) this.watch(tab, 0);
-  }
-
-  get hasOthers(): boolean {
-    return this.watched.size > 0;
-  }
-
-  tell(news: SiblingNews): void {
-    this.post({ kind: "news", tab: this.own, news });
   }
 
   report(state: TypingState): void {
@@ -122,7 +111,6 @@ export class Tabs {
     if (post.kind === "showing") this.wants.notify(post);
     if (post.kind === "state")
       this.states.value = new Map(this.states.value).set(post.tab, post.state);
-    if (post.kind === "news") this.news.notify(post.news);
     if (post.kind === "refusals") this.refusalChanges.notify();
     if (post.kind === "adopted") this.forget(post.tab);
   }

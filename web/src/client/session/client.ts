@@ -5,7 +5,6 @@ import { Conversation } from "./conversation";
 import { EarlyRefusals } from "./early-refusals";
 import { Announcer, Listeners } from "./listeners";
 import { Outbox, type Refusal, type SaveState, type SubmissionStore, type Wait } from "./outbox";
-import { Siblings } from "./siblings";
 import { type AboutConversation, Subscriptions } from "./subscriptions";
 import type { Submission } from "./writer";
 
@@ -26,8 +25,6 @@ export class Client {
   readonly saveChanges = new Listeners();
   /** Fires when deltas will never be saved, with all that they would have done. */
   readonly refusals = new Listeners<Refusal>();
-  /** For clients that share this one's store, and run at the same time. */
-  readonly siblings: Siblings;
   private readonly conversations = new Map<string, Conversation>();
   private readonly connection: Connection;
   private readonly outbox: Outbox;
@@ -47,8 +44,6 @@ export class Client {
       send: (message) => this.connection.send(message),
       store: options.store,
       changed: (id) => this.saveStateChanged(id),
-      movedOn: ({ conversation, writer }) =>
-        this.announcer.tell(this.siblings.news, { kind: "outdated", conversation, writer }),
       typingFrom: ({ conversation, writer, number }) =>
         this.conversations.get(conversation)?.typingOf(writer, number),
       refused: (refusal, number) => {
@@ -57,9 +52,6 @@ export class Client {
         this.announcer.tell(this.refusals, refusal);
       },
     });
-    this.siblings = new Siblings(this.outbox, this.conversations, (change) =>
-      this.announcer.during(change),
-    );
     this.connection = new Connection(options, {
       opened: () => this.announcer.during(() => this.restore()),
       received: (message) => this.announcer.during(() => this.receive(message)),
@@ -148,7 +140,6 @@ export class Client {
         outbox: this.outbox,
         subscriptions: this.subscriptions,
         announcer: this.announcer,
-        news: this.siblings.news,
         send: (message) => this.connection.send(message),
       },
       create,

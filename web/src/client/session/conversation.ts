@@ -5,16 +5,15 @@ import { LocalDocument } from "../document/local-document";
 import type { Change, Role } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
-import { EarlierWriters, type Unanswered } from "./earlier-writers";
+import { EarlierWriters } from "./earlier-writers";
 import { type Announcer, Listeners } from "./listeners";
-import type { Outbox, Refusal, SaveState } from "./outbox";
+import type { Backlog, Outbox, Refusal, SaveState } from "./outbox";
 import { type Place, placeIn, Presence, samePlace } from "./presence";
 import { RoleChanges } from "./role-changes";
-import type { SiblingNews } from "./siblings";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
-import { firstHead, type Head, isCreation, type Submission, Writer } from "./writer";
+import { firstHead, type Head, isCreation, Writer } from "./writer";
 
 const CURSOR_GAP_MS = 120;
 const CURSOR_REPEAT_MS = 5000;
@@ -37,7 +36,6 @@ export interface ConversationParts {
   readonly outbox: Outbox;
   readonly subscriptions: Subscriptions;
   readonly announcer: Announcer;
-  readonly news: Listeners<SiblingNews>;
   readonly send: (message: Outgoing) => void;
 }
 
@@ -65,8 +63,6 @@ export class Conversation {
   /** Set while it waits for the changes that it needs. */
   private takeover: Takeover | undefined;
   private readonly earlierWriters = new EarlierWriters();
-  /** By writer: unsaved deltas that a sibling sends. If one is `writer`, the next edit takes it. */
-  private readonly copies = new Map<number, readonly Submission[]>();
   /** Set while a snapshot is on its way: the writers that had unsaved deltas when it was asked for. */
   private snapshotFor: readonly number[] | undefined;
   /** The writer that the latest Open named, and so the only one that its leap fits. */
@@ -137,7 +133,7 @@ export class Conversation {
     // An edit within an edit joins it, so that the ops stay in the order that they were made.
     if (this.edits) return change(this.edits);
     const edits = new Edits(this.document, this.parts.address);
-    const { head } = this;
+    const { writer, head } = this;
     const { announcer, outbox } = this.parts;
     return announcer.during(() => {
       this.edits = edits;
@@ -146,8 +142,6 @@ export class Conversation {
       } finally {
         this.edits = undefined;
         edits.end();
-        if (edits.ops.length > 0) this.takeFromSibling();
-        const { writer } = this;
         const deltas = outbox.isGathering(writer.id)
           ? writer.extend(edits.ops, head, edits.document)
           : writer.edit(edits.ops, head, edits.document);
@@ -214,40 +208,10 @@ export class Conversation {
 
   /** The outbox has been given an earlier writer's deltas for this conversation. */
   receiveBacklog(): void {
-    for (const { writer, submissions } of this.parts.outbox.of(this.id)) {
-      const isShown =
-        writer === this.writer.id && submissions.at(-1)?.number === this.writer.lastNumber;
-      if (!isShown) this.dropCopy(writer);
-      else if (this.copies.delete(writer)) this.parts.outbox.claim(writer);
-    }
     // They may be what creates it.
     if (this.access === "notFound") this.reload();
     else if (this.access === "loading") this.sendOpen();
     else this.takeOver();
-  }
-
-  receiveCopy(writer: number, submissions: readonly Submission[]): void {
-    // Updates tell what becomes of the deltas that the document has taken in.
-    if (writer === this.writer.id || writer === this.takeover?.writer) return;
-    if (this.parts.outbox.of(this.id).some((it) => it.writer === writer)) return;
-    if (submissions.length > 0) this.copies.set(writer, submissions);
-    else this.copies.delete(writer);
-    this.takeOver();
-    this.parts.announcer.tell(this.changes);
-  }
-
-  dropCopy(writer: number): void {
-    if (this.copies.has(writer)) this.dropWriter(writer);
-  }
-
-  /** The writer goes on elsewhere, so its deltas will come as anyone else's do. */
-  dropWriter(writer: number): void {
-    this.copies.delete(writer);
-    this.parts.announcer.tell(this.changes);
-    if (writer === this.takeover?.writer) this.sendOpen();
-    if (writer !== this.writer.id || !this.document || this.access !== "open") return;
-    if (this.writer.isSettled) this.replaceWriter();
-    else this.startAgainFrom(this.document);
   }
 
   /** What a writer's deltas from a number on do, if the document shows them. */
@@ -388,44 +352,19 @@ export class Conversation {
       this.reload();
       return;
     }
-    this.startAgainFrom(document);
+    const { place } = this;
+    const rest = document.withoutUnsaved();
+    this.stop();
+    this.writer = new Writer(this.id, this.parts.address);
+    this.interruptedAt = place && placeIn(rest, place);
+    this.show(rest);
+    this.sendOpen();
   }
 
   release(): void {
     this.stop();
     this.parts.subscriptions.close(this.id);
     this.access = "released";
-  }
-
-  private startAgainFrom(document: LocalDocument): void {
-    const { place } = this;
-    const rest = document.withoutUnsaved();
-    this.stop();
-    this.replaceWriter();
-    this.interruptedAt = place && placeIn(rest, place);
-    this.show(rest);
-    this.sendOpen();
-  }
-
-  private replaceWriter(next = new Writer(this.id, this.parts.address)): void {
-    this.copies.delete(this.writer.id);
-    this.writer = next;
-  }
-
-  /** Before a delta is written: if the writer is a sibling's, makes it this client's. */
-  private takeFromSibling(): void {
-    const { id: writer, lastNumber: number, isSettled } = this.writer;
-    const { outbox, announcer, news } = this.parts;
-    const copy = this.copies.get(writer);
-    if (!copy) return;
-    if (isSettled) {
-      this.replaceWriter();
-      return;
-    }
-    this.copies.delete(writer);
-    for (const it of copy) if (this.writer.awaits(it.number)) outbox.resume(it);
-    outbox.claim(writer);
-    announcer.tell(news, { kind: "taken", conversation: this.id, writer, number });
   }
 
   private ask(request: Pick<OpenRequest, "version" | "hash" | "writer">): void {
@@ -442,30 +381,21 @@ export class Conversation {
     this.snapshotFor = this.earlierBacklogs().map(({ writer }) => writer);
   }
 
-  /** This client's own come last, and so are taken over first. */
-  private earlierBacklogs(): Unanswered[] {
-    const copies = [...this.copies].map(([writer, submissions]) => ({
-      writer,
-      submissions,
-      isComplete: true,
-    }));
-    return [...copies, ...this.parts.outbox.of(this.id)].filter(
-      ({ writer, submissions }) => writer !== this.writer.id && !submissions[0]?.roleOf,
-    );
+  private earlierBacklogs(): Readonly<Backlog>[] {
+    return this.parts.outbox
+      .of(this.id)
+      .filter(({ writer, submissions }) => writer !== this.writer.id && !submissions[0]?.roleOf);
   }
 
   private apply(document: LocalDocument, change: Change, byVersion: number): void {
     const mine = change.author === this.parts.address;
     if (mine) this.parts.outbox.cameBack(change.writer, change.number);
-    if (mine) this.earlierWriters.noteSaved(change.writer, change.number, byVersion);
     if (mine && change.writer === this.writer.id) {
       document.confirm(this.writer.confirm(change.number), change.timeMs);
-      if (this.copies.has(change.writer) && this.writer.isSettled) this.replaceWriter();
       return;
     }
-    if (mine && this.copies.get(change.writer)?.at(-1)?.number === change.number)
-      this.copies.delete(change.writer);
     const end = document.applyRemote(change);
+    if (mine) this.earlierWriters.noteSaved(change.writer, change.number, byVersion);
     if (!end || mine) return;
     this.presence.edited(change, end);
     for (const op of change.ops)
@@ -501,14 +431,14 @@ export class Conversation {
   private completeTakeover(takeover: Takeover): void {
     try {
       if (!takeover.fits(this.parts.address)) {
-        this.ruleOut(takeover);
+        this.earlierWriters.ruleOut(takeover.writer);
       } else if (this.isSettled) {
-        this.replaceWriter(takeover.complete(this.parts.address));
-        if (!this.copies.has(this.writer.id)) this.parts.outbox.claim(this.writer.id);
+        this.writer = takeover.complete(this.parts.address);
+        this.parts.outbox.claim(this.writer.id);
       }
     } catch {
       // Part of the deltas is in the document.
-      this.ruleOut(takeover);
+      this.earlierWriters.ruleOut(takeover.writer);
       this.reload();
       return;
     }
@@ -517,14 +447,9 @@ export class Conversation {
   }
 
   /** Ends a takeover that is still gathering, and has changed nothing. */
-  private abandon(takeover: Takeover): void {
-    this.ruleOut(takeover);
+  private abandon({ writer }: Takeover): void {
+    this.earlierWriters.ruleOut(writer);
     this.sendOpen();
-  }
-
-  private ruleOut({ writer, newest }: Takeover): void {
-    this.earlierWriters.ruleOut(newest);
-    this.copies.delete(writer);
   }
 
   private show(document: LocalDocument): void {
@@ -537,7 +462,7 @@ export class Conversation {
 
   private reload(): void {
     this.stop();
-    this.replaceWriter();
+    this.writer = new Writer(this.id, this.parts.address);
     this.access = "loading";
     this.sendOpen();
   }
@@ -557,9 +482,6 @@ export class Conversation {
 
   private sendCursor(): void {
     if (this.access !== "open") return;
-    this.scheduleCursor(CURSOR_REPEAT_MS);
-    // A writer has one cursor, which is the sibling's.
-    if (this.copies.has(this.writer.id)) return;
     const { place } = this;
     const cursor = {
       author: this.parts.address,
@@ -572,5 +494,6 @@ export class Conversation {
     };
     this.parts.send({ case: "cursors", value: { conversation: this.id, cursors: [cursor] } });
     this.cursorSentMs = Date.now();
+    this.scheduleCursor(CURSOR_REPEAT_MS);
   }
 }

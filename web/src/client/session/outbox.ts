@@ -38,8 +38,6 @@ export interface SubmissionStore {
   saved(writer: number, number: number): void;
   /** The rest of the writer's deltas will never be saved. */
   refused(refusal: Refusal): void;
-  /** A sibling has taken the writer's deltas, and stores them as its own. */
-  taken?(writer: number): void;
   /**
    * Settles once all that was added is durable, or has failed. With a store that has this, the next
    * client can type after unsaved text. It is also given deltas again, to replace them.
@@ -51,8 +49,6 @@ export interface OutboxParts {
   readonly send: (message: Outgoing) => void;
   readonly store: SubmissionStore | undefined;
   readonly changed: (conversation: string) => void;
-  /** The writer has a new delta, or has been refused. */
-  readonly movedOn: (backlog: Readonly<Backlog>) => void;
   /** What a writer's deltas from this one on do, if an open document shows them. */
   readonly typingFrom: (first: Submission) => Typing | undefined;
   /** With the number of the first delta that it covers. */
@@ -86,8 +82,8 @@ export class Outbox {
   private readonly backlogs = new Map<number, Backlog>();
   private readonly sinceMs = new WeakMap<Submission, number>();
   /**
-   * By writer that two clients have had: the last number that both knew, until a later one is answered.
-   * The other may have used the next, as when its store had failed, and only the server can tell.
+   * By writer that is carried on here: its last stored number, until a later one is answered. If its
+   * store had failed, the next number may be taken, and only the server can tell by which delta.
    */
   private readonly carriedOnFrom = new Map<number, number>();
   /** By conversation: the latest that has not been dismissed. */
@@ -150,7 +146,6 @@ export class Outbox {
     const waitMs = canReplace && !backlog.gatherTimer ? this.pacing.book(backlog.conversation) : 0;
     const followsUnsaved = isDurable && backlog.submissions.length > 0;
     const mustWait = !backlog.gatherTimer && (waitMs > 0 || followsUnsaved);
-    this.parts.movedOn(backlog);
     if (mustWait) backlog.awaited.push(submission.number);
     if (waitMs > 0) backlog.gatherTimer = setTimeout(() => this.sendOnceStored(backlog), waitMs);
     this.resume({ ...submission, last: true });
@@ -161,27 +156,9 @@ export class Outbox {
   /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
   claim(writer: number): void {
     const submissions = this.backlogs.get(writer)?.submissions ?? [];
-    this.doubtAfter(writer, submissions);
+    if (!this.carriedOnFrom.has(writer))
+      this.carriedOnFrom.set(writer, submissions.at(-1)?.number ?? 0);
     if (this.parts.store?.written) for (const it of submissions) this.keep(it);
-  }
-
-  /** The backlogs whose deltas are in their final form, for another client to carry on. */
-  lend(): Readonly<Backlog>[] {
-    const lent = [...this.backlogs.values()].filter((it) => it.isComplete && !it.awaited.length);
-    for (const { writer, submissions } of lent) this.doubtAfter(writer, submissions);
-    return lent;
-  }
-
-  /** Leaves a writer to the client that carried on after this number, unless this one has too. */
-  yield(writer: number, number: number): boolean {
-    const backlog = this.backlogs.get(writer);
-    if (!backlog) return true;
-    if (backlog.submissions.at(-1)?.number !== number) return false;
-    this.forget(backlog);
-    guarded(() => this.parts.store?.taken?.(writer));
-    this.tryNext();
-    this.parts.changed(backlog.conversation);
-    return true;
   }
 
   /** Takes over a delta that is already in the store. */
@@ -280,17 +257,11 @@ export class Outbox {
     }
   }
 
-  private doubtAfter(writer: number, submissions: readonly Submission[]): void {
-    if (!this.carriedOnFrom.has(writer))
-      this.carriedOnFrom.set(writer, submissions.at(-1)?.number ?? 0);
-  }
-
   private giveUp(backlog: Backlog, lost: readonly Submission[], reason: string): void {
     const { conversation, writer } = backlog;
     const { text, others } = (lost[0] && this.parts.typingFrom(lost[0])) ?? typingInDeltas(lost);
     const refusal = { conversation, writer, reason, text, undone: others };
     this.forget(backlog);
-    this.parts.movedOn(backlog);
     this.refusals.set(conversation, refusal);
     guarded(() => this.parts.store?.refused(refusal));
     this.parts.refused(refusal, lost[0]?.number ?? Infinity);

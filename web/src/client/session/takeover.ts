@@ -28,13 +28,10 @@ export class Takeover {
     this.base = { version: Number(baseVersion), hash: baseHash };
   }
 
-  get newest(): Submission {
-    return this.submissions.at(-1) ?? this.submissions[0];
-  }
-
   /** Whether the writer had seen versions that the document lacks. */
   get isAhead(): boolean {
-    return fromBinary(DeltaSchema, this.newest.bytes).baseVersion > this.head.version;
+    const newest = this.submissions.at(-1) ?? this.submissions[0];
+    return fromBinary(DeltaSchema, newest.bytes).baseVersion > this.head.version;
   }
 
   get isReady(): boolean {
@@ -54,10 +51,10 @@ export class Takeover {
    * saved may have sent one more before it was stored.
    */
   fits(author: string): boolean {
-    const { base, head } = this;
+    const { base, head, submissions } = this;
     const isSameHistory =
       base.version < head.version || base.hash.every((byte, i) => byte === head.hash[i]);
-    return isSameHistory && this.savedNumber(author) < this.newest.number;
+    return isSameHistory && this.savedNumber(author) < (submissions.at(-1)?.number ?? 0);
   }
 
   /** Shows the deltas that the document lacks, and returns their writer. */
