@@ -60,3 +60,16 @@ test.fails("undo reaches one's words that were deleted and restored within a lea
   bob.perform("undo");
   expect(bob.lines.at(-1)).toBe("Plan");
 });
+
+test.fails("a deletion that crosses the move of added words stands", async () => {
+  ann.at("5").run(...keys("7"));
+  bob.at("5", "end").run(...keys(" days"));
+  await settle(ann.tab);
+  while (bob.tab.link.upload());
+  await exchange(ann);
+  ann.tab.cut();
+  ann.at(" days").run(backspace);
+  await exchange(bob);
+  await exchange(ann, bob);
+  expect(ann.lines[0]).toBe("Due in 7");
+});
