@@ -350,6 +350,13 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 21.4 | [A lagging node's old data brought back a password](bug-21.4-lagging-node-restores-a-password.md) |
 | 21.5 | [A store that was older than the backup passed for a later change](bug-21.5-stale-store-undoes-a-backed-up-password.md) |
 | 21.6 | [A node without old data served before its siblings had logged their finds](bug-21.6-emptied-node-serves-too-soon.md) |
+| 22.1 | [A page's move of added words undoes a deletion that crosses it (open)](bug-22.1-a-move-undoes-a-deletion.md) |
+| 23.1 | [One unreadable log and a power cut stop a domain](bug-23.1-unreadable-log-and-a-power-cut.md) |
+| 24.1 | [A revocation misses edits when no peer's clock agrees](bug-24.1-revocation-misses-when-no-clock-agrees.md) |
+| 25.1 | [A key in another tab moves the caret to before one's unsaved typing](bug-25.1-another-tabs-key-moves-the-caret.md) |
+| 25.2 | [A tab adopted typing that another had taken, and overwrote that tab's keys](bug-25.2-tab-adopts-typing-that-another-has-taken.md) |
+| 26.1 | [A read just after a socket's resume is stale, but says `live`](bug-26.1-read-after-a-resume.md) |
+| 27.1 | [Messages after a paste were not marked as new](bug-27.1-new-messages-unmarked.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [Two rebuilds waited for each other](bug-two-rebuilds-waited-for-each-other.md) |
