@@ -20,4 +20,4 @@ Judging every entry at its shown time: one wrong clock would then spoil stored h
 `ExportAuditTest.aCorrectionOfTheClockNeedsTheHostsSignatureAndStopsAtTheKeyTime`, and `finds/operator/backdated_revocation_misses_lagging_key_times.py`.
 
 **Cost.** While key time lags, shown times are rounded to 10 ms, and the leader logs a row a minute. Followers and `verify` of 0.2.0 still judge at the lagging key time.
-An export from before a correction lacks it, as does a host restored from before the wrong clock, and fails as under 0.2.0. So does one in 600,000 of the entries that 0.2.0 stored under one wrong clock, which bears the mark by chance. Both need a key that ended before the shown time, and can be [acknowledged](bug-1.7-slow-clock-revoked-key.md).
+An export from before a correction lacks it, as does a host restored from before the wrong clock, and fails as under 0.2.0. So does one in 600,000 of the entries that 0.2.0 stored under one wrong clock, which bears the mark [by chance](bug-34.1-a-mark-by-chance.md). Both need a key that ended before the shown time, and can be [acknowledged](bug-1.7-slow-clock-revoked-key.md).

@@ -14,6 +14,7 @@ import java.util.Set;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Op;
@@ -163,22 +164,66 @@ class ExportAuditTest {
   }
 
   @Test
-  @ExpectedToFail("a key time that 0.2.0 stored ahead fails until the root acknowledges the entry")
+  @ExpectedToFail(
+      value = "a key time that 0.2.0 stored ahead fails until the root acknowledges the entry",
+      withExceptions = BobsKeyHadEnded.class)
   void aStoredKeyTimeThatWasAheadOutlastsARevocation() throws Exception {
     nowMillis += 24 * HOUR;
     history.type(BOB, "while the host's clock is ahead");
     nowMillis -= 24 * HOUR;
     trust.revoke(trust.keyring("b.test").own(), nowMillis + HOUR);
     nowMillis += 2 * HOUR;
-    assertThat(audit(page(true, 0, 7)).document().version()).isEqualTo(7);
+    assertBobsEntryVerifies();
   }
 
   @Test
   @ExpectedToFail(
-      "an entry that 0.2.0 signed with a revoked key fails until its root acknowledges it")
+      value = "an entry that 0.2.0 signed with a revoked key fails until its root acknowledges it",
+      withExceptions = BobsKeyHadEnded.class)
   void whatASlowClockHadSignedWithARevokedKeyVerifies() throws Exception {
     signAfterRevocation();
-    assertThat(audit(page(true, 0, 7)).document().version()).isEqualTo(7);
+    assertBobsEntryVerifies();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, 1", "0, 5"})
+  void whatTheSecondReleaseStoredUnderOneWrongClockVerifies(long keyOff, long shownOff)
+      throws Exception {
+    storeADayAheadAndRevoke(keyOff, shownOff);
+    assertBobsEntryVerifies();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its bytes are those of an entry whose host believed the shown time",
+      withExceptions = BobsKeyHadEnded.class)
+  void itDoesSoTooIfItsTimesAreRoundByChance() throws Exception {
+    storeADayAheadAndRevoke(0, 0);
+    assertBobsEntryVerifies();
+  }
+
+  /** Each of the two times is so many milliseconds past an hour. */
+  private void storeADayAheadAndRevoke(long keyOff, long shownOff) throws Exception {
+    nowMillis += HOUR;
+    history.order(history.draft(BOB, "x"), nowMillis + 24 * HOUR + shownOff, nowMillis + keyOff);
+    trust.revoke(trust.keyring("b.test").own(), nowMillis + HOUR);
+    nowMillis += 48 * HOUR;
+  }
+
+  /** The one way in which the marked tests may fail. */
+  private static final class BobsKeyHadEnded extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
+  private void assertBobsEntryVerifies() throws Exception {
+    try {
+      assertThat(audit(page(true, 0, 7)).document().version()).isEqualTo(7);
+    } catch (BadHistoryException e) {
+      assertThat(e)
+          .hasMessageStartingWith(
+              "version 7 is signed with an expired or revoked " + trust.keyring("b.test").own());
+      throw new BobsKeyHadEnded();
+    }
   }
 
   @Test
