@@ -17,15 +17,38 @@ import org.lattice.trust.proto.TrustProto.Vouching;
  * were made sees just what one sees whose clock, and its peers', is a day ahead. So it stores both
  * times, and rounds them to mark that it believes the shown one. If that clock is later set back,
  * the host signs a correction. None reaches below the key time, which binds a dishonest host too.
+ *
+ * <p>A host may instead mark that it doubts the shown time. That then counts only against a
+ * backdated revocation that spans it.
  */
 public final class HostClock {
   public static final HostClock UNCORRECTED = new HostClock(null);
 
-  /** The key time of an entry whose shown time is believed is a multiple of this. */
+  /** The key time of a marked entry is a multiple of this. */
   public static final long KEY_STEP_MILLIS = 60_000;
 
-  /** And its shown time is a multiple of this. */
-  public static final long SHOWN_STEP_MILLIS = 10;
+  /** The mark is the remainder of its shown time by this. */
+  private static final long SHOWN_STEP_MILLIS = 10;
+
+  private static final long BELIEVED = 0;
+  private static final long DOUBTED = 5;
+
+  /**
+   * When the keys that signed an entry are judged.
+   *
+   * @param atMillis they must count at this time
+   * @param doubtedMillis and no backdated revocation may span this one, unless it is 0
+   */
+  public record Times(long atMillis, long doubtedMillis) {
+    public static Times at(long millis) {
+      return new Times(millis, 0);
+    }
+
+    /** The same, with another time at which they must count. */
+    public Times withAt(long millis) {
+      return new Times(millis, doubtedMillis);
+    }
+  }
 
   private final @Nullable VouchedKey statement;
 
@@ -55,19 +78,38 @@ public final class HostClock {
     return new HostClock(statement);
   }
 
-  /** Whether these two times of an entry say that its host believes the shown one. */
-  public static boolean isBelieved(long shownMillis, long keyMillis) {
-    return keyMillis < shownMillis
-        && keyMillis % KEY_STEP_MILLIS == 0
-        && shownMillis % SHOWN_STEP_MILLIS == 0;
+  /** The latest shown time that bears the mark and is not after this reading of the clock. */
+  public static long marked(long millis, boolean believed) {
+    return millis - Math.floorMod(millis - (believed ? BELIEVED : DOUBTED), SHOWN_STEP_MILLIS);
   }
 
-  /** The time at which the keys that signed the entry are judged. */
-  public long madeMillis(Entry entry, Trust trust) {
+  /** Whether these two times of an entry say that its host believes the shown one. */
+  public static boolean isBelieved(long shownMillis, long keyMillis) {
+    return bears(BELIEVED, shownMillis, keyMillis);
+  }
+
+  /** Whether they say that it believes or doubts it. */
+  public static boolean isMarked(long shownMillis, long keyMillis) {
+    return isBelieved(shownMillis, keyMillis) || bears(DOUBTED, shownMillis, keyMillis);
+  }
+
+  private static boolean bears(long mark, long shownMillis, long keyMillis) {
+    return keyMillis < shownMillis
+        && keyMillis % KEY_STEP_MILLIS == 0
+        && shownMillis % SHOWN_STEP_MILLIS == mark;
+  }
+
+  public Times made(Entry entry, Trust trust) {
     long key = entry.keyTimeMillis();
-    if (!isBelieved(entry.timeMillis(), key)) {
-      return key;
+    if (!isMarked(entry.timeMillis(), key)) {
+      return Times.at(key);
     }
+    long shown = correctedMillis(entry, trust);
+    return isBelieved(entry.timeMillis(), key) ? Times.at(shown) : new Times(key, shown);
+  }
+
+  private long correctedMillis(Entry entry, Trust trust) {
+    long key = entry.keyTimeMillis();
     long lag = entry.timeMillis() - key;
     if (statement != null) {
       for (ClockCorrection correction : statement.vouching().getCorrectionsList()) {

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
+import org.lattice.protocol.HostClock.Times;
 import org.lattice.trust.Signer;
 import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
 import org.lattice.trust.Verifier;
+import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Validity;
 import org.lattice.trust.proto.TrustProto.Proof;
 
@@ -41,28 +43,34 @@ public final class Signatures {
     }
 
     /**
-     * Checks that the key is the right domain's, and had not ended by that time, unless its root
+     * Checks that the key is the right domain's, and had not ended by those times, unless its root
      * acknowledges the signature.
      */
-    public void checkKey(Signer signer, Trust trust, long atMillis) throws BadHistoryException {
-      check(
-          signer,
-          trust.vouches(signer, atMillis - GRACE_MILLIS) || trust.acknowledges(signer, leaf()));
+    public void checkKey(Signer signer, Trust trust, Times times) throws BadHistoryException {
+      long doubted = times.doubtedMillis();
+      boolean valid =
+          trust.vouches(signer, times.atMillis() - GRACE_MILLIS)
+              && (doubted == 0 || !trust.disowns(signer, doubted - GRACE_MILLIS));
+      check(signer, valid || trust.acknowledges(signer, leaf()));
     }
 
     /** The same for an author's key, under the root that the conversation's host vouches for. */
-    public void checkKey(VouchedKey key, Trust trust, long atMillis) throws BadHistoryException {
+    public void checkKey(VouchedKey key, Trust trust, Times times) throws BadHistoryException {
       String subject =
           "version " + version.number() + " is signed with a key that is not trusted: ";
-      if (head || !key.holdsAt(trust, atMillis - GRACE_MILLIS)) {
+      if (head || !key.holdsAt(trust, times.atMillis() - GRACE_MILLIS)) {
         throw new BadHistoryException(subject + "no valid key of the host vouches for " + domain);
       }
       try {
         Validity validity = key.validity(trust);
-        check(
-            key.signer(),
-            validity.lastsUntil(atMillis - GRACE_MILLIS)
-                || trust.roots().acknowledges(validity.root(), leaf()));
+        Roots roots = trust.roots();
+        long doubted = times.doubtedMillis();
+        boolean valid =
+            validity.lastsUntil(times.atMillis() - GRACE_MILLIS)
+                && (doubted == 0
+                    || !roots.disowns(
+                        validity.root(), key.signer().chain(), doubted - GRACE_MILLIS));
+        check(key.signer(), valid || roots.acknowledges(validity.root(), leaf()));
       } catch (UntrustedException e) {
         throw new BadHistoryException(subject + e.getMessage());
       }

@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
@@ -54,12 +53,10 @@ class LaggingKeyTimeTest {
     assertRevoked(B);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "no peer's clock agrees, so the entry is judged at its lagging key time",
-      withExceptions = AssertionError.class)
-  void itAlsoReachesItIfThePeersClocksAreALittleOff() {
-    moveClocks(List.of(B, C), ofSeconds(90));
+  @ParameterizedTest
+  @ValueSource(ints = {90, -90, 7200, -7200})
+  void itAlsoReachesItIfThePeersClocksAreOff(int seconds) {
+    moveClocks(List.of(B, C), ofSeconds(seconds));
     powerCycle(ofDays(1));
     long before = now();
     bobPosts();
@@ -67,6 +64,61 @@ class LaggingKeyTimeTest {
     revoke(before - ofHours(23).toMillis());
 
     assertRevoked(A);
+  }
+
+  @Test
+  void andAtAHostThatHearsNoPeer() throws Exception {
+    List.of(B, C).forEach(federation::linkDown);
+    powerCycle(ofDays(1));
+    Signer hosts = federation.trust().keyring(A).own();
+    User.type(alice, "news");
+    federation.await("it is saved", () -> alice.saveState() == SaveState.SAVED);
+    byte[] file = export(A);
+
+    federation.trust().revoke(hosts, now() - ofHours(1).toMillis(), now());
+
+    assertThatThrownBy(() -> audit(file)).hasMessageContainingAll("version 2", "revoked");
+  }
+
+  @Test
+  void andAtANewcomerThatHasNoRootForTheAuthor() {
+    federation.trust().lackRoot(C, B);
+    moveClocks(List.of(B, C), ofSeconds(90));
+    powerCycle(ofDays(1));
+    bobPosts();
+    federation.runFor(ofMinutes(10));
+
+    revoke(now() - ofHours(1).toMillis());
+    inviteCarol();
+
+    assertThat(stoppedAt(C)).singleElement().asString().contains("version 2", "revoked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatOneClockDatedAheadOutlastsALaterRevocation(boolean backdated) throws Exception {
+    moveClocks(List.of(A), ofDays(2));
+    bobPosts();
+    byte[] uncorrected = export(A);
+    moveClocks(List.of(A), ofDays(-2));
+    federation.runFor(ofHours(1));
+
+    federation.trust().revoke(bobsKey, now() - (backdated ? ofMinutes(30).toMillis() : 0), now());
+
+    assertThat(audit(uncorrected).document().hash()).isEqualTo(alice.hash());
+  }
+
+  @Test
+  void onceCorrectedItEvenOutlastsOneThatSpansItsShownTime() throws Exception {
+    moveClocks(List.of(A), ofMinutes(40));
+    bobPosts();
+    moveClocks(List.of(A), ofMinutes(-40));
+    federation.runFor(ofHours(1));
+
+    revoke(now() - ofMinutes(45).toMillis());
+
+    assertThat(audit(A).document().hash()).isEqualTo(alice.hash());
+    assertThat(audit(B).document().hash()).isEqualTo(alice.hash());
   }
 
   @Test
@@ -155,7 +207,7 @@ class LaggingKeyTimeTest {
 
   private void revoke(long sinceMillis) {
     federation.trust().rotate(B);
-    federation.trust().revoke(bobsKey, sinceMillis);
+    federation.trust().revoke(bobsKey, sinceMillis, now());
   }
 
   private void powerCycle(Duration off) {
@@ -179,20 +231,26 @@ class LaggingKeyTimeTest {
   }
 
   private long now() {
-    return federation.domain(C).leader().process().wallMillis();
+    return federation.domain(A).leader().process().wallMillis();
   }
 
   private void assertRevoked(String domain) {
     assertThatThrownBy(() -> audit(domain)).hasMessageContainingAll("version 2", "revoked");
   }
 
-  /** A year on, when every shown time has come. */
-  private ExportAudit audit(String domain) throws Exception {
+  private byte[] export(String domain) {
     Inspector.Export export =
         federation.domain(domain).call(node -> node.inspector().export(PAD, 0));
-    byte[] file =
-        ExportPages.encode(
-            PAD, export.signers(), export.vouchings(), export.segments(), export.end(), true);
+    return ExportPages.encode(
+        PAD, export.signers(), export.vouchings(), export.segments(), export.end(), true);
+  }
+
+  private ExportAudit audit(String domain) throws Exception {
+    return audit(export(domain));
+  }
+
+  /** A year on, when every shown time has come. */
+  private ExportAudit audit(byte[] file) throws Exception {
     return ExportAudit.of(
         new ByteArrayInputStream(file),
         federation.trust().keyring(C),

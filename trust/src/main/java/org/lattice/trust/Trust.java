@@ -40,6 +40,16 @@ public interface Trust {
     }
   }
 
+  /** Whether it is untrusted, or a revocation made after that time reaches back to it. */
+  default boolean disowns(Signer signer, long atMillis) {
+    try {
+      return !vouches(signer, atMillis)
+          && roots().disowns(rootOf(signer), signer.chain(), atMillis);
+    } catch (UntrustedException _) {
+      return true;
+    }
+  }
+
   /** Whether it is untrusted, or a list ends it early. No clock can be wrong about that. Cheap. */
   default boolean isRevoked(Signer signer) {
     return !vouches(signer, signer.notAfterMillis());

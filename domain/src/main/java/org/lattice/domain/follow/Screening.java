@@ -9,6 +9,7 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.HostClock.Times;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.VouchedKey;
@@ -50,7 +51,7 @@ final class Screening {
         if (signer == null) {
           return 0;
         }
-        claim.checkKey(signer, signerGate.trust(), until);
+        claim.checkKey(signer, signerGate.trust(), Times.at(until));
       }
       return until;
     } catch (BadHistoryException _) {
@@ -80,7 +81,7 @@ final class Screening {
     boolean continues = inStep && !copy.locals().isEmpty() && copy.stop() == null;
     for (Signatures.Claim claim : Signatures.claims(received.segment())) {
       ByteString id = claim.proof().getSigner();
-      long at = judgedMillis(copy, claim.version().entry(), continues, now, steady);
+      Times at = judged(copy, claim.version().entry(), continues, now, steady);
       if (claim.head() || copy.hosted() || trust.domains().contains(claim.domain())) {
         Signer signer = signerGate.find(id);
         if (signer == null) {
@@ -90,7 +91,7 @@ final class Screening {
         }
       } else {
         VouchedKey key = signerGate.findVouched(copy.host(), id);
-        if (key == null || !key.holdsAt(trust, at - Signatures.GRACE_MILLIS)) {
+        if (key == null || !key.holdsAt(trust, at.atMillis() - Signatures.GRACE_MILLIS)) {
           unknown.add(claim);
         } else {
           claim.checkKey(key, trust, at);
@@ -119,16 +120,16 @@ final class Screening {
   }
 
   /** An entry is live if it came to a copy that was complete, or is dated about now. */
-  private long judgedMillis(
+  private Times judged(
       ConversationCopy copy, Entry entry, boolean continues, long now, long steady) {
     // A restore may have lost the corrections of our own clock.
-    long made =
+    Times made =
         copy.hosted()
-            ? entry.keyTimeMillis()
-            : signerGate.clockOf(copy.host()).madeMillis(entry, signerGate.trust());
-    long written = Math.min(made, Math.max(now, steady));
+            ? Times.at(entry.keyTimeMillis())
+            : signerGate.clockOf(copy.host()).made(entry, signerGate.trust());
+    long written = Math.min(made.atMillis(), Math.max(now, steady));
     boolean live = continues || Math.abs(now - entry.timeMillis()) <= Signatures.GRACE_MILLIS;
-    return live ? Math.max(steady, written) : written;
+    return made.withAt(live ? Math.max(steady, written) : written);
   }
 
   /** The head that a segment ends in, as its host signed it. */

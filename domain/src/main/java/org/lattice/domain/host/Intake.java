@@ -205,7 +205,7 @@ final class Intake implements Rounds.Source {
         && number <= queue.proposed + MOST_AHEAD
         && !queue.waiting.containsKey(number)
         && hasRoom(queue, number)) {
-      Order.Builder order = order(delta);
+      Order.Builder order = order(delta, document.keyTimeMillis());
       if (proof != null) {
         order.setProof(proof);
       }
@@ -238,7 +238,7 @@ final class Intake implements Rounds.Source {
 
   /** Logs a delta that its writer's refusal covers, so that its text is kept. */
   void keep(ConversationCopy copy, Delta delta) {
-    term.rounds().add(command(copy.id(), order(delta).build()));
+    term.rounds().add(command(copy.id(), order(delta, 0).build()));
   }
 
   /** The writer's later deltas will never be applied. */
@@ -449,8 +449,8 @@ final class Intake implements Rounds.Source {
     }
   }
 
-  private Order.Builder order(Delta delta) {
-    return time.stamp(Order.newBuilder().setDelta(delta.bytes()));
+  private Order.Builder order(Delta delta, long lastKeyMillis) {
+    return time.stamp(Order.newBuilder().setDelta(delta.bytes()), lastKeyMillis);
   }
 
   private static Command command(String conversation, Order order) {

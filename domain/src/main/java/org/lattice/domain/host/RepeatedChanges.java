@@ -111,7 +111,9 @@ public final class RepeatedChanges implements Ledger.Listener {
         && document.lastNumber(lost.writer()) < lost.number()) {
       Delta delta = Delta.of(writer(lost), 1, copy.version(), copy.hash(), ByteString.EMPTY, ops);
       Order.Builder order =
-          time.stamp(Order.newBuilder().setDelta(delta.bytes()).setRepeated(true));
+          time.stamp(
+              Order.newBuilder().setDelta(delta.bytes()).setRepeated(true),
+              document.keyTimeMillis());
       if (ops.stream().anyMatch(this::namesLostAccount)) {
         // As with any invitation from before the restore, nobody may take over from that address.
         term.rounds().add(Stored.write(Invitations.began(order.getTimeMs() + 1)));

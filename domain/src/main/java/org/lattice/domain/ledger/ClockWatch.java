@@ -13,7 +13,7 @@ import org.lattice.trust.proto.TrustProto.ClockCorrection;
 import org.lattice.trust.proto.TrustProto.Vouching;
 
 /**
- * Watches over the shown times that this domain has {@linkplain HostClock believed} while its key
+ * Watches over the shown times that this domain has {@linkplain HostClock marked} while its key
  * time lagged. If a peer agrees with an earlier reading of the clock, it corrects them.
  */
 final class ClockWatch {
@@ -48,12 +48,14 @@ final class ClockWatch {
   /** Call it before the order is logged. */
   void stamped(Order.Builder order) {
     long shown = order.getTimeMs();
-    if (!HostClock.isBelieved(shown, order.getKeyTimeMs())) {
+    if (!HostClock.isMarked(shown, order.getKeyTimeMs())) {
       return;
     }
-    if (lag == null) {
+    if (lag == null || order.getKeyTimeMs() < lag.fromKeyMillis()) {
+      long reading = lag == null ? shown : Math.max(shown, expectedMillis(lag));
+      loggedMillis = 0;
       // Another node's count may be a little behind.
-      believe(new Lag(order.getKeyTimeMs() - HostClock.KEY_STEP_MILLIS, shown));
+      believe(new Lag(order.getKeyTimeMs() - HostClock.KEY_STEP_MILLIS, reading));
     } else if (shown > lag.believedMillis() + SLACK_MILLIS) {
       believe(lag.at(Math.max(shown, expectedMillis(lag))));
     }

@@ -20,7 +20,7 @@ import org.lattice.trust.Keyring;
  * ours. It serves for what is decided only for now. <i>Proven</i> time takes no clock's word, since
  * two may be wrong alike: it counts on from when a key was issued, and catches up with a sibling's
  * or a peer's proven time. It lags by any time for which all of them were down, until one has a new
- * key. Meanwhile entries say that their shown time is {@linkplain HostClock believed}.
+ * key. Meanwhile entries say whether their shown time is {@linkplain HostClock believed}.
  */
 public final class KeyClock {
   /** How far the wall clock may jump ahead and still be believed. */
@@ -64,26 +64,32 @@ public final class KeyClock {
     loop.schedule(SAVE_NANOS, this::keepSaving);
   }
 
-  /** Gives a delta its two times. */
-  Order.Builder stamp(Order.Builder order) {
+  /**
+   * Gives a delta its two times.
+   *
+   * @param lastKeyMillis its conversation's key time. Imposed later, that would undo the mark.
+   */
+  Order.Builder stamp(Order.Builder order, long lastKeyMillis) {
     long wall = wallMillis();
-    if (wall <= steadyMillis() + SLACK_MILLIS) {
-      long shown = wall - wall % HostClock.SHOWN_STEP_MILLIS;
-      long key = latestKeyMillis();
-      return key < shown
-          ? order.setTimeMs(shown).setKeyTimeMs(key)
-          : order.setTimeMs(wall).setKeyTimeMs(Math.min(key, wall));
-    }
-    // The conversation may impose a later key time, so the shown time must bear no mark.
-    return order
-        .setTimeMs(wall % HostClock.SHOWN_STEP_MILLIS == 0 ? wall - 1 : wall)
-        .setKeyTimeMs(Math.min(steadyMillis, provenMillis) + SLACK_MILLIS);
+    long least = lastKeyMillis <= wall ? lastKeyMillis : 0;
+    // A restored host's count may be behind its own history.
+    prove(least - SLACK_MILLIS - HostClock.KEY_STEP_MILLIS);
+    boolean believed = wall <= steadyMillis() + SLACK_MILLIS;
+    long come = believed ? provenMillis : Math.min(steadyMillis, provenMillis);
+    long key = roundUp(Math.max(come + SLACK_MILLIS, least));
+    long shown = HostClock.marked(wall, believed);
+    return key < shown
+        ? order.setTimeMs(shown).setKeyTimeMs(key)
+        : order.setTimeMs(wall).setKeyTimeMs(Math.min(key, wall));
   }
 
-  /** No key time that this node gives out now is later. */
+  /** No key time that this node gives out now is more than a step later. */
   long latestKeyMillis() {
-    long step = HostClock.KEY_STEP_MILLIS;
-    return Math.ceilDiv(provenMillis() + SLACK_MILLIS, step) * step;
+    return roundUp(provenMillis() + SLACK_MILLIS);
+  }
+
+  private static long roundUp(long millis) {
+    return Math.ceilDiv(millis, HostClock.KEY_STEP_MILLIS) * HostClock.KEY_STEP_MILLIS;
   }
 
   /** Another domain's clock shows this. Returns whether ours agrees. */

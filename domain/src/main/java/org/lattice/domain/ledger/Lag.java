@@ -8,7 +8,7 @@ import org.lattice.protocol.HostClock;
 import org.lattice.trust.proto.TrustProto.ClockCorrection;
 
 /**
- * A time during which this domain's key time lags behind a clock that it believes.
+ * A time during which this domain's key time lags behind its clock.
  *
  * @param fromKeyMillis no entry of that time has an earlier key time
  * @param believedMillis a late reading of the clock

@@ -71,9 +71,9 @@ public final class Timekeeper {
     }
   }
 
-  /** Gives a hosted delta its times. */
-  public Order.Builder stamp(Order.Builder order) {
-    watch.stamped(keyClock.stamp(order));
+  /** Gives a hosted delta its times, after its conversation's last key time. */
+  public Order.Builder stamp(Order.Builder order, long lastKeyMillis) {
+    watch.stamped(keyClock.stamp(order, lastKeyMillis));
     return order.setRecency(reserve());
   }
 

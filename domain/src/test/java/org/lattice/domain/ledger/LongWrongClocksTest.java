@@ -35,7 +35,7 @@ class LongWrongClocksTest {
       scheduler.runFor(Duration.ofHours(1));
       clock.witness(node.wallMillis());
     }
-    long keyTime = clock.stamp(Order.newBuilder()).getKeyTimeMs();
+    long keyTime = clock.stamp(Order.newBuilder(), 0).getKeyTimeMs();
     return Duration.ofMillis(keyTime - (node.wallMillis() - AHEAD));
   }
 }

@@ -21,6 +21,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.HostClock;
+import org.lattice.protocol.HostClock.Times;
 import org.lattice.protocol.Replay;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -215,7 +216,8 @@ public final class ExportAudit {
     for (Signatures.Claim claim : Signatures.claims(segment)) {
       Version version = claim.version();
       boolean anyTime = !claim.head() && timeless.contains(version);
-      checkKey(claim, anyTime ? 0 : Math.min(nowMillis, clock.madeMillis(version.entry(), trust)));
+      Times made = anyTime ? Times.at(0) : clock.made(version.entry(), trust);
+      checkKey(claim, made.withAt(Math.min(nowMillis, made.atMillis())));
       domains.add(claim.domain());
     }
     signatures.verify(segment);
@@ -227,7 +229,7 @@ public final class ExportAudit {
     segment.versions().forEach(version -> hashes.add(version.hash()));
   }
 
-  private void checkKey(Signatures.Claim claim, long atMillis) throws BadHistoryException {
+  private void checkKey(Signatures.Claim claim, Times times) throws BadHistoryException {
     String subject = "version " + claim.version().number() + " is signed with a key that ";
     Signer signer = signers.get(claim.proof().getSigner());
     if (signer == null) {
@@ -235,7 +237,7 @@ public final class ExportAudit {
     }
     VouchedKey key = vouched.get(signer.id());
     if (key != null && !trust.domains().contains(claim.domain())) {
-      claim.checkKey(key, trust, atMillis);
+      claim.checkKey(key, trust, times);
       vouchedRoots.put(claim.domain(), key.rootFingerprint());
       return;
     }
@@ -245,7 +247,7 @@ public final class ExportAudit {
       throw new BadHistoryException(subject + "is not trusted: " + e.getMessage());
     }
     try {
-      claim.checkKey(signer, trust, atMillis);
+      claim.checkKey(signer, trust, times);
       if (claim.head()) {
         endedHead = null;
       }

@@ -43,6 +43,9 @@ public final class Issuer {
   /** Certificates start this much early, for machines whose clocks are behind. */
   private static final Duration BACKDATE = Duration.ofHours(1);
 
+  /** A revocation from this recently is not backdated. */
+  private static final Duration ABOUT_NOW = Duration.ofMinutes(1);
+
   private final KeysFolder folder;
   private final Authority authority;
   private final InstantSource clock;
@@ -173,20 +176,26 @@ public final class Issuer {
       throws KeysException {
     try (var _ = new FolderLock(folder)) {
       Map<BigInteger, Instant> revoked = new TreeMap<>(Inventory.revoked(folder));
+      Map<BigInteger, Instant> backdated = new TreeMap<>();
+      Instant now = clock.instant();
       for (X509Certificate certificate : certificates) {
         revoked.merge(certificate.getSerialNumber(), since, Comparators::min);
+        if (since.isBefore(now.minus(ABOUT_NOW))) {
+          backdated.put(certificate.getSerialNumber(), now);
+        }
       }
       Set<ByteString> acknowledged = new LinkedHashSet<>(leaves);
-      folder
-          .revocationLists(List.of(root()))
-          .forEach(own -> acknowledged.addAll(own.acknowledged()));
+      for (RevocationList own : folder.revocationLists(List.of(root()))) {
+        acknowledged.addAll(own.acknowledged());
+        own.backdated().forEach((serial, made) -> backdated.merge(serial, made, Comparators::max));
+      }
       if (acknowledged.size() > Acknowledgements.MOST) {
         throw new KeysException(
             "a root can acknowledge " + Acknowledgements.MOST + " edits in all");
       }
       var list =
           new RevocationList(
-              root(), authority.revocationList(revoked, acknowledged, clock.instant()));
+              root(), authority.revocationList(revoked, backdated, acknowledged, now));
       new TrustEditor(folder).keep(List.of(list));
     }
   }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.lattice.trust.pki.Acknowledgements;
+import org.lattice.trust.pki.Backdatings;
 
 /** An X.509 revocation list, and the root whose signature on it has been checked. */
 public record RevocationList(X509Certificate root, X509CRL list) {
@@ -79,10 +80,17 @@ public record RevocationList(X509Certificate root, X509CRL list) {
     return Acknowledgements.in(list);
   }
 
-  /** Whether this revokes all that the other does, and no later, and acknowledges as much. */
+  Map<BigInteger, Instant> backdated() {
+    return Backdatings.in(list);
+  }
+
+  /** Whether this revokes all that the other does, as widely, and acknowledges as much. */
   boolean includes(RevocationList other) {
     Map<BigInteger, Instant> own = entries();
+    Map<BigInteger, Instant> made = backdated();
     return acknowledged().containsAll(other.acknowledged())
+        && other.backdated().entrySet().stream()
+            .allMatch(e -> !made.getOrDefault(e.getKey(), Instant.MIN).isBefore(e.getValue()))
         && other.entries().entrySet().stream()
             .allMatch(e -> !own.getOrDefault(e.getKey(), Instant.MAX).isAfter(e.getValue()));
   }

@@ -26,9 +26,9 @@ import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.CRLNumber;
-import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.Extensions;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
@@ -105,9 +105,14 @@ public record Authority(Credential root) {
   /**
    * A complete list: each revoked serial number, and from when it vouches for nothing, but for the
    * {@link Acknowledgements}.
+   *
+   * @param backdated the {@link Backdatings} among them
    */
   public X509CRL revocationList(
-      Map<BigInteger, Instant> revoked, Set<ByteString> acknowledged, Instant now) {
+      Map<BigInteger, Instant> revoked,
+      Map<BigInteger, Instant> backdated,
+      Set<ByteString> acknowledged,
+      Instant now) {
     try {
       var builder = new JcaX509v2CRLBuilder(root.certificate(), Date.from(now));
       // Lists are carried by hand, so they last as long as the root.
@@ -117,8 +122,13 @@ public record Authority(Credential root) {
       if (!acknowledged.isEmpty()) {
         builder.addExtension(Acknowledgements.extension(acknowledged));
       }
-      revoked.forEach(
-          (serial, since) -> builder.addCRLEntry(serial, Date.from(since), CRLReason.unspecified));
+      for (var entry : revoked.entrySet()) {
+        Instant made = backdated.get(entry.getKey());
+        builder.addCRLEntry(
+            entry.getKey(),
+            Date.from(entry.getValue()),
+            made == null ? null : new Extensions(Backdatings.extension(made)));
+      }
       byte[] der = builder.build(signer(root.key())).getEncoded();
       return (X509CRL)
           CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(der));

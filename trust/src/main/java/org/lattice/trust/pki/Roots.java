@@ -14,6 +14,7 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -91,6 +92,21 @@ public record Roots(
   /** Whether the root owns to a signed leaf, whatever has become of the key that signed it. */
   public boolean acknowledges(X509Certificate root, ByteString leaf) {
     return lists.stream().anyMatch(list -> issued(root, list) && Acknowledgements.has(list, leaf));
+  }
+
+  /** Whether the time lies within one of the root's {@link Backdatings} of the chain. */
+  public boolean disowns(X509Certificate root, List<X509Certificate> chain, long atMillis) {
+    Instant time = Instant.ofEpochMilli(atMillis);
+    for (X509Certificate certificate : chain) {
+      for (X509CRL list : lists) {
+        if (certificate.getIssuerX500Principal().equals(list.getIssuerX500Principal())
+            && Backdatings.spans(list, certificate.getSerialNumber(), time)
+            && issued(root, list)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Whether a root that the operator has removed issued the certificate. */

@@ -80,6 +80,16 @@ public final class TestFederation {
     refreshTrust();
   }
 
+  /** The same, as {@code keys revoke --since} does it at a later time. */
+  public void revoke(Signer signer, long fromMillis, long madeMillis) {
+    BigInteger serial = signer.certificate().getSerialNumber();
+    Instant made = Instant.ofEpochMilli(madeMillis);
+    Map<BigInteger, Instant> since = Map.of(serial, Instant.ofEpochMilli(fromMillis));
+    Authority authority = member(signer.domain()).authority;
+    lists.add(authority.revocationList(since, Map.of(serial, made), Set.of(), made));
+    revoke(signer, fromMillis);
+  }
+
   /** Only {@code by} learns of it. */
   public void revokeOnlyAt(String by, Signer signer, long fromMillis) {
     X509Certificate root = member(signer.domain()).rootCertificate();
@@ -91,7 +101,7 @@ public final class TestFederation {
 
   /** The domain's root owns to these leaves, and every domain learns of it at once. */
   public void acknowledge(String domain, Set<ByteString> leaves) {
-    lists.add(member(domain).authority.revocationList(Map.of(), leaves, Instant.EPOCH));
+    lists.add(member(domain).authority.revocationList(Map.of(), Map.of(), leaves, Instant.EPOCH));
     refreshTrust();
   }
 

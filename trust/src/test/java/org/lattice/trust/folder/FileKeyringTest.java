@@ -105,6 +105,25 @@ class FileKeyringTest {
   }
 
   @Test
+  void aBackdatedRevocationKeepsItsSpanThroughLaterLists() throws Exception {
+    Signer first = a.own();
+    long made = now.toEpochMilli();
+    issuer().revoke(List.of(first.certificate()), now.minus(HOUR));
+    issuer().rotate(Duration.ZERO, YEAR);
+    a.reload();
+    Signer second = a.own();
+    now = now.plus(HOUR);
+    issuer().revoke(List.of(second.certificate()), now);
+    a.reload();
+
+    assertThat(a.disowns(first, made - HOUR.toMillis() - 1000)).isFalse();
+    assertThat(a.disowns(first, made - HOUR.toMillis())).isTrue();
+    assertThat(a.disowns(first, made)).isTrue();
+    assertThat(a.disowns(first, made + 1)).isFalse();
+    assertThat(a.disowns(second, now.toEpochMilli())).isFalse();
+  }
+
+  @Test
   void aWaitingKeyStepsInEarlyForARevokedOne() throws Exception {
     Signer old = a.own();
     var waiting = issuer().rotate(HOUR, YEAR);
