@@ -148,6 +148,90 @@ test("added words wait until a replacement is no longer being typed", async () =
   await bothSee("Pay 7000 euros");
 });
 
+/** Bob's " days" is saved before Ann's "7", which she sees. His page is about to move it. */
+async function beforeAMove() {
+  const started = await start("Due in 5");
+  const { ann, bob } = started;
+  ann.at("5").run(...keys("7"));
+  bob.at("5", "end").run(...keys(" days"));
+  await settle(ann.tab);
+  await settle(bob.tab, ann.tab);
+  for (const editor of [ann, bob]) editor.refresh();
+  await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
+  expect(ann.lines).toEqual(["Due in  days7"]);
+  return started;
+}
+
+describe.each(["deletion", "move"])("a deletion crosses a move, with the %s first", (first) => {
+  const cross = async (ann: ViewlessEditor, bob: ViewlessEditor) => {
+    expect(bob.refresh()).toBe(true);
+    await (first === "move" ? exchange(bob, ann) : exchange(ann, bob));
+  };
+
+  test.each([
+    [" days", "Due in 7"],
+    ["s", "Due in 7 day"],
+    ["in  d", "Due 7ays"],
+  ])("the deletion of '%s' stands, and can be undone", async (words, rest) => {
+    const { ann, bob, bothSee } = await beforeAMove();
+    ann.at(words).run(backspace);
+    await cross(ann, bob);
+    await bothSee(rest);
+    await exchange(ann.perform("undo"), bob);
+    expect([...ann.tab.message.text].sort()).toEqual([..."Due in 7 days"].sort());
+    ann.perform("redo");
+    await bothSee(rest);
+  });
+
+  test("the words stay once if it is undone at once", async () => {
+    const { ann, bob } = await beforeAMove();
+    ann.at(" days").run(backspace).perform("undo");
+    await cross(ann, bob);
+    expect(ann.lines).toEqual([first === "move" ? "Due in 7 days" : "Due in  days7"]);
+  });
+
+  test("and go if it is redone at once", async () => {
+    const { ann, bob, bothSee } = await beforeAMove();
+    ann.at(" days").run(backspace).perform("undo").perform("redo");
+    await cross(ann, bob);
+    await bothSee("Due in 7");
+  });
+});
+
+test("a deletion that is undone just as a move arrives leaves the words", async () => {
+  const { ann, bob, bothSee } = await beforeAMove();
+  ann.at(" days").run(backspace);
+  bob.refresh();
+  await settle(bob.tab);
+  await settle(ann.tab);
+  ann.perform("undo");
+  await bothSee("Due in 7 days");
+});
+
+test("a deletion stands though the move came in a leap", async () => {
+  const { ann, bob, bothSee } = await beforeAMove();
+  bob.refresh();
+  for (const letter of "abc") bob.tab.type(letter, 0);
+  await settle(bob.tab);
+  ann.tab.cut();
+  while (ann.tab.link.upload() || ann.tab.link.download());
+  ann.tab.link.serve();
+  ann.at(" days").run(backspace);
+  await bothSee("cbaDue in 7");
+});
+
+test("two tabs that both move the same words leave them once", async () => {
+  const { host, ann, bob } = await start("Due in 5");
+  const tab = new Tab(host, PEOPLE[1]);
+  await settle(tab);
+  const second = new ViewlessEditor(tab);
+  ann.at("5").run(...keys("7"));
+  bob.at("5", "end").run(...keys(" now"));
+  second.at("5", "end").run(...keys(" days"));
+  await exchange(ann, bob, second);
+  expect(host.text).toBe("Due in 7 days now");
+});
+
 test("words that merely crossed are not moved when the letter before them is deleted later", async () => {
   const { ann, bob, bothSee } = await start("A:");
   bob.at(":", "end").run(...keys("bob"));
@@ -192,6 +276,31 @@ test("undo reaches one's words that someone else deleted and restored", async ()
   bob.perform("redo");
   await bothSee("Start here now");
   expect(ann.tab.message.runs.map(({ attributes }) => attributes.size)).not.toContain(1);
+});
+
+test.each(["within", "before"])(
+  "it reaches them though they were deleted %s the leap that restores them",
+  async (when) => {
+    const { ann, bob, bothSee } = await start("Plan");
+    bob.at("Plan", "end").run(...keys(" now"));
+    await bothSee("Plan now");
+    ann.at(" now").run(backspace);
+    if (when === "before") await bothSee("Plan");
+    ann.perform("undo");
+    await leapBack(bob, ann);
+    bob.perform("undo");
+    await bothSee("Plan");
+  },
+);
+
+test("a leap that deletes none of one's words is taken", async () => {
+  const { ann, bob, bothSee } = await start("Plan");
+  bob.at("Plan", "end").run(...keys(" now"));
+  await bothSee("Plan now");
+  ann.at("Plan").run(...keys("Go"));
+  await leapBack(bob, ann);
+  expect(bob.tab.link.received.filter((kind) => kind.case === "open")).toHaveLength(1);
+  await bothSee("Go now");
 });
 
 test("it passes over the same words if someone else typed them again", async () => {

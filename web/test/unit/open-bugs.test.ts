@@ -4,7 +4,7 @@ import { splitLine } from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
-import { backspace, exchange, keys, ViewlessEditor } from "../support/viewless-editor";
+import { exchange, keys, ViewlessEditor } from "../support/viewless-editor";
 
 const ANN = "ann@a.example";
 const BOB = "bob@b.example";
@@ -50,26 +50,3 @@ test.fails(
     expect(ann.lines.at(-1)).toBe("h1 Plan");
   },
 );
-
-test.fails("undo reaches one's words that were deleted and restored within a leap", async () => {
-  bob.at("Plan", "end").run(...keys(" now"));
-  await exchange(bob, ann);
-  bob.tab.cut();
-  ann.at(" now").run(backspace).perform("undo").perform("redo").perform("undo");
-  await exchange(ann, bob);
-  bob.perform("undo");
-  expect(bob.lines.at(-1)).toBe("Plan");
-});
-
-test.fails("a deletion that crosses the move of added words stands", async () => {
-  ann.at("5").run(...keys("7"));
-  bob.at("5", "end").run(...keys(" days"));
-  await settle(ann.tab);
-  while (bob.tab.link.upload());
-  await exchange(ann);
-  ann.tab.cut();
-  ann.at(" days").run(backspace);
-  await exchange(bob);
-  await exchange(ann, bob);
-  expect(ann.lines[0]).toBe("Due in 7");
-});

@@ -3,7 +3,7 @@
 // its own is unsaved. So that writer takes note here, and its editor puts things right.
 import { type Attributes, difference, patched, sameAttributes } from "./attributes";
 import { type Item, type ItemList, LINE_MARKER, type Masks } from "./item-list";
-import { RESTORED } from "./restorations";
+import { MOVED, RESTORED } from "./restorations";
 
 /** Text was added here after `left`, while someone else put other text in the place of `left`. */
 export interface Addition {
@@ -81,7 +81,7 @@ export class Crossings {
 
   /** Before the items are formatted. */
   formattedByOther(items: readonly Item[], patch: Attributes): void {
-    if (sameAttributes(patch, RESTORED)) return;
+    if (sameAttributes(patch, RESTORED) || sameAttributes(patch, MOVED)) return;
     for (const marker of items.filter(isMarker)) {
       const next = this.list.next(marker, 1, (it) => (it.unsaved ? startsLine(it) : !it.deleted));
       const text = next?.unsaved && this.list.next(next, 1, (it) => !it.unsaved && !it.deleted);

@@ -5,7 +5,7 @@ import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limi
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
 import { randomId, type Role, ROLE_CHANGE_MARK, type Span, type Step } from "./ops";
-import { RESTORED } from "./restorations";
+import { MOVED, RESTORED } from "./restorations";
 
 const ROLES: readonly Role[] = ["reader", "editor", "owner"];
 
@@ -89,17 +89,7 @@ export class Edits {
 
   /** Inserts directly after `left`, or at the start. Returns the new items. */
   insert(message: Message, left: Item | undefined, spans: readonly Span[]): Item[] {
-    this.checkOwn(message, left ? [left] : []);
-    for (const span of spans) {
-      checkText(span.text);
-      checkAttributes(span.attributes);
-      if ([...span.attributes.values()].includes(""))
-        throw new RangeError("An inserted attribute must have a value.");
-    }
-    checkRoom(
-      message,
-      spans.reduce((sum, span) => sum + [...span.text].length, 0),
-    );
+    this.checkInsert(message, left, spans);
     const wasGone = message.gone;
     const items = spans.flatMap(itemsOf);
     for (const item of items) {
@@ -150,11 +140,20 @@ export class Edits {
     this.document.edited(message, message.gone);
   }
 
+  /** Deletes live items, given from left to right, and inserts copies after `left`. Returns those. */
+  move(message: Message, items: readonly Item[], left: Item): Item[] {
+    const spans = spansOf(items);
+    this.checkInsert(message, left, spans);
+    this.delete(message, items);
+    this.announceCopy(message, items, MOVED);
+    return this.insert(message, left, spans);
+  }
+
   /** Says that the next insert is a copy of these deleted items. */
-  announceCopy(message: Message, items: readonly Item[]): void {
+  announceCopy(message: Message, items: readonly Item[], mark = RESTORED): void {
     this.checkOwn(message, items);
     if (!items.every((item) => item.deleted)) throw new RangeError("That item is not deleted.");
-    this.addRanges(message, items, RESTORED);
+    this.addRanges(message, items, mark);
   }
 
   /** The ops have been taken, so a later call would never be sent. */
@@ -171,6 +170,20 @@ export class Edits {
     if (this.document.message(message.id) !== message)
       throw new RangeError("That message is not of this document, which may have been reloaded.");
     if (!message.items.hasAll(items)) throw new RangeError("That item is not of this message.");
+  }
+
+  private checkInsert(message: Message, left: Item | undefined, spans: readonly Span[]): void {
+    this.checkOwn(message, left ? [left] : []);
+    for (const span of spans) {
+      checkText(span.text);
+      checkAttributes(span.attributes);
+      if ([...span.attributes.values()].includes(""))
+        throw new RangeError("An inserted attribute must have a value.");
+    }
+    checkRoom(
+      message,
+      spans.reduce((sum, span) => sum + [...span.text].length, 0),
+    );
   }
 
   /** Each once, however often it is named. */

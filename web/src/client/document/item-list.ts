@@ -255,7 +255,8 @@ export class ItemList {
       if (items.length < step.count) throw new RangeError("An edit runs past its message's end.");
       if (step.kind === "delete") for (const item of items) this.deleteRemotely(item);
       else this.formatRemotely(items, step.attributes);
-      if (announcesCopy(step)) this.restorations.announce(author, items);
+      if (step.kind === "format" && announcesCopy(step))
+        this.restorations.announce(author, items, step.attributes);
       position += step.count;
     }
     return this.beforeSaved(position);
@@ -294,6 +295,22 @@ export class ItemList {
     return changed;
   }
 
+  /** Whether that leap may bring a copy that undo must know as one. It saves the items in `held`. */
+  mayHideCopies(runs: readonly Run[], counts: readonly number[], held: ReadonlySet<Item>): boolean {
+    if (this.restorations.missesAny) return true;
+    const theirs = itemsOfRuns(runs);
+    let position = 0;
+    const known = counts
+      .flatMap((count, index) => {
+        position += count;
+        return index % 2 === 0 ? theirs.slice(position - count, position) : [];
+      })
+      .concat(theirs.slice(position));
+    return this.all()
+      .filter((item) => !item.unsaved || held.has(item))
+      .some((item, index) => known[index]?.deleted && this.restorations.wouldMiss(item));
+  }
+
   /** The canonical form: as few runs as possible. */
   runs(): Run[] {
     return runsOf(this.all());
@@ -318,6 +335,7 @@ export class ItemList {
 
   private deleteRemotely(item: Item): void {
     this.crossings.deletedByOther(item);
+    this.restorations.deletedByOther(item);
     if (item.deletion === "unsaved") item.deletion = "repeated";
     this.delete(item);
   }

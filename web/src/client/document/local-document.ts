@@ -1,10 +1,10 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { ContentSchema, type Unseen } from "../generated/lattice/document_pb";
+import { type Content, ContentSchema, type Unseen } from "../generated/lattice/document_pb";
 import { type Attributes, patched } from "./attributes";
 import { decodeAttributes, decodeRole, encodeAttributes, encodeRole } from "./codec";
 import type { Item } from "./item-list";
 import { Message } from "./message";
-import type { Change, Op, Role } from "./ops";
+import type { Change, Op, Role, Run } from "./ops";
 
 /** An op that was applied here, with the items that it marked. */
 export interface LocalOp {
@@ -151,17 +151,31 @@ export class LocalDocument {
       if (index >= known) this.addSaved(message);
       if (target.deleted && (!message.deleted || this.unsavedDeletions.has(message)))
         this.markDeleted(message);
-      const runs = target.runs.map(({ deleted, text, attributes }) => ({
-        deleted,
-        text,
-        attributes: decodeAttributes(attributes),
-      }));
-      if (message.leap(runs, counts.get(target.id) ?? [])) {
+      if (message.leap(runsOf(target), counts.get(target.id) ?? [])) {
         message.revision++;
         edited.push(id);
       }
     }
     return edited;
+  }
+
+  /** Whether that leap may restore or move text that an undo here acts on. It would not say so. */
+  mayHideCopies(bytes: Uint8Array, unseen: readonly Unseen[], held: readonly LocalOp[]): boolean {
+    const followed = unseen.filter(
+      ({ message, counts }) => counts.length > 1 && this.message(Number(message))?.isFollowed,
+    );
+    if (followed.length === 0) return false;
+    const { messages } = fromBinary(ContentSchema, bytes);
+    const saved = new Set(
+      held.flatMap(({ op, marked = [] }) =>
+        op.kind === "edit" && op.steps[0]?.kind === "insert" ? marked : [],
+      ),
+    );
+    return followed.some(({ message, counts }) => {
+      const target = messages.find(({ id }) => id === message);
+      const { items } = this.require(Number(message));
+      return target && items.mayHideCopies(runsOf(target), counts, saved);
+    });
   }
 
   /** A new document: the host's version that this one holds beneath the writer's ops. */
@@ -269,6 +283,14 @@ class Settings {
     if (op.kind === "setAttribute" && op.value !== "") this.attributes.set(op.key, op.value);
     if (op.kind === "setAttribute" && op.value === "") this.attributes.delete(op.key);
   }
+}
+
+function runsOf({ runs }: Content["messages"][number]): Run[] {
+  return runs.map(({ deleted, text, attributes }) => ({
+    deleted,
+    text,
+    attributes: decodeAttributes(attributes),
+  }));
 }
 
 function unmask(item: Item, patch: Attributes): void {

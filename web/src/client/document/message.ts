@@ -53,6 +53,11 @@ export class Message implements MessageHeader {
       : this.body.reduce((text, run) => text + run.text, "");
   }
 
+  /** Whether an undo here may act on its items. */
+  get isFollowed(): boolean {
+    return this.body instanceof ItemList && this.body.restorations.followsAny;
+  }
+
   /** As `ItemList.leap`, but makes no items if there are none yet. */
   leap(runs: readonly Run[], counts: readonly number[]): boolean {
     if (this.body instanceof ItemList) return this.body.leap(runs, counts);

@@ -36,8 +36,10 @@ export class UndoHistory {
   private readonly plainMarkers = new WeakSet<Item>();
   private readonly carets = new WeakMap<readonly Effect[], Item>();
 
-  /** Brought back while their delete was unsaved, so it may yet turn out to be a repeat. */
+  /** Brought back or moved while their delete was unsaved, so it may yet turn out to be a repeat. */
   private restoredEarly: Item[] = [];
+  /** Deleted here, but not so that their text should go: they were moved, or the delete was undone. */
+  private readonly wanted = new WeakSet<Item>();
 
   constructor(private readonly message: Message) {}
 
@@ -55,7 +57,7 @@ export class UndoHistory {
     const own = effects.filter(({ kind, items }) => kind !== "insert" || !isStandIn(items[0]));
     if (own.length === 0) return;
     for (const { kind, items } of own) if (kind === "insert") this.noteParting(items);
-    this.notePlainMarkers(own);
+    this.noteEffects(own);
     const last = join ? this.done.pop() : undefined;
     const group = [...(last ?? []), ...own];
     this.done.push(group);
@@ -92,6 +94,7 @@ export class UndoHistory {
       dueMoves(this.message, author).length > 0 ||
       this.message.items.crossings.styles.size > 0 ||
       this.restoredEarly.some(isRepeat) ||
+      this.message.items.restorations.overtaken.size > 0 ||
       this.displacedMarkersOf(author).length > 0
     );
   }
@@ -102,10 +105,12 @@ export class UndoHistory {
   }
 
   /**
-   * Takes back text that was not this writer's to restore, puts the first line's marker first, a
-   * style with its text, and added text after a replacement. Returns the copies of what it moved.
+   * Takes back text that was not this writer's to restore or move, and deletes what a move saved
+   * from its delete. Puts the first line's marker first, a style with its text, and added text after
+   * a replacement. Returns the copies of what it moved.
    */
   reconcile(edits: Edits, author: string): ReadonlyMap<Item, Item> {
+    this.deleteOvertaken(edits);
     const repeats = this.restoredEarly.filter(isRepeat);
     const surplus = repeats.map((item) => this.latest(item));
     for (const item of repeats) this.copies.delete(item);
@@ -128,12 +133,41 @@ export class UndoHistory {
       // One move may have taken another's text along.
       if (items.some((item) => item.deleted) || after.deleted) continue;
       additions.delete(addition.left);
-      const copies = edits.insert(this.message, after, spansOf(items));
-      edits.delete(this.message, items);
+      const copies = edits.move(this.message, items, after);
       items.forEach((item, i) => moved.set(item, copies[i] ?? item));
     }
-    for (const [item, copy] of moved) this.copies.set(item, copy);
+    for (const [item, copy] of moved) {
+      this.copies.set(item, copy);
+      this.wanted.add(item);
+      this.restoredEarly.push(item);
+    }
+    this.message.items.restorations.follow([...moved.values()]);
     return moved;
+  }
+
+  /** A delete that the host ordered after a move takes the copies, and its undo brings those back. */
+  private deleteOvertaken(edits: Edits): void {
+    const { overtaken } = this.message.items.restorations;
+    const heirs = new Map<Item, Item>();
+    for (const [item, copy] of overtaken) {
+      let last = item;
+      for (let own = this.copies.get(last); own; own = this.copies.get(last)) last = own;
+      const isDeletedHere = last === item || (last.deleted && this.isUndoableDelete(last));
+      if (isDeletedHere && !this.wanted.has(last) && !copy.deleted) heirs.set(last, copy);
+    }
+    overtaken.clear();
+    if (heirs.size === 0) return;
+    edits.delete(this.message, [...heirs.values()]);
+    for (const group of [...this.done, ...this.undone])
+      for (const [i, effect] of group.entries())
+        if (effect.kind === "delete")
+          group[i] = { ...effect, items: effect.items.map((it) => heirs.get(it) ?? it) };
+  }
+
+  private isUndoableDelete(item: Item): boolean {
+    return [...this.done, ...this.undone].some((group) =>
+      group.some(({ kind, items }) => kind === "delete" && items.includes(item)),
+    );
   }
 
   private redirectFormats(marker: Item, heir: Item): void {
@@ -160,7 +194,8 @@ export class UndoHistory {
     this.undone.at(-1)?.push(...edits.effects.slice(start));
   }
 
-  private notePlainMarkers(effects: readonly Effect[]): void {
+  private noteEffects(effects: readonly Effect[]): void {
+    for (const { items } of effects) this.message.items.restorations.follow(items);
     for (const item of effects.flatMap(({ kind, items }) => (kind === "insert" ? items : [])))
       if (item.char === LINE_MARKER && item.attributes.size === 0) this.plainMarkers.add(item);
   }
@@ -186,7 +221,7 @@ export class UndoHistory {
     for (const effect of group.toReversed()) this.invert(edits, effect, restored);
     const effects = edits.effects.slice(start).filter((effect) => effect.items.length > 0);
     if (effects.length > 0) to.push(effects);
-    this.notePlainMarkers(effects);
+    this.noteEffects(effects);
     const caret = this.carets.get(group);
     return caret ? this.latest(caret) : effects.at(-1)?.items.at(-1);
   }
@@ -203,6 +238,7 @@ export class UndoHistory {
    * `restored` has the copies that this undo has made so far, by their originals and by themselves.
    */
   private reinsert(edits: Edits, deleted: readonly Item[], restored: Map<Item, Item>): void {
+    for (const item of deleted) this.wanted.add(item);
     const own = deleted.filter((item) => !isRepeat(item));
     this.restoredEarly = this.restoredEarly.concat(own.filter((item) => item.deletion));
     for (const { items } of stretchesOf(this.message, own)) {

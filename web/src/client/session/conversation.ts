@@ -285,13 +285,15 @@ export class Conversation {
       this.sendOpen();
       return;
     }
-    // Only the changes say whether someone else deleted that text first, which undo must know.
-    if (writer.deletesUpTo(Number(number))) {
-      this.ask({ version: after, hash: this.head.hash });
-      this.scheduleCursor(0);
-      return;
-    }
     try {
+      // Only the changes say who deleted text first, and what is a copy, which undo must know.
+      const held = writer.opsUpTo(Number(number));
+      const deletes = held.some(({ op }) => op.kind === "edit" && op.steps[0]?.kind === "delete");
+      if (deletes || document.mayHideCopies(content, unseen, held)) {
+        this.ask({ version: after, hash: this.head.hash });
+        this.scheduleCursor(0);
+        return;
+      }
       this.parts.outbox.cameBack(writer.id, Number(number));
       const edited = document.leap(content, unseen, writer.confirmUpTo(Number(number)));
       loadAuthorships(document, authorships);

@@ -131,10 +131,9 @@ export class Writer {
     return [...this.unconfirmed.keys()].some((waiting) => waiting < number);
   }
 
-  /** Whether a waiting delta up to this number deletes text. */
-  deletesUpTo(number: number): boolean {
-    const deletes = ({ op }: LocalOp) => op.kind === "edit" && op.steps[0]?.kind === "delete";
-    return [...this.unconfirmed].some(([waiting, ops]) => waiting <= number && ops.some(deletes));
+  /** The ops of the waiting deltas up to a number. */
+  opsUpTo(number: number): LocalOp[] {
+    return [...this.unconfirmed].flatMap(([waiting, ops]) => (waiting <= number ? ops : []));
   }
 
   /** The ops of the waiting deltas from a number on. */
