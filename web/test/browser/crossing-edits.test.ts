@@ -34,6 +34,32 @@ const heading = at("Plan", "Control+Alt+Digit1");
 const bullet = at("Plan", "Control+Shift+Digit8");
 const prefix = at("Plan", "Home", ..."Recovery".split(""), "Space");
 
+/** Bob's page closes before it has heard of Alice's edits, and he opens another. */
+async function crossAndReopen(text: string, first: Act, second: Act, ...lines: string[]) {
+  const conversation = await startConversation([BOB], (edits) => edits.post(text));
+  const alice = await Person.arrive(ALICE, conversation.id);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  bob.linked = false;
+  await first(alice);
+  await alice.hasStatus("Saved");
+  await second(bob);
+  await bob.hasStatus("On this device");
+  await bob.page.close();
+  bob.linked = true;
+  bob.page = await bob.newTab(conversation.id);
+  for (const person of [alice, bob]) await expect.poll(() => linesOn(person)).toEqual(lines);
+}
+
+test("the next page puts a closed page's words after a replacement", async () => {
+  const replace = at("5", "Shift+ArrowLeft", "7");
+  await crossAndReopen("Due in 5", replace, at("5", "Space", "d"), "Due in 7 d");
+});
+
+test("the next page gives a heading to the words that a closed page's Enter moved", async () => {
+  const enter = at("Plan", "Home", "Enter");
+  await crossAndReopen("Intro\nPlan", heading, enter, "Intro", "", "h1 Plan");
+});
+
 test("two styles for the first line leave one line, with the later style", async () => {
   const { bothSee, stored } = await cross("Plan", heading, bullet);
   await bothSee("bullet Plan");

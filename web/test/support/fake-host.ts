@@ -5,6 +5,7 @@ import { isRoleChangeMark } from "../../src/client/document/ops";
 import { UnsavedDeltas } from "../../src/client/document/unsaved-deltas";
 import type * as wire from "../../src/client/generated/lattice/client_pb";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
+import type { ChangesPage } from "../../src/client/http-api";
 import { FakeNode, type ServerKind } from "./fake-node";
 
 export const ID = "host.example/talk";
@@ -44,6 +45,11 @@ export class FakeHost {
     const link = new Link(url, this);
     this.links.push(link);
     return link;
+  }
+
+  /** As the HTTP API gives them, in short pages. */
+  page(after: number): ChangesPage {
+    return { changes: this.changes.slice(after - 1, after + 2), more: after + 3 < this.version };
   }
 
   lastNumber(writer: number): number {

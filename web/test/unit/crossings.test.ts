@@ -178,7 +178,7 @@ describe.each(["deletion", "move"])("a deletion crosses a move, with the %s firs
     await cross(ann, bob);
     await bothSee(rest);
     await exchange(ann.perform("undo"), bob);
-    expect([...ann.tab.message.text].sort()).toEqual([..."Due in 7 days"].sort());
+    expect(ann.tab.message.text.split("").sort()).toEqual("Due in 7 days".split("").sort());
     ann.perform("redo");
     await bothSee(rest);
   });

@@ -34,7 +34,7 @@ async function bobSendsAndCloses(): Promise<void> {
   await exchange(ann);
 }
 
-test.fails("words stay after a replaced character, though their page has closed", async () => {
+test.fails("words stay after a replaced character, though their page never returns", async () => {
   ann.at("5").run(...keys("7"));
   bob.at("5", "end").run(...keys(" days"));
   await bobSendsAndCloses();
@@ -42,7 +42,7 @@ test.fails("words stay after a replaced character, though their page has closed"
 });
 
 test.fails(
-  "a heading stays with its words across the Enter of a page that has closed",
+  "a heading stays with its words across the Enter of a page that never returns",
   async () => {
     ann.at("Plan").run(FORMATS.h1.command);
     bob.at("Plan", "start").run(splitLine);

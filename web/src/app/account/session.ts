@@ -13,6 +13,7 @@ import { toast } from "../ui/toasts";
 import { forgetToken } from "./accounts";
 import { DeviceStore } from "./device-store";
 import { Inbox } from "./inbox";
+import { LeftEdits } from "./left-edits";
 import { answers, knownNodes, rememberNodes } from "./nodes";
 import { RefusedTexts } from "./refused-texts";
 import { endSignIn } from "./sign-outs";
@@ -30,11 +31,15 @@ export class Session {
   readonly connection = signal<ConnectionState>("connecting");
   /** Conversations that were left with unsaved edits, and how to stop watching each. */
   private readonly draining = new Map<Conversation, () => void>();
+  private readonly leftEdits: LeftEdits;
   private readonly closing = new AbortController();
 
   static async start(credentials: Credentials): Promise<Session> {
     const session = new Session(credentials, await DeviceStore.open(credentials.address));
-    session.store.resendThrough((submissions) => session.client.resend(submissions));
+    session.store.resendThrough((submissions) => {
+      session.client.resend(submissions);
+      session.leftEdits.add(submissions);
+    });
     return session;
   }
 
@@ -52,6 +57,7 @@ export class Session {
       watchInbox: true,
     });
     this.api = new HttpApi(() => this.client.nodes, credentials.token);
+    this.leftEdits = new LeftEdits(this.address, this.api);
     this.inbox = new Inbox(this.api);
     this.refused = new RefusedTexts(this.api, store);
     this.typing = new TypingStatus(this.client, store);
@@ -103,6 +109,7 @@ export class Session {
     const conversation = this.client.open(id);
     this.stopDraining(conversation);
     this.store.tabs.show(id);
+    this.leftEdits.show(conversation);
     return conversation;
   }
 
@@ -110,6 +117,7 @@ export class Session {
   leave(conversation: Conversation): void {
     const releaseIfSaved = () => this.releaseIfSaved(conversation);
     conversation.moveCursor(undefined);
+    this.leftEdits.hide(conversation);
     this.draining.set(conversation, conversation.changes.subscribe(releaseIfSaved));
     releaseIfSaved();
     this.store.tabs.hide(conversation.id);

@@ -145,6 +145,8 @@ export class MessageEditor {
       },
     );
     this.carets = new RemoteCarets(caretLayer, this.view);
+    // Edits may have crossed while the message had no editor.
+    if (message.items.crossings.arePending) this.pauseTimer = setTimeout(() => this.showAllLines());
   }
 
   get place(): Place {

@@ -29,8 +29,8 @@ interface Gap {
   end?: Item;
 }
 
-const isMarker = (item: Item) => item.char === LINE_MARKER;
-const startsLine = (item: Item) => !item.deleted && isMarker(item) && !item.isFirstMarker;
+export const isMarker = (item: Item) => item.char === LINE_MARKER;
+export const startsLine = (item: Item) => !item.deleted && isMarker(item) && !item.isFirstMarker;
 
 export class Crossings {
   /** By `left`. */
@@ -43,6 +43,10 @@ export class Crossings {
   private readonly styledTexts = new WeakMap<Masks, Item | undefined>();
 
   constructor(private readonly list: ItemList) {}
+
+  get arePending(): boolean {
+    return this.additions.size > 0 || this.styles.size > 0;
+  }
 
   insertedHere(left: Item | undefined, [first]: readonly Item[]): void {
     if (!left || !first || left.deleted || isMarker(left)) return;
@@ -89,6 +93,20 @@ export class Crossings {
     }
   }
 
+  /** `old` is what the marker had before the patch. */
+  noteStyle(
+    marker: Item,
+    text: Item,
+    patch: Attributes,
+    old = marker.masks?.saved ?? marker.attributes,
+  ): void {
+    if (isMarker(text)) return;
+    const known = this.styles.get(marker);
+    const before = known?.before ?? old;
+    const after = patched(patched(before, known?.patch ?? patch), patch);
+    this.styles.set(marker, { marker, text, before, patch: difference(before, after) });
+  }
+
   private noteIfReplaced(left: Item, { isRemoved, replacement, end }: Gap): void {
     if (isRemoved && replacement) this.additions.set(left, { left, replacement, end });
   }
@@ -101,13 +119,5 @@ export class Crossings {
     if (!text || !marker.masks || marker.unsaved) return;
     if (list.positionAfter(inserted) < list.positionAfter(text))
       this.noteStyle(marker, text, difference(marker.masks.saved, marker.attributes));
-  }
-
-  private noteStyle(marker: Item, text: Item, patch: Attributes): void {
-    if (isMarker(text)) return;
-    const known = this.styles.get(marker);
-    const before = known?.before ?? marker.masks?.saved ?? marker.attributes;
-    const after = patched(patched(before, known?.patch ?? patch), patch);
-    this.styles.set(marker, { marker, text, before, patch: difference(before, after) });
   }
 }

@@ -13,7 +13,7 @@ import { RoleChanges } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
-import { firstHead, type Head, isCreation, Writer } from "./writer";
+import { firstHead, type Head, isCreation, type Submission, Writer } from "./writer";
 
 const CURSOR_GAP_MS = 120;
 const CURSOR_REPEAT_MS = 5000;
@@ -109,6 +109,11 @@ export class Conversation {
   /** Why the server is not taking deltas just now, if it has said so. */
   get deferral(): string | undefined {
     return this.parts.outbox.of(this.id).find((backlog) => backlog.deferral)?.deferral?.reason;
+  }
+
+  /** Of any of this client's writers, each one's in order. */
+  get unsavedDeltas(): Submission[] {
+    return this.parts.outbox.of(this.id).flatMap(({ submissions }) => submissions);
   }
 
   get canEdit(): boolean {

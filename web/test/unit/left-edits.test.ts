@@ -1,0 +1,115 @@
+// Bob's edit crosses Ann's, and his page closes before it hears of hers. His next page puts it right.
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+import { LeftEdits } from "../../src/app/account/left-edits";
+import { splitLine, toggleChecked } from "../../src/app/editor/commands";
+import { FORMATS } from "../../src/app/editor/formats";
+import { randomFrom } from "../support/documents";
+import { FakeHost } from "../support/fake-host";
+import { settle, Tab } from "../support/tab";
+import { backspace, exchange, keys, ViewlessEditor } from "../support/viewless-editor";
+
+const [ANN, BOB] = ["ann@a.example", "bob@b.example"];
+
+type Story = (ann: ViewlessEditor, bob: ViewlessEditor) => unknown;
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => {
+  vi.clearAllTimers();
+  vi.useRealTimers();
+});
+
+async function start(text: string) {
+  vi.clearAllTimers();
+  const host = new FakeHost(text, [ANN, BOB]);
+  const tabs = [new Tab(host, ANN), new Tab(host, BOB)] as const;
+  await settle(...tabs);
+  return { host, ann: new ViewlessEditor(tabs[0]), bob: new ViewlessEditor(tabs[1]) };
+}
+
+describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => {
+  async function afterReopening(text: string, story: Story, failures = 0): Promise<string[]> {
+    const { host, ann, bob } = await start(text);
+    await story(ann, bob);
+    await settle(ann.tab);
+    if (state === "sent") while (bob.tab.link.upload());
+    const stored = bob.tab.close();
+    await exchange(ann);
+
+    const tab = new Tab(host, BOB);
+    const left = new LeftEdits(BOB, {
+      changes: (_id, after) =>
+        failures-- > 0 ? Promise.reject(new Error("Offline.")) : Promise.resolve(host.page(after)),
+    });
+    tab.adopt(stored);
+    left.add(stored);
+    left.show(tab.conversation);
+    await settle(tab);
+    await vi.advanceTimersByTimeAsync(6000);
+    await exchange(new ViewlessEditor(tab), ann);
+    return ann.lines;
+  }
+
+  const addDays: Story = (ann, bob) => {
+    ann.at("5").run(...keys("70"));
+    bob.at("5", "end").run(...keys(" days"));
+  };
+
+  test("words stay after a replaced character", async () => {
+    expect(await afterReopening("Due in 5.", addDays)).toEqual(["Due in 70 days."]);
+  });
+
+  test("also if the history cannot be read at first", async () => {
+    expect(await afterReopening("Due in 5", addDays, 1)).toEqual(["Due in 70 days"]);
+  });
+
+  test("words that merely crossed stay where they are", async () => {
+    const lines = await afterReopening("A:", (ann, bob) => {
+      ann.at(":", "end").run(...keys("ann"));
+      bob.at(":", "end").run(...keys("bob"));
+    });
+    expect(lines).toEqual(["A:bobann"]);
+  });
+
+  test.each(["Enter", "heading"])("a heading stays with its words after its %s", async (own) => {
+    const lines = await afterReopening("Intro\nPlan", (ann, bob) => {
+      (own === "Enter" ? ann : bob).at("Plan").run(FORMATS.h1.command);
+      (own === "Enter" ? bob : ann).at("Plan", "start").run(splitLine);
+    });
+    expect(lines).toEqual(["Intro", "", "h1 Plan"]);
+  });
+
+  test("a tick stays with its item", async () => {
+    const lines = await afterReopening("List\nMilk", async (ann, bob) => {
+      ann.at("Milk").run(FORMATS.check.command);
+      await exchange(ann, bob);
+      ann.at("Milk").run(toggleChecked);
+      bob.at("Milk", "start").run(...keys("Eggs"), splitLine);
+    });
+    expect(lines).toEqual(["List", "check Eggs", "check+ Milk"]);
+  });
+
+  test("after any edits, it has the letters that it has if the page stays open", async () => {
+    for (let seed = 1; seed <= 100; seed++) {
+      const story: Story = (ann, bob) => {
+        const random = randomFrom(Math.imul(seed, 0x9e3779b1));
+        let code = 0x4e00;
+        const letters = () => keys(String.fromCharCode(code++, code++));
+        for (const editor of [ann, bob, ann, bob]) {
+          const choices = [letters(), letters(), [backspace], [splitLine], [FORMATS.h1.command]];
+          const from = 2 + random(4);
+          editor.select(from, from + random(2)).run(...(choices[random(choices.length)] ?? []));
+        }
+      };
+      const { ann, bob } = await start("a\nbc\nd");
+      story(ann, bob);
+      await exchange(ann, bob);
+      const letters = (lines: string[]) =>
+        lines
+          .join("")
+          .match(/[a-d\u4e00-\u9fff]/g)
+          ?.sort();
+      const lines = await afterReopening("a\nbc\nd", story);
+      expect(letters(lines), `seed ${seed}`).toEqual(letters(ann.lines));
+    }
+  });
+});
