@@ -10,6 +10,8 @@ One character has only two gaps, and each is wrong in one of the host's orders. 
 
 Joining across text that had been deleted earlier put that text back in the wrong place at a later undo. A random test of undo found it, and now it is done only where someone's words would otherwise get in. Passing over earlier replacements too put letters out of order, which random-neighbours.test.ts found.
 
-**Still open.** For one character, if the page that added the words is closed or reloaded before it hears of the replacement. No placement avoids that, and the merge rule is frozen. A test marked to fail shows it.
+A page that closed before it heard of the replacement made no correction. Now the page that gets its stored deltas waits until they are saved, reads the changes since their base over HTTP, and finds the same crossings there (`LeftEdits`, `PastCrossings`). So does a page that left the conversation and returns. Noting them during the takeover would have missed the usual case, in which the deltas are saved before the snapshot comes.
 
-**Test.** crossings.test.ts, beside-others.test.ts, "words added after", and finds/clients/correction_lands_after_words_added_meanwhile.mjs. **Cost.** A weak map entry for each key, and a look at the neighbour of each incoming insert.
+**Still open.** No correction is made if the page that sends the deltas closes without showing the conversation, or no page returns, or the edit was answered as saved before its page closed, or 20,000 versions have passed. No placement avoids that, and the merge rule is frozen. A test marked to fail shows it.
+
+**Test.** crossings.test.ts, left-edits.test.ts, "the next page" in crossing-edits.test.ts, beside-others.test.ts, "words added after", and finds/clients/correction_lands_after_words_added_meanwhile.mjs. **Cost.** A weak map entry for each key, and a look at the neighbour of each incoming insert. A page that shows a conversation for which it has adopted edits reads the changes since their base once.

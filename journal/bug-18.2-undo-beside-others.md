@@ -8,6 +8,6 @@
 
 Recognising a copy by its text and place was ruled out: "100" typed over "100" looks the same, and removing that is 4.10 again. An attribute on the copy itself would outlast a leap, but would stay in the content and in what programs read.
 
-**Still open.** A leap carries no operations, so words that were deleted and restored within one are still passed over. Nothing is lost by that. A test marked to fail shows it.
+A leap carries no operations, so words that were restored within one were still passed over. Now the client also turns down a leap that inserts into a message where someone else has deleted items that its undo acts on, in that leap or before it.
 
-**Test.** crossings.test.ts, "also after a leap" and "deleted and restored", and beside-others.test.ts. **Cost.** One more operation for each stretch that undo restores. A TypeScript client whose delete was saved while it was away receives every change that it missed, after a leap that it does not use.
+**Test.** crossings.test.ts, "also after a leap", "the leap that restores them" and "deleted and restored", and beside-others.test.ts. **Cost.** One more operation for each stretch that undo restores. A TypeScript client whose delete was saved while it was away, or whose words someone deleted in a message that has grown, receives every change that it missed, after a leap that it does not use.

@@ -8,6 +8,8 @@
 
 For plain lines after the first, inserting above the line split words there, and was undone: see 13.3. There Enter gives the text a new marker, and whoever is ordered later hands the style to it. That writer can tell, since the other's edit arrives while its own is unsaved. This also keeps a tick with its item when another is typed in front of it. Undoing the Enter leaves the text its style.
 
-**Still open.** If that writer's page closes before it hears of the other edit, the style stays on the blank line. A marker cannot go before the line's own without following the last item above it. A test marked to fail shows it.
+If that writer's page closes before it hears of the other edit, the next page hands the style over, [as for added words](bug-13.5-correction-after-added-words.md).
 
-**Test.** first-line.test.ts and crossings.test.ts. **Cost.** Enter at the start of a styled line inserts at the end of the line above, so a key typed there in the same round trip can land in the new blank line.
+**Still open.** Where no later page can, the style stays on the blank line. A marker cannot go before the line's own without following the last item above it. A test marked to fail shows it.
+
+**Test.** first-line.test.ts, crossings.test.ts and left-edits.test.ts. **Cost.** Enter at the start of a styled line inserts at the end of the line above, so a key typed there in the same round trip can land in the new blank line.

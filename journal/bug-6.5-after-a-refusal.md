@@ -13,11 +13,14 @@
 **What went wrong on the way.** Storing first had twice been rejected for its cost, and a timer marked a writer complete after a second. Taking the last rule out, to see its test fail, lost a word under "saved": an update with the same number passed for the new delta.
 A store that fails could always have done that. So a carried-on writer's new deltas now count as saved only when the server, which compares their bytes, says so.
 
-**Still open.** The server's copy, which another device shows, can regain a letter. The deltas alone cannot tell which letter was meant, and have no room for more. The server would have to read the history between their bases
-for each listing, in steps, and without telling someone who was removed about later versions. That was not built.
+**The server's copy**, which another device shows, could still regain a letter, since the deltas alone cannot tell which was meant. A listing now reads the history between their bases, a block in each step, and moves the typed text past others' inserts (`RefusedWriter`).
+The writer's last saved deltas may have been ordered after those bases, though it counted them, so `OthersInserts` takes them back past the others. A base counts only with its hash, so someone who was removed cannot probe later versions. No log entry does anything new.
+
+Where the positions cannot be known, no letter is dropped, as before: if a base is not in this history, if some of the writer's deltas were discarded or never arrived, or past about 30,000 inserts by others while a saved delta was on its way.
+A discard leaves an empty row to say so, since a delta without text has no row either. Discards from before this fix left none.
 
 **Tests.** `client.test.ts`: "takes keys" (two) and "refused text lacks a letter". `placement.test.ts`: "after a crash", "are all saved", "a failed store", "stored typing reads as it stood", and the seeded cases, which compare the stored text with the document's.
-`refusals.test.ts`: "leaves the caret". `OpenBugsTest` shows the open part.
+`refusals.test.ts`: "leaves the caret". `RefusedAcrossBasesTest`, and `finds/clients/refused_text_regains_a_deleted_letter.mjs`.
 
 **Cost.** In the browser, a key that is typed before the last one is saved waits for one synced write before it is sent, or 2 s if the disk hangs. The screen does not wait. On four busy cores, key to socket took a median of 11 ms (p95 41, 60 keys), against 5 ms (p95 7, 40 keys) for keys that did not wait. If saved edits never come back, a refusal is told 10 s late.
-Stored deltas have a new optional field. Each refusal copies the document.
+Stored deltas have a new optional field. Each refusal copies the document. A listing of text with several bases loads its conversation's document, and reads the history between them.

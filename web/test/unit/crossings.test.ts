@@ -399,3 +399,58 @@ test("together, the corrections come to rest, and double no letter", async () =>
     }
   }
 });
+
+test.each(["without", "with"])(
+  "over slow links and %s undo, moves lose and double no letter, and bring none back",
+  async (undo) => {
+    for (let seed = 1; seed <= 150; seed++) {
+      const { host, ann, bob } = await start("abc");
+      const tab = new Tab(host, PEOPLE[1]);
+      await settle(tab);
+      const editors = [ann, bob, new ViewlessEditor(tab)];
+      const random = randomFrom(Math.imul(seed, 0x9e3779b1));
+      const typed = new Set("abc");
+      const removed = new Set<string>();
+      const fresh = () => {
+        const letter = String.fromCharCode(0x4e00 + typed.size);
+        typed.add(letter);
+        return keys(letter);
+      };
+      for (let step = 0; step < 80; step++) {
+        const editor = editors[random(editors.length)] ?? ann;
+        const { link, message } = editor.tab;
+        const turn = random(20);
+        if (turn < 9) {
+          if (turn < 4) while (link.upload());
+          else while (link.serve() || link.download());
+          editor.refresh();
+        } else if (turn < 10) {
+          editor.tab.cut();
+        } else if (turn < 13) {
+          await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
+          editor.refresh();
+        } else {
+          const before = message.items.slice();
+          const at = Math.max(0, message.items.length - 1 - random(2));
+          if (turn < 15) editor.select(at + 1).run(...fresh());
+          else if (turn < 17) editor.select(at, at + 1).run(...fresh());
+          else if (turn < 19 || undo === "without") editor.select(at, at + 1).run(deleteSelection);
+          else editor.perform("undo");
+          for (const { char, deleted } of before) if (deleted) removed.add(char);
+        }
+        await vi.advanceTimersByTimeAsync(0);
+      }
+      // A client that has given up on a silent link waits before it dials again.
+      for (const editor of editors) editor.tab.client.retryNow();
+      await exchange(...editors);
+      for (const editor of editors) expect(editor.tab.conversation.saveState).toBe("saved");
+      const saved = host.text.replaceAll("\n", "").split("").sort();
+      const kept = [...typed].filter((it) => !removed.has(it)).sort();
+      // Undo may bring a letter back, but only once.
+      expect(saved, `seed ${seed}`).toEqual(
+        undo === "with" ? [...new Set([...saved, ...kept])].sort() : kept,
+      );
+    }
+  },
+  300_000,
+);

@@ -50,3 +50,16 @@ test.fails(
     expect(ann.lines.at(-1)).toBe("h1 Plan");
   },
 );
+
+test.fails("a program's deletion that crosses the move of added words stands", async () => {
+  ann.at("5").run(...keys("7"));
+  bob.at("5", "end").run(...keys(" days"));
+  await settle(ann.tab);
+  while (bob.tab.link.upload());
+  await exchange(ann);
+  const { conversation, message } = ann.tab;
+  conversation.edit((edits) => edits.delete(message, message.items.slice(7, 12)));
+  await exchange(bob);
+  await settle(ann.tab);
+  expect(host.text).toBe("Due in 7\nPlan");
+});

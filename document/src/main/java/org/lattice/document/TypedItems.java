@@ -27,6 +27,10 @@ final class TypedItems {
   /** A stretch of inserted items, a gap, or two parts in a row. */
   private static final class Part {
     long length;
+
+    /** In a pair, how much of its length is gaps. */
+    long gaps;
+
     int height;
     boolean deleted;
     Marks marks = Marks.NONE;
@@ -63,10 +67,16 @@ final class TypedItems {
       return requireNonNull(right);
     }
 
+    /** How many of its items the writer did not insert. */
+    long others() {
+      return height > 0 ? gaps : items == null ? length : 0;
+    }
+
     Part hold(Part first, Part second) {
       left = first;
       right = second;
       length = first.length + second.length;
+      gaps = first.others() + second.others();
       height = 1 + Math.max(first.height, second.height);
       return this;
     }
@@ -87,6 +97,19 @@ final class TypedItems {
     Part added = new Part(items, 0, items.length);
     added.marks = marks;
     root = insert(cut(root, position), position, added);
+  }
+
+  /** Someone else inserts before the item that has so many of others' on its left. */
+  void shift(long othersBefore, int count) {
+    Part part = root;
+    while (part.height > 0) {
+      part.length += count;
+      part.gaps += count;
+      long left = part.left().others();
+      part = othersBefore < left ? part.left() : part.right();
+      othersBefore -= othersBefore < left ? 0 : left;
+    }
+    part.length += count;
   }
 
   void delete(long from, long to) {

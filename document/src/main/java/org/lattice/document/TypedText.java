@@ -17,8 +17,9 @@ import java.util.stream.Stream;
  * The title comes first, and a blank line parts messages. A link that was set on other text leaves
  * its address as a last paragraph.
  *
- * <p>Positions compare only between deltas with the same base. So a backspace removes a letter only
- * within one base, and across bases text is kept in the order typed: nothing is ever dropped.
+ * <p>Positions compare only within a frame: between deltas with the same base, or with all that
+ * others inserted between their bases. So a backspace removes a letter only within one frame, and
+ * across frames text is kept in the order typed: nothing is ever dropped.
  */
 public final class TypedText {
   private static final String TITLE = "title";
@@ -52,16 +53,24 @@ public final class TypedText {
                     && !Marks.of(format.attributes()).equals(Marks.NONE));
   }
 
-  public void add(Delta delta) {
+  public void add(Delta delta, long frame) {
     for (Op op : delta.ops()) {
       if (op instanceof Op.Edit edit) {
         Typing typing = messages.computeIfAbsent(edit.message(), _ -> new Typing());
         typingBytes -= typing.weight();
-        typing.add(delta.baseVersion(), edit);
+        typing.add(frame, edit);
         typingBytes += typing.weight();
       } else if (op instanceof Op.SetAttribute set && set.key().equals(TITLE)) {
         title = set.value();
       }
+    }
+  }
+
+  /** Someone else inserted items. The position leaves out what these deltas inserted. */
+  void shift(long message, long position, int count) {
+    Typing typing = messages.get(message);
+    if (typing != null) {
+      typing.items.shift(position, count);
     }
   }
 
@@ -85,12 +94,12 @@ public final class TypedText {
   private final class Typing {
     private final StringBuilder earlier = new StringBuilder();
     private TypedItems items = new TypedItems();
-    private long base;
+    private long frame;
 
-    void add(long baseVersion, Op.Edit edit) {
-      if (baseVersion != base) {
+    void add(long newFrame, Op.Edit edit) {
+      if (newFrame != frame) {
         settle();
-        base = baseVersion;
+        frame = newFrame;
       }
       long position = 0;
       for (Step step : edit.steps()) {

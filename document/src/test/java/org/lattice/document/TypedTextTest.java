@@ -48,7 +48,7 @@ class TypedTextTest {
           items.insert(at, letters);
           step = new Step.Insert(at, letters, Attributes.NONE);
         }
-        text.add(host.deltaAt(5, Host.BOB, new Op.Edit(1, List.of(step))));
+        text.add(host.deltaAt(5, Host.BOB, new Op.Edit(1, List.of(step))), 5);
       }
 
       String places = items.toString().replace("#", "").replaceAll("^_+|_+$", "");
@@ -105,7 +105,7 @@ class TypedTextTest {
   }
 
   private void add(long base, Op... ops) {
-    typed.add(host.deltaAt(base, Host.BOB, ops));
+    typed.add(host.deltaAt(base, Host.BOB, ops), base);
   }
 
   private static Op insert(long message, int keep, String text) {

@@ -1,6 +1,7 @@
 package org.lattice.domain.ledger;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.TypedText;
@@ -79,6 +80,19 @@ public final class Refusals {
     ByteString kept =
         row == null ? ByteString.EMPTY : Stored.parse(KeptRow.parser(), row).getDelta();
     return kept.isEmpty() ? null : Stored.delta(kept).link();
+  }
+
+  /** Whether all these deltas were refused here, and have no kept row only for lack of text. */
+  public boolean hadNoText(ConversationCopy copy, WriterId writer, List<Long> numbers) {
+    return numbers.isEmpty()
+        || (store.get(discardedKey(copy.id(), writer)) == null
+            && numbers.stream()
+                .allMatch(n -> store.get(Keys.REFUSED_LINK.of(copy.id(), writer, n)) != null));
+  }
+
+  /** An empty row here says that some of the writer's text was discarded. No delta has number 0. */
+  public static byte[] discardedKey(String conversation, WriterId writer) {
+    return Keys.REFUSED_LINK.of(conversation, writer, 0L);
   }
 
   void deny(ConversationCopy copy, Denial denial) {

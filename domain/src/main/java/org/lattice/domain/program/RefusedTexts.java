@@ -5,13 +5,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.TypedText;
+import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.KeptRow;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -50,7 +55,7 @@ public final class RefusedTexts {
 
   public CompletableFuture<Page> list() {
     return domain.call(
-        services -> services.calls().readInSteps(new Gathering(services.ledger().store())::step));
+        services -> services.calls().readInSteps(new Gathering(services.ledger())::step));
   }
 
   /** Whether the account has so little that listing it takes one step, and hardly any memory. */
@@ -72,23 +77,30 @@ public final class RefusedTexts {
         Names.isConversation(conversation) && writer != null && last != null && last >= 0, NO_ID);
     byte[] from = Keys.KEPT.of(address, conversation, writer);
     byte[] to = Keys.next(Keys.KEPT.of(address, conversation, writer, last));
+    Row mark =
+        Stored.put(
+            Refusals.discardedKey(conversation, new WriterId(address, writer)), ByteString.EMPTY);
     return domain.call(
-        services -> services.calls().read(() -> true).thenCompose(_ -> delete(services, from, to)));
+        services ->
+            services.calls().read(() -> true).thenCompose(_ -> delete(services, from, to, mark)));
   }
 
-  private static CompletableFuture<Void> delete(Services services, byte[] from, byte[] to) {
+  private static CompletableFuture<Void> delete(
+      Services services, byte[] from, byte[] to, Row mark) {
     List<Row> rows = new ArrayList<>();
     Stride stride = new Stride(DISCARDED_BYTES_PER_STEP);
     services
         .ledger()
         .store()
         .scan(from, to, (key, row) -> rows.add(Stored.delete(key)) && stride.goesOnAfter(row));
-    return rows.isEmpty()
-        ? completedFuture(null)
-        : services
-            .leadership()
-            .request(Stored.write(rows))
-            .thenCompose(_ -> delete(services, from, to));
+    if (rows.isEmpty()) {
+      return completedFuture(null);
+    }
+    rows.add(mark);
+    return services
+        .leadership()
+        .request(Stored.write(rows))
+        .thenCompose(_ -> delete(services, from, to, mark));
   }
 
   /** How far one turn of the loop goes through the rows. */
@@ -116,27 +128,39 @@ public final class RefusedTexts {
    * unless one has more than a page. That one's parts each get a page of their own.
    */
   private final class Gathering {
-    private final Store store;
+    private final Ledger ledger;
     private final List<Text> texts = new ArrayList<>();
     private final StringBuilder storedAsText = new StringBuilder();
     private TypedText typed = new TypedText();
+    private @Nullable RefusedWriter writer;
+
+    /** The next row's, while the history up to its base is being read. */
+    private @Nullable Delta awaited;
+
     private byte[] nextKey = Keys.KEPT.of(address);
     private @Nullable KeptRow first;
     private long lastNumber;
     private long characters;
     private boolean full;
 
-    Gathering(Store store) {
-      this.store = store;
+    Gathering(Ledger ledger) {
+      this.ledger = ledger;
     }
 
     void step(CompletableFuture<Page> result) {
+      if (writer != null && awaited != null && !writer.isReadyFor(awaited)) {
+        writer.prepare(awaited);
+        return;
+      }
+      awaited = null;
       Stride stride = new Stride(LISTED_BYTES_PER_STEP);
-      store.scan(
-          nextKey,
-          Keys.end(Keys.KEPT.of(address)),
-          (key, row) -> take(key, row) && stride.goesOnAfter(row));
-      if (!stride.isOver()) {
+      ledger
+          .store()
+          .scan(
+              nextKey,
+              Keys.end(Keys.KEPT.of(address)),
+              (key, row) -> take(key, row) && stride.goesOnAfter(row));
+      if (!stride.isOver() && awaited == null) {
         if (!full) {
           endText("");
         }
@@ -144,7 +168,7 @@ public final class RefusedTexts {
       }
     }
 
-    /** Returns false if the page has no room for the row. */
+    /** Returns false if the page has no room for the row, or the row must wait. */
     private boolean take(byte[] key, byte[] value) {
       KeptRow row = Stored.parse(KeptRow.parser(), value);
       if (first == null || !id(first).equals(id(row))) {
@@ -159,13 +183,19 @@ public final class RefusedTexts {
       if (full) {
         return false;
       }
-      if (first == null) {
+      if (writer == null) {
         first = row;
+        writer = new RefusedWriter(ledger, row.getConversation(), typed);
+      }
+      if (!row.getDelta().isEmpty()) {
+        Delta delta = Stored.delta(row.getDelta());
+        if (!writer.isReadyFor(delta)) {
+          awaited = delta;
+          return false;
+        }
+        writer.add(delta);
       }
       storedAsText.append(row.getText());
-      if (!row.getDelta().isEmpty()) {
-        typed.add(Stored.delta(row.getDelta()));
-      }
       lastNumber = Keys.number(key, key.length - Long.BYTES);
       nextKey = Keys.next(key);
       return true;
@@ -185,6 +215,7 @@ public final class RefusedTexts {
       }
       storedAsText.setLength(0);
       typed = new TypedText();
+      writer = null;
       first = null;
     }
 
