@@ -28,7 +28,7 @@ public final class Restore {
     Store.Batch batch = new Store.Batch().delete(Keys.EPOCH.of());
     // Cursors may be ahead of conversations that had not been flushed, so everything is listed
     // anew.
-    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY)) {
+    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING)) {
       store.scan(
           table.of(),
           Keys.end(table.of()),
@@ -37,7 +37,10 @@ public final class Restore {
             return true;
           });
     }
-    store.write(batch.put(Keys.RECOVERY.of(), Keys.NOTHING).put(Keys.RESTORED.of(), Keys.NOTHING));
+    for (Keys table : List.of(Keys.RECOVERY, Keys.BORROWING, Keys.RESTORED)) {
+      batch.put(table.of(), Keys.NOTHING);
+    }
+    store.write(batch);
   }
 
   /**

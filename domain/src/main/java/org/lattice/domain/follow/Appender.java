@@ -11,6 +11,8 @@ import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Verdict;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.protocol.BadHistoryException;
@@ -131,6 +133,10 @@ final class Appender {
       branches.put(copy.id(), new Branch(term.ledger(), 0));
       return Outcome.KNOWN;
     }
+    if (!agrees && copy.isBorrowed()) {
+      judgeLoan(copy, false);
+      return Outcome.CONFLICTS;
+    }
     if (!agrees) {
       long at = Math.min(proposed, segment.end());
       var conflict = new Forks.Conflict(Screening.head(segment), at, segment.hashAt(at));
@@ -174,6 +180,12 @@ final class Appender {
     long recency =
         time.recency(Names.hostOf(segment.conversation()), segment.outline().timeMillis());
     return Appends.command(ownDomain, segment, verified, recency).toByteString();
+  }
+
+  /** Logs whether the host has the versions that were borrowed. If not, they are dropped. */
+  void judgeLoan(ConversationCopy copy, boolean upheld) {
+    Verdict.Builder verdict = Verdict.newBuilder().setUpheldVersion(upheld ? copy.version() : 0);
+    term.rounds().add(Command.newBuilder().setConversation(copy.id()).setVerdict(verdict).build());
   }
 
   /** Whether the head names a version that we hold, with another hash. */

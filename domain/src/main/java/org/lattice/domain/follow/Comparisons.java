@@ -84,6 +84,7 @@ public final class Comparisons implements Ledger.Listener {
     long version = theirs.getVersion();
     if (!copy.hosted()
         && !copy.forked()
+        && !copy.isBorrowed()
         && version > 0
         && version <= copy.version()
         && !term.ledger().histories().hashAt(copy, version).equals(theirs.getHash())) {
@@ -134,7 +135,7 @@ public final class Comparisons implements Ledger.Listener {
             .filter(term.ledger()::trusts)
             .sorted()
             .toList();
-    if (others.isEmpty()) {
+    if (others.isEmpty() || copy.isBorrowed()) {
       return;
     }
     int start = term.loop().random().nextInt(others.size());

@@ -323,7 +323,17 @@ final class Fetcher {
   /** Whether the host still has what we held when we asked. If not, it is asked again later. */
   private boolean agrees(Fetch fetch, ConversationCopy copy, Question question, Answer answer) {
     long version = answer.getHead().getVersion();
-    fetch.disputed = appender.contradicts(copy, answer.getHead()) ? version : 0;
+    boolean contradicts = appender.contradicts(copy, answer.getHead());
+    if (copy.isBorrowed() && version <= copy.version() && !answer.getRecovering()) {
+      boolean upheld = version == copy.version() && !contradicts;
+      appender.judgeLoan(copy, upheld);
+      if (!upheld) {
+        fetch.failures++;
+        wants.rest(fetch);
+      }
+      return upheld;
+    }
+    fetch.disputed = contradicts ? version : 0;
     if (fetch.disputed > 0) {
       fail(fetch, copy, host + " has another history up to version " + version);
     } else if (version >= Math.min(question.after(), copy.version())) {

@@ -221,6 +221,9 @@ public final class HostSubscription {
 
   public void appended(ConversationCopy copy) {
     fetcher.appended(copy);
+    if (copy.isBorrowed()) {
+      resumeNoted(copy);
+    }
     allowListing();
   }
 

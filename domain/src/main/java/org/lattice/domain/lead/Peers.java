@@ -14,12 +14,15 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.follow.Borrower;
 import org.lattice.domain.follow.Comparisons;
 import org.lattice.domain.follow.FetchParts;
 import org.lattice.domain.follow.HeadRenewal;
 import org.lattice.domain.follow.HostSubscription;
+import org.lattice.domain.follow.Lender;
 import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Recovery;
+import org.lattice.domain.follow.Shunning;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.follow.WaitingHistory;
 import org.lattice.domain.host.Memberships;
@@ -61,6 +64,9 @@ final class Peers implements Links.Handler {
   private final Links links;
   private final FetchParts fetching;
   private final Recovery recovery;
+  private final Shunning shunning;
+  private final Borrower borrower;
+  private final Lender lender;
   private final RepeatedChanges repeats;
   private final Reception reception;
   private final Publisher publisher;
@@ -114,6 +120,11 @@ final class Peers implements Links.Handler {
 
     this.links = new Links(term.loop(), relay, keyring, background, spareCores, this);
     this.recovery = new Recovery(term, fetching, links);
+    this.shunning = new Shunning(term, keyring, links);
+    this.borrower =
+        new Borrower(
+            term, fetching, keyring, links, peer -> host(peer).subscription().isCaughtUp());
+    this.lender = new Lender(ledger, background, links, shunning);
     this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
     this.repeats = new RepeatedChanges(term, time);
     this.reception =
@@ -143,6 +154,8 @@ final class Peers implements Links.Handler {
   void start() {
     ledger.signers().inMemory().forEach(links::learn);
     sweep();
+    shunning.start();
+    borrower.start();
   }
 
   List<Ledger.Listener> listeners() {
@@ -183,6 +196,7 @@ final class Peers implements Links.Handler {
     link.out().setProvenTimeMs(ledger.keyClock().provenMillis());
     corrected.remove(link.peer());
     sendCorrections(link);
+    shunning.connected(link);
     publisher.connected(link);
     host.subscription().connected();
     host.submitter().connected();
@@ -196,6 +210,8 @@ final class Peers implements Links.Handler {
     publisher.disconnected(link);
     host(link.peer()).subscription().disconnected();
     recovery.disconnected(link);
+    borrower.disconnected(link);
+    lender.disconnected(link);
   }
 
   @Override
@@ -289,6 +305,15 @@ final class Peers implements Links.Handler {
           .add(Stored.write(List.of()), link.whileConnected(() -> publisher.report(link, after)));
     }
     recovery.receive(link, packet);
+    if (packet.hasShunned()) {
+      shunning.receive(link, packet.getShunned());
+    }
+    if (packet.hasLoanRequest()) {
+      lender.receive(link, packet.getLoanRequest());
+    }
+    if (packet.hasLoan()) {
+      borrower.receive(link, packet.getLoan());
+    }
     if (packet.getCursorsCount() > 0) {
       exchange.fromPeer(link, packet.getCursorsList());
     }

@@ -23,6 +23,7 @@ import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Append;
+import org.lattice.domain.proto.LedgerProto.BeforeLoan;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Denial;
@@ -31,6 +32,7 @@ import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.domain.proto.LedgerProto.Verdict;
 import org.lattice.platform.Store;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
@@ -61,6 +63,9 @@ final class Application {
   private long orderedBytes;
   private @Nullable Cut cut;
 
+  /** The host has contradicted the borrowed versions. */
+  private boolean disowned;
+
   Application(Ledger ledger, ConversationCopy copy, long index, Round round) {
     this.ledger = ledger;
     this.copy = copy;
@@ -84,6 +89,7 @@ final class Application {
       case STOP -> stop(command.getStop());
       case RESUME -> resume(command.getResume());
       case ROOTS_AGREE -> rootsAgree();
+      case VERDICT -> judge(command.getVerdict());
       case CHECKED -> checked(command.getChecked());
       case LEADERS_HEAD -> compare(command.getLeadersHead());
       case ROWS, KIND_NOT_SET -> throw new IllegalStateException("unknown command at " + index);
@@ -98,16 +104,49 @@ final class Application {
         copy.retreatIndex = index;
         Retreat.to(ledger, copy, cut.getGoodVersion());
       }
-    } else if (cut != null) {
-      long version = Math.max(cut.getGoodVersion(), copy.checked);
-      if (format >= 3) {
-        copy.checked = version; // What is left of a block has no signatures to check again.
-      }
-      if (version < copy.version) {
-        putBack(OwnDeltas.lostByCut(ledger, copy, version));
-        ledger.cache().cut(copy, version);
-      }
+    } else if (cut != null || disowned) {
+      cutFollowed();
     }
+  }
+
+  private void cutFollowed() {
+    long version = cut == null ? copy.version : Math.max(cut.getGoodVersion(), copy.checked);
+    if (cut != null && format >= 3) {
+      copy.checked = version; // What is left of a block has no signatures to check again.
+    }
+    BeforeLoan before = copy.beforeLoan;
+    if (before != null && (disowned || version <= before.getVersion())) {
+      version = Math.min(version, before.getVersion());
+      dropLoan(before);
+    }
+    if (version < copy.version) {
+      putBack(OwnDeltas.lostByCut(ledger, copy, version));
+      ledger.cache().cut(copy, version);
+    }
+  }
+
+  private void judge(Verdict verdict) {
+    if (copy.isBorrowed() && verdict.getUpheldVersion() == 0) {
+      touch();
+      disowned = true;
+    } else if (copy.isBorrowed() && verdict.getUpheldVersion() == copy.version && !disowned) {
+      keepLoan();
+    }
+  }
+
+  private void keepLoan() {
+    touch();
+    copy.beforeLoan = null;
+    announce(listener -> listener.stopChanged(copy));
+  }
+
+  private void dropLoan(BeforeLoan before) {
+    copy.beforeLoan = null;
+    copy.retreatIndex = index;
+    copy.timeMillis = before.getTimeMs();
+    copy.locals = ImmutableSortedSet.copyOf(before.getLocalsList());
+    copy.checked = Math.min(copy.checked, before.getVersion());
+    announce(listener -> listener.stopChanged(copy));
   }
 
   /** Held deltas whose answer is being cut are unanswered again. */
@@ -287,6 +326,7 @@ final class Application {
     }
     if (copy.forked()
         || cut != null
+        || disowned
         || whole.after() > copy.version
         || !whole.hashAt(copy.version).equals(copy.hash())) {
       announce(listener -> listener.misfit(copy));
@@ -296,6 +336,16 @@ final class Application {
     if (copy.hosted() && !recover(segment)) {
       announce(listener -> listener.misfit(copy));
       return;
+    }
+    if (append.getBorrowed() && !copy.isBorrowed()) {
+      copy.beforeLoan =
+          BeforeLoan.newBuilder()
+              .setVersion(copy.version)
+              .setTimeMs(copy.timeMillis)
+              .addAllLocals(copy.locals)
+              .build();
+    } else if (!append.getBorrowed() && copy.isBorrowed()) {
+      keepLoan(); // The host's own segment continues it.
     }
     if (!append.getVerified()) {
       copy.verifiedAfter = segment.end();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LedgerProto.BeforeLoan;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.protocol.Segment;
@@ -47,8 +48,11 @@ public final class ConversationCopy {
   /** The first version whose number may have been another entry's, or 0. See {@link Restores}. */
   long reorderedFrom;
 
-  /** The log entry that last took a hosted history back, or 0. */
+  /** The log entry that last took back history that was valid, or 0. */
   long retreatIndex;
+
+  /** Set while a followed history ends in versions that only another follower has given. */
+  @Nullable BeforeLoan beforeLoan;
 
   /** Followed entries from this time on must be rebased exactly. 0 while none has to be. */
   long exactFromMillis;
@@ -200,6 +204,16 @@ public final class ConversationCopy {
     return stop != null && (stop.hasFork() || stop.getRootConflict());
   }
 
+  /** Whether its last versions came from another follower, and the host has not confirmed them. */
+  public boolean isBorrowed() {
+    return beforeLoan != null;
+  }
+
+  /** The log entry that last took back history that was valid, and so may have been shown. */
+  public long retreatIndex() {
+    return retreatIndex;
+  }
+
   /** How many versions this node must check before it can show the head. */
   public long unchecked() {
     return version - (document == null ? storedDocumentVersion : document.version());
@@ -290,6 +304,7 @@ public final class ConversationCopy {
     lastDocumentWeight = row.getDocumentWeight();
     reorderedFrom = row.getReorderedFrom();
     retreatIndex = row.getRetreatIndex();
+    beforeLoan = row.hasBeforeLoan() ? row.getBeforeLoan() : null;
     exactFromMillis = row.getExactFromMs();
     exactFromVersion = row.getExactFromVersion();
     verifiedAfter = version;
@@ -319,6 +334,9 @@ public final class ConversationCopy {
             .setHasOutbox(!outbox.isEmpty());
     if (stop != null) {
       row.setStop(stop);
+    }
+    if (beforeLoan != null) {
+      row.setBeforeLoan(beforeLoan);
     }
     return row.build();
   }

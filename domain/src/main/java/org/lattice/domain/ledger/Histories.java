@@ -151,6 +151,10 @@ public final class Histories {
    * proof of versions that a node may have shown.
    */
   private boolean mayJoin(ConversationCopy copy, Segment block) {
+    long ownEnd = copy.beforeLoan == null ? 0 : copy.beforeLoan.getVersion();
+    if (block.after() < ownEnd && ownEnd < block.end()) {
+      return false; // What was borrowed may yet be cut, and the rest must then end in a head.
+    }
     if (copy.hosted() || block.end() <= copy.checked || block.after() >= copy.verifiedAfter) {
       return true;
     }

@@ -104,6 +104,13 @@ public enum Keys {
   LACKING('L'),
   /** Hosted conversation of which this node's history is not the leader's: nothing. */
   SPLIT('S'),
+  /**
+   * No parts, from a restore until nothing is left to borrow; and a host and a domain that has
+   * given all that it holds of that host's: nothing.
+   */
+  BORROWING('P'),
+  /** Host: whom it has Shunned. */
+  SHUNNED('X'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

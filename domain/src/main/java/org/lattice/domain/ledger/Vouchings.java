@@ -111,7 +111,7 @@ public final class Vouchings {
     return ids;
   }
 
-  @Nullable Vouching find(String host, ByteString signer) {
+  public @Nullable Vouching find(String host, ByteString signer) {
     byte[] row = store.get(Keys.VOUCHING.of(host, signer));
     return row == null ? null : Stored.parse(Vouching.parser(), row);
   }

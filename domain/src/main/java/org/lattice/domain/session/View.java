@@ -61,6 +61,10 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   private long shown = -1;
 
   private ByteString shownHash = ByteString.EMPTY;
+
+  /** The copy's last retreat that {@link #shown} has followed. */
+  private long retreatIndex;
+
   private boolean working;
   private Documents.@Nullable FailedCheck failure;
   private Status status;
@@ -381,9 +385,10 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   private void show() {
     Conversation document = ledger.documents().of(copy);
-    if (document.version() < shown && !copy.hosted()) {
+    if (document.version() < shown && !copy.hosted() && retreatIndex == copy.retreatIndex()) {
       return;
     }
+    retreatIndex = copy.retreatIndex();
     shown = Math.min(shown, document.version());
     holders.reweigh();
     boolean first = shown < 0;

@@ -315,7 +315,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
         && (status.getState() == Status.State.LIVE
             || (isBehind(copy) && hosts.mayBeSending(copy.host())))) {
       long target = Math.max(copy.version(), targets.of(copy.id()));
-      if (target > shown || isUnconfirmed(copy, shown)) {
+      if (target > shown || copy.isBorrowed() || isUnconfirmed(copy, shown)) {
         status.setState(Status.State.CATCHING_UP).setVersion(shown).setTarget(target);
       }
     }

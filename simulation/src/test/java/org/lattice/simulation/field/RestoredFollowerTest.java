@@ -1,61 +1,257 @@
 package org.lattice.simulation.field;
 
 import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
+import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.protocol.proto.ClientProto.Status.State;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
 import org.lattice.simulation.User;
 
-/** b.test is restored from a backup that lacks a version which a.test hosts and c.test follows. */
+/** b.test is restored from a backup that lacks versions which a.test hosts and c.test follows. */
 class RestoredFollowerTest {
+  private static final String A = "a.test";
+  private static final String B = "b.test";
+  private static final String C = "c.test";
+  private static final String D = "d.test";
+  private static final String BOB = "bob@b.test";
+  private static final String CAROL = "carol@c.test";
   private static final String PAD = "a.test/pad";
 
-  private final Federation federation = Federation.of(1, "a.test", "b.test", "c.test");
-  private final SimulatedDomain restored = federation.domain("b.test");
+  private final Federation federation = Federation.of(1, A, B, C, D);
+  private final SimulatedDomain host = federation.domain(A);
+  private final SimulatedDomain restored = federation.domain(B);
+  private final User user = federation.user("alice@a.test");
+  private final OpenConversation alice = user.create("pad", ">", List.of(BOB, CAROL, "dan@d.test"));
   private ByteString backup = ByteString.EMPTY;
+  private ByteString hostsBackup = ByteString.EMPTY;
 
   @BeforeEach
   void writeAfterTheBackup() {
-    User user = federation.user("alice@a.test");
-    OpenConversation alice = user.create("pad", ">", List.of("bob@b.test", "carol@c.test"));
-    federation.await("b.test has it", () -> version("b.test") == 1);
+    federation.account(BOB);
+    federation.await("b.test has it", () -> version(B) == 1);
     backup = restored.call(_ -> restored.backUp(restored.leader()));
+    hostsBackup = host.call(_ -> host.backUp(host.leader()));
     type(alice, "x");
-    federation.await("c.test has it", () -> version("c.test") == 2);
-    user.client().disconnect();
+    federation.await("c.test has it", () -> version(C) == 2);
   }
 
   @Test
   void itGetsTheVersionBackFromTheHost() {
     restore();
 
-    assertThat(version("b.test")).isEqualTo(2);
+    assertThat(version(B)).isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a follower takes history only from the host",
-      withExceptions = AssertionError.class)
   void orFromAnotherFollowerIfTheHostIsGone() {
-    federation.domain("a.test").nodes().forEach(SimulatedNode::kill);
+    host.nodes().forEach(SimulatedNode::kill);
 
     restore();
 
-    assertThat(version("b.test")).isEqualTo(2);
+    assertThat(version(B)).isEqualTo(2);
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    assertThat(text(bob)).isEqualTo(text(alice));
+    assertThat(bob.status().getState()).isEqualTo(State.HOST_UNREACHABLE);
+  }
+
+  @Test
+  void aFollowerThatComesBackAfterTheRecoveryWasEndedStillGivesIt() {
+    List.of(A, C, D).forEach(federation::linkDown);
+    restore();
+    restored.call(domain -> domain.operator().overrideRecovery());
+    restored.nodes().forEach(SimulatedNode::restart);
+    federation.runFor(ofSeconds(10));
+    assertThat(version(B)).isEqualTo(1);
+
+    federation.heal(C);
+
+    federation.await("b.test has it", ofMinutes(5), () -> version(B) == 2);
+  }
+
+  @Test
+  void itGetsPagesOfConversationsThatItsBackupNeverHeardOf() {
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 140; i++) {
+      OpenConversation open = user.create("new" + i, ">", List.of(BOB, CAROL));
+      ids.add(open.id());
+      open.close();
+    }
+    String others = user.create("new70-private", ">", List.of(CAROL)).id();
+    loseTheHost();
+
+    restore();
+
+    assertThat(ids).allMatch(id -> copy(B, id).version() == 1);
+    assertThat(copy(C, others).version()).isEqualTo(1);
+    assertThat(copy(B, others).version()).isZero();
+  }
+
+  @Test
+  void itGetsNothingFromAfterItsRemoval() {
+    alice.edit(edit -> edit.removeParticipant(BOB));
+    awaitSaved(alice);
+    type(alice, "secret");
+    loseTheHost();
+
+    restore();
+
+    assertThat(version(C)).isEqualTo(4);
+    assertThat(version(B)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itGetsNothingIfTheHostHadCutItOff(boolean removed) {
+    if (removed) {
+      federation.trust().removeRoot(A, B);
+    } else {
+      federation.trust().block(A, B);
+    }
+    federation.runFor(ofSeconds(5));
+    type(alice, "secret");
+    loseTheHost();
+
+    restore();
+
+    assertThat(version(C)).isEqualTo(3);
+    assertThat(version(B)).isEqualTo(1);
+  }
+
+  @Test
+  void theHostsWordForARootComesWithIt() {
+    federation.trust().lackRoot(B, D);
+    federation.trust().lackRoot(C, D);
+    OpenConversation dan = federation.user("dan@d.test").open(PAD);
+    type(dan, "d");
+    awaitSaved(dan);
+    loseTheHost();
+
+    restore();
+
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    assertThat(text(bob)).isEqualTo(text(dan));
+    assertThat(bob.status().getVouchedList()).containsExactly(D);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsLiveOnceTheHostHasConfirmedIt(boolean hostHasMore) {
+    loseTheHost();
+    if (hostHasMore) {
+      type(alice, "y");
+    }
+    restore();
+    restored.nodes().forEach(SimulatedNode::restart);
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    assertThat(bob.version()).isEqualTo(2);
+
+    federation.heal(A);
+
+    awaitLive(bob, alice);
+    assertThat(copy(B, PAD).retreatIndex()).isZero();
+  }
+
+  /** The branch that c.test and d.test hold also removes bob, and so takes away his hint. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 4})
+  void aBranchThatTheHostGaveUpYieldsToTheHosts(int kept) {
+    alice.edit(edit -> edit.removeParticipant(BOB));
+    loseTheHost();
+    OpenConversation again = giveUpTheBranch(kept);
+    restore();
+    assertThat(version(B)).isEqualTo(3);
+
+    List.of(C, D).forEach(federation::linkDown);
+    federation.heal(A);
+
+    federation.await("it agrees", ofMinutes(2), () -> copy(B, PAD).hash().equals(again.hash()));
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    type(bob, "b");
+    awaitSaved(bob);
+    awaitLive(bob, again);
+    assertThat(copy(B, PAD).locals()).containsExactly(BOB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void itsReadersAreNeverToldThatSuchABranchIsLive(int kept) {
+    loseTheHost();
+    OpenConversation again = giveUpTheBranch(kept);
+    restore();
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    assertThat(text(bob)).contains("x");
+
+    List.of(C, D).forEach(federation::linkDown);
+    federation.heal(A);
+
+    federation.await(
+        "the branch has gone",
+        ofMinutes(2),
+        () -> {
+          boolean shown = bob.isEditable() && text(bob).contains("x");
+          assertThat(shown && bob.status().getState() == State.LIVE).isFalse();
+          return !shown;
+        });
+    awaitLive(federation.user(BOB).open(PAD), again);
+  }
+
+  private OpenConversation giveUpTheBranch(int kept) {
+    user.client().disconnect();
+    host.restore(hostsBackup, 3);
+    host.call(domain -> domain.operator().overrideRecovery());
+    OpenConversation again = federation.user("alice@a.test").open(PAD);
+    for (int i = 0; i < kept; i++) {
+      type(again, "k");
+      awaitSaved(again);
+    }
+    return again;
+  }
+
+  private void awaitLive(OpenConversation bob, OpenConversation atHost) {
+    federation.await(
+        "it is live",
+        ofMinutes(2),
+        () -> bob.status().getState() == State.LIVE && bob.hash().equals(atHost.hash()));
+    Inspector.Status status = restored.leader().domain().inspector().status();
+    assertThat(status.stopped()).isEmpty();
+    assertThat(copy(B, PAD).isBorrowed()).isFalse();
+  }
+
+  private void awaitSaved(OpenConversation open) {
+    federation.await("it is saved", () -> open.saveState() == SaveState.SAVED);
+  }
+
+  private void loseTheHost() {
+    federation.runFor(ofSeconds(10));
+    federation.linkDown(A);
   }
 
   private void restore() {
     restored.restore(backup, 3);
     federation.runFor(ofMinutes(2));
+  }
+
+  private ConversationCopy copy(String domain, String id) {
+    return requireNonNull(federation.domain(domain).leader().domain().services())
+        .ledger()
+        .conversation(id);
   }
 
   private long version(String domain) {
