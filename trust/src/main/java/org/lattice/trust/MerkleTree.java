@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.proto.TrustProto.Proof;
@@ -35,6 +36,23 @@ public final class MerkleTree {
     for (ByteString leaf : leaves) {
       checkArgument(leaf.size() == Hashes.BYTES, "a leaf has %s bytes, not 32", leaf.size());
       level[next++] = hashLeaf(digest, leaf);
+    }
+    grow(digest, level);
+  }
+
+  /**
+   * A tree in which each leaf has a mark as its first sibling, which its proof so carries. No mark
+   * may be a hash whose input anyone could know.
+   */
+  public MerkleTree(List<ByteString> leaves, UnaryOperator<ByteString> marks) {
+    MessageDigest digest = Hashes.sha256();
+    byte[][] level = new byte[2 * leaves.size()][];
+    int next = 0;
+    for (ByteString leaf : leaves) {
+      ByteString mark = marks.apply(leaf);
+      checkArgument(leaf.size() == Hashes.BYTES && mark.size() == Hashes.BYTES, "not 32 bytes");
+      level[next++] = hashLeaf(digest, leaf);
+      level[next++] = mark.toByteArray();
     }
     grow(digest, level);
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
@@ -26,6 +27,7 @@ public final class Restore {
   /** Makes the same change on every node. The first leader then names the epoch. */
   public static void prepare(Store store) {
     Store.Batch batch = new Store.Batch().delete(Keys.EPOCH.of());
+    Hallmarks.descend(store, batch);
     // Cursors may be ahead of conversations that had not been flushed, so everything is listed
     // anew.
     for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING)) {

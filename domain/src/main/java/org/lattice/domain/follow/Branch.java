@@ -19,7 +19,7 @@ final class Branch {
   private long reached;
   private @Nullable Parting parting;
   private ByteString hash = ByteString.EMPTY;
-  private BranchEnd end = new BranchEnd(0, 0, false);
+  private BranchEnd end = new BranchEnd(0, 0, null);
 
   /** The last version that both have, and the follower's hashes of it and of the next. */
   private record Parting(long version, ByteString hash, ByteString nextHash) {}

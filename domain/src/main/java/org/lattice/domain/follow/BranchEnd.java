@@ -1,5 +1,6 @@
 package org.lattice.domain.follow;
 
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Entry;
 import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.protocol.HostClock;
@@ -7,9 +8,9 @@ import org.lattice.protocol.Segment;
 
 /**
  * How one of two branches of our own history ends: when its last entry was made, as far as that is
- * known, and whether its head has our hallmark.
+ * known, and its head's hallmark.
  */
-record BranchEnd(long earliestMillis, long latestMillis, boolean hallmarked) {
+record BranchEnd(long earliestMillis, long latestMillis, Hallmarks.@Nullable Mark mark) {
   /** A key time is at most this far ahead of the true one. */
   private static final long KEY_AHEAD_MILLIS = 2 * HostClock.KEY_STEP_MILLIS;
 
@@ -21,23 +22,20 @@ record BranchEnd(long earliestMillis, long latestMillis, boolean hallmarked) {
     return new BranchEnd(
         sure ? shown : Math.min(shown, key - KEY_AHEAD_MILLIS),
         Math.max(shown, key),
-        hallmarks.isOn(last));
+        hallmarks.of(last));
   }
 
   /**
-   * Whether this is surely what the domain had after the other. Only heads from after a restore
-   * have hallmarks, so one that has goes before one that has not, unless their times deny it.
-   *
-   * @param backedUp whether this is all from the backup, and so no thief's
+   * Whether this is surely what the domain had after the other. Any clock may have been wrong, so
+   * times never choose. Only heads from after a restore have marks, so one of our own goes before
+   * one without, unless their times deny it.
    */
-  boolean supersedes(BranchEnd other, boolean backedUp) {
-    if (hallmarked != other.hallmarked) {
-      return hallmarked && !other.isAfter(this);
+  boolean supersedes(BranchEnd other, Hallmarks hallmarks) {
+    if (mark == null) {
+      return false;
     }
-    return (hallmarked || backedUp) && isAfter(other);
-  }
-
-  private boolean isAfter(BranchEnd other) {
-    return earliestMillis > other.latestMillis;
+    return other.mark == null
+        ? mark.own() && other.earliestMillis <= latestMillis
+        : hallmarks.isLater(mark, other.mark);
   }
 }

@@ -119,8 +119,8 @@ public final class Submitter {
     }
 
     @Override
-    public List<ByteString> leaves() {
-      return leaves;
+    public MerkleTree tree() {
+      return new MerkleTree(leaves);
     }
 
     /** A live batch leaves, in one frame with the round's segments if there are any. */

@@ -6,26 +6,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Histories;
-import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
-import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
-import org.lattice.protocol.proto.FederationProto.Position;
 
 /**
  * One follower's report to a {@link Recovery}: its list, page by page, and the history that the
  * list shows we lack.
  *
  * <p>An earlier recovery may have been ended without some follower, which then holds a branch that
- * was given up. Of two branches, the one with the later last entry is what this domain last had. It
- * replaces the other, whichever came first, if it surely is this domain's own. A signature does not
- * show that, since the key may have been stolen. Otherwise the recovery waits for the operator.
+ * was given up. Of two branches, the one that this domain had last replaces the other, whichever
+ * came first, if their {@link Hallmarks} show which that is. A signature does not, since the key
+ * may have been stolen, nor does a time. Otherwise the recovery waits for the operator.
  */
 final class Witness implements Fetcher.Owner {
   private static final int LIST_WHILE_OPEN_BELOW = 4096;
@@ -127,10 +125,10 @@ final class Witness implements Fetcher.Owner {
     }
     long common = branch.partsAfter(copy);
     if (common >= 0) {
-      BranchEnd ours =
-          BranchEnd.of(histories.after(copy, copy.version() - 1), term.ledger().hallmarks());
-      boolean later = branch.end().supersedes(ours, false);
-      if (!later && !ours.supersedes(branch.end(), isBackedUp(copy))) {
+      Hallmarks hallmarks = term.ledger().hallmarks();
+      BranchEnd ours = BranchEnd.of(histories.after(copy, copy.version() - 1), hallmarks);
+      boolean later = branch.end().supersedes(ours, hallmarks);
+      if (!later && !ours.supersedes(branch.end(), hallmarks)) {
         if (disputed.add(copy.id())) {
           link.blame(
               copy.id()
@@ -159,13 +157,6 @@ final class Witness implements Fetcher.Owner {
     return head.getVersion() <= 0
         || (head.getVersion() <= copy.version()
             && head.getHash().equals(histories.hashAt(copy, head.getVersion())));
-  }
-
-  /** Whether this recovery has added nothing to the conversation. */
-  private boolean isBackedUp(ConversationCopy copy) {
-    byte[] epoch = term.ledger().store().get(Keys.EPOCH.of());
-    return epoch != null
-        && copy.changedIndex() <= Stored.parse(Position.parser(), epoch).getIndex();
   }
 
   private void cut(ConversationCopy copy, long common, Head head) {

@@ -1,7 +1,6 @@
 package org.lattice.domain.host;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -202,10 +201,10 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   }
 
   @Override
-  public List<ByteString> leaves() {
+  public MerkleTree tree() {
     return ledger
         .hallmarks()
-        .leaves(Lists.transform(unsigned, change -> Leaves.head(change.segment())));
+        .tree(Lists.transform(unsigned, change -> Leaves.head(change.segment())));
   }
 
   @Override

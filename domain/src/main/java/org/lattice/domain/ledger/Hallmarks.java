@@ -1,8 +1,14 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -12,25 +18,50 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.trust.MerkleTree;
 import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
- * Lets a restored host tell its own heads from those of someone who has its key. Each is signed
- * beside a MAC of itself, under a secret that is in the store and its backups but in no keys
- * folder. The MAC so becomes part of the head's proof, which any follower keeps and gives back.
+ * Lets a restored host tell its own heads from those of someone who has its key, and which of two
+ * it signed later. Each is signed beside a mark: the epoch, the epoch of the backup that this one
+ * began from, and a MAC of these and the head, under a secret that is in the store and its backups
+ * but in no keys folder. The mark so becomes part of the head's proof, which any follower keeps and
+ * gives back.
  *
  * <p>Only a domain that was restored or overridden can have two branches, so no other adds them.
  */
 public final class Hallmarks {
+  private static final int EPOCHS_BYTES = 2 * Long.BYTES;
+
+  /** An epoch leaves its high bits clear, which tells a mark from a hash. */
+  private static final int EPOCH_BITS = 53;
+
   private final Store store;
   private final BooleanSupplier restored;
   private @Nullable HashFunction mac;
+  private @Nullable ByteString epochs;
+
+  /**
+   * What a head's proof says of when it was signed. An epoch that is not known is 0.
+   *
+   * @param own false if it was made under another secret, or by a thief
+   */
+  public record Mark(boolean own, long epoch, long parentEpoch) {}
 
   Hallmarks(Store store, BooleanSupplier restored) {
     this.store = store;
     this.restored = restored;
+  }
+
+  /** Notes the epoch of a store that has just been restored, before it is deleted. */
+  public static void descend(Store store, Store.Batch batch) {
+    long epoch = epoch(store);
+    if (epoch != 0) {
+      byte[] earlier = requireNonNullElse(store.get(Keys.LINEAGE.of()), Keys.NOTHING);
+      batch.put(Keys.LINEAGE.of(), Bytes.concat(earlier, Longs.toByteArray(epoch)));
+    }
   }
 
   /** For a leader, before it orders anything. */
@@ -43,37 +74,88 @@ public final class Hallmarks {
   }
 
   /** What to sign for these heads' leaves. */
-  public List<ByteString> leaves(List<ByteString> heads) {
+  public MerkleTree tree(List<ByteString> heads) {
     HashFunction function = restored.getAsBoolean() ? mac() : null;
     if (function == null) {
-      return heads;
+      return new MerkleTree(heads);
     }
-    List<ByteString> leaves = new ArrayList<>(2 * heads.size());
-    for (ByteString head : heads) {
-      leaves.add(head);
-      leaves.add(mark(function, head));
-    }
-    return leaves;
+    ByteString now = epochs();
+    return new MerkleTree(heads, head -> mark(function, now, head));
   }
 
-  /** Of the proofs of {@link #leaves}, those of the heads. */
+  /** Of the proofs of a {@link #tree}, those of the heads. */
   public static List<Proof> ofHeads(List<Proof> proofs, int heads) {
     return proofs.size() == heads
         ? proofs
         : IntStream.range(0, heads).mapToObj(i -> proofs.get(2 * i)).toList();
   }
 
-  /** Whether this domain itself signed the segment's head. */
-  public boolean isOn(Segment segment) {
-    Proof head = segment.head();
+  /** The mark of the segment's head, if it has one. */
+  public @Nullable Mark of(Segment segment) {
+    Proof proof = segment.head();
+    if (proof == null || proof.getSiblings().size() < Hashes.BYTES) {
+      return null;
+    }
+    ByteString head = Leaves.head(segment);
     HashFunction function = mac();
-    return head != null
-        && function != null
-        && MerkleTree.isPairedWith(head, mark(function, Leaves.head(segment)));
+    if (function != null && MerkleTree.isPairedWith(proof, digest(function, head))) {
+      return new Mark(true, 0, 0); // The first form of a mark, which names no epoch.
+    }
+    ByteString named = proof.getSiblings().substring(0, EPOCHS_BYTES);
+    ByteBuffer numbers = named.asReadOnlyByteBuffer();
+    long epoch = numbers.getLong();
+    long parent = numbers.getLong();
+    if ((epoch | parent) >>> EPOCH_BITS != 0) {
+      return null;
+    }
+    boolean own = function != null && proof.getSiblings().startsWith(mark(function, named, head));
+    return new Mark(own, epoch, parent);
   }
 
-  private static ByteString mark(HashFunction function, ByteString head) {
-    return Stored.wrap(function.hashBytes(head.toByteArray()).asBytes());
+  /** Whether the first was surely signed later: a backup's epoch ends before its restore begins. */
+  public boolean isLater(Mark mark, Mark other) {
+    if (!mark.own() || !other.own() || other.epoch() == 0) {
+      return false;
+    }
+    List<Long> lineage = lineage();
+    int place = lineage.indexOf(other.epoch());
+    return other.epoch() == mark.parentEpoch()
+        || (place >= 0 && place < lineage.indexOf(mark.parentEpoch()));
+  }
+
+  private static ByteString mark(HashFunction function, ByteString epochs, ByteString head) {
+    ByteString tag = digest(function, epochs.concat(head));
+    return epochs.concat(tag.substring(0, Hashes.BYTES - EPOCHS_BYTES));
+  }
+
+  private static ByteString digest(HashFunction function, ByteString message) {
+    return Stored.wrap(function.hashBytes(message.toByteArray()).asBytes());
+  }
+
+  private ByteString epochs() {
+    if (epochs != null) {
+      return epochs;
+    }
+    long epoch = epoch(store);
+    long parent = Iterables.getLast(lineage(), 0L);
+    ByteString now = Stored.wrap(Bytes.concat(Longs.toByteArray(epoch), Longs.toByteArray(parent)));
+    epochs = epoch == 0 ? null : now;
+    return now;
+  }
+
+  private List<Long> lineage() {
+    ByteBuffer row =
+        ByteBuffer.wrap(requireNonNullElse(store.get(Keys.LINEAGE.of()), Keys.NOTHING));
+    List<Long> lineage = new ArrayList<>();
+    while (row.hasRemaining()) {
+      lineage.add(row.getLong());
+    }
+    return lineage;
+  }
+
+  private static long epoch(Store store) {
+    byte[] row = store.get(Keys.EPOCH.of());
+    return row == null ? 0 : Stored.parse(Position.parser(), row).getEpoch();
   }
 
   private @Nullable HashFunction mac() {

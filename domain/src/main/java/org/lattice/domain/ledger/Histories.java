@@ -14,6 +14,7 @@ import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.SignedHead;
+import org.lattice.trust.MerkleTree;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -83,7 +84,8 @@ public final class Histories {
 
   /** One signature for the leaves of committed, hosted heads. */
   public List<Proof> signHeads(List<ByteString> heads) {
-    return Hallmarks.ofHeads(signers.sign(hallmarks.leaves(heads)), heads.size());
+    MerkleTree tree = hallmarks.tree(heads);
+    return Hallmarks.ofHeads(tree.proofs(signers.signAlone(tree)), heads.size());
   }
 
   private Block heldBlock(ConversationCopy copy, long version) {

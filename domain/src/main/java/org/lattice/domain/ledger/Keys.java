@@ -92,6 +92,8 @@ public enum Keys {
   CORRECTIONS('K'),
   /** No parts: the secret of {@link Hallmarks}. */
   HALLMARK('H'),
+  /** No parts: the epochs of the backups that this store descends from, oldest first. */
+  LINEAGE('I'),
   /** Followed conversation: a SignedHead that stands in for the one stored with that version. */
   RENEWED_HEAD('J'),
   /** Host: the id of the last of its keys for which its conversations' heads were renewed. */

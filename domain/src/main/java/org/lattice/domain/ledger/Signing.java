@@ -1,6 +1,5 @@
 package org.lattice.domain.ledger;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -22,10 +21,10 @@ public final class Signing {
   private boolean queued;
   private long lastNanos;
 
-  /** Statements that go out together. It may grow until it is asked for its leaves. */
+  /** Statements that go out together. It may grow until it is asked for its tree. */
   public interface Batch {
-    /** At least one. */
-    List<ByteString> leaves();
+    /** Of at least one leaf. */
+    MerkleTree tree();
 
     /** {@code stem} leads from the root of the leaves' tree to the signature. */
     void signed(MerkleTree tree, Proof stem);
@@ -82,7 +81,7 @@ public final class Signing {
     lastNanos = loop.nanos();
     List<MerkleTree> trees = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
-      trees.add(new MerkleTree(batch.leaves()));
+      trees.add(batch.tree());
     }
     List<Proof> stems = signers.signTogether(trees);
     for (int i = 0; i < batches.size(); i++) {

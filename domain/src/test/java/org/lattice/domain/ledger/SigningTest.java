@@ -29,8 +29,8 @@ class SigningTest {
     @Nullable Proof proof;
 
     @Override
-    public List<ByteString> leaves() {
-      return List.of(leaf);
+    public MerkleTree tree() {
+      return new MerkleTree(List.of(leaf));
     }
 
     @Override

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
@@ -38,6 +37,7 @@ class SecondRestoreTest {
   private long aheadMillis;
   private List<String> ahead = List.of("a.test");
   private boolean restoredBefore;
+  private boolean sameBackupTwice;
   private ByteString ofKept = ByteString.EMPTY;
   private ByteString early = ByteString.EMPTY;
   private ByteString ofAbandoned = ByteString.EMPTY;
@@ -86,17 +86,71 @@ class SecondRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both branches have hallmarks, and two clocks agreed on the abandoned one's time",
-      withExceptions = AssertionError.class)
   void itDoesSoTooIfTwoClocksWereAheadAlike() {
     assertKeptWithClocksAhead(Duration.ofHours(1));
   }
 
-  private void assertKeptWithClocksAhead(Duration by) {
+  @ParameterizedTest
+  @CsvSource({"early,b.test", "early,c.test", "abandoned,c.test", "kept,b.test", "later,b.test"})
+  void whicheverBackupIsRestoredAndWhoeverAnswersFirst(String backup, String first) {
+    putTwoClocksAhead(Duration.ofHours(1));
+    branch(2, 3);
+    if (backup.equals("later")) {
+      restoreAndWriteOn(ofKept);
+      restoreAndWriteOn(ofKept);
+    }
+
+    host.restore(
+        backup.equals("early") ? early : backup.equals("abandoned") ? ofAbandoned : ofKept, 3);
+    federation.heal(first);
+    federation.runFor(Duration.ofSeconds(30));
+
+    awaitKept(backup.equals("later") ? 5 : 3);
+  }
+
+  /** Nothing but clocks can order two restores of one backup. */
+  @Test
+  void ofTwoBranchesThatBeganFromOneBackupTheOperatorChooses() {
+    putTwoClocksAhead(Duration.ofHours(1));
+    sameBackupTwice = true;
+    branch(2, 3);
+
+    host.restore(early, 3);
+    federation.heal(B);
+    federation.runFor(Duration.ofSeconds(30));
+    List.of(C, D).forEach(federation::heal);
+    federation.runFor(Duration.ofSeconds(60));
+
+    assertThat(status("a.test").unreported()).containsExactly(C);
+    assertThat(status("a.test").peers()).anyMatch(peer -> peer.lastError().startsWith(PAD));
+    federation.trust().block("a.test", B);
+    host.restore(early, 3);
+    federation.await("c.test has reported", () -> status("a.test").unreported().equals(List.of(B)));
+    host.call(domain -> domain.operator().overrideRecovery());
+    federation.trust().unblock("a.test", B);
+    federation.runFor(Duration.ofMinutes(1));
+    awaitKept(3);
+  }
+
+  private void restoreAndWriteOn(ByteString backup) {
+    host.restore(backup, 3);
+    host.call(domain -> domain.operator().overrideRecovery());
+    federation.heal(C);
+    User again = federation.user(ALICE);
+    write(again.open(PAD), "k", 1);
+    ofKept = backUp();
+    again.client().disconnect();
+    federation.linkDown(C);
+  }
+
+  private void putTwoClocksAhead(Duration by) {
     restoredBefore = true;
     ahead = List.of("a.test", B);
     aheadMillis = by.toMillis();
+  }
+
+  private void assertKeptWithClocksAhead(Duration by) {
+    putTwoClocksAhead(by);
     branch(2, 3);
 
     host.restore(ofKept, 3);
@@ -135,11 +189,12 @@ class SecondRestoreTest {
     OpenConversation alice =
         user.create("pad", ">", List.of(ANN, "bob@b.test", "carol@c.test", "dan@d.test"));
     federation.runFor(Duration.ofSeconds(5));
-    if (restoredBefore) {
-      host.restore(backUp(), 3);
-      federation.runFor(Duration.ofSeconds(30));
-    }
     early = backUp();
+    if (restoredBefore) {
+      host.restore(early, 3);
+      federation.runFor(Duration.ofSeconds(30));
+      early = sameBackupTwice ? early : backUp();
+    }
     federation.linkDown(C);
     federation.linkDown(D);
     moveClocks(aheadMillis);
