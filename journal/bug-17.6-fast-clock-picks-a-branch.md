@@ -11,5 +11,18 @@ If the spans overlap, or the times deny the hallmarks, the recovery waits for th
 
 **Test.** `SecondRestoreTest.aClockThatWasAheadDoesNotMakeTheAbandonedBranchTheLater`, and `finds/operator/fast_clock_makes_a_restore_take_an_abandoned_branch.py`.
 
-**Cost.** Some recoveries wait that used to guess. Where both branches come from after a restore, a clock that was behind, or ahead alike with a peer's, can still pick the wrong one.
-`SecondRestoreTest.itDoesSoTooIfTwoClocksWereAheadAlike` shows the second, and is expected to fail.
+**Cost.** Some recoveries wait that used to guess.
+
+## Two branches from after a restore
+
+Where both had hallmarks, times still chose, so a clock that was behind, or ahead alike with a peer's, could pick the abandoned one.
+
+**Fix.** No time chooses any more. A backup's epoch ends before its restore begins, so a hallmark now names its epoch and its backup's, and a store keeps the epochs that it descends from (`Hallmarks.isLater`).
+What these do not order waits for the operator: two restores of one backup, an override within a restored epoch, hallmarks of the first form, and two branches without any.
+
+**Not chosen.** Counting restores, since an old backup may be restored last. Trusting the backup's own branch, since a later restore may have given it up.
+
+**Test.** Seven cases of `SecondRestoreTest` failed before. One follows the operator's way on.
+
+**Cost.** More recoveries wait. Proofs are no longer, and a restored host hashes one leaf less for each head.
+A hallmark still beats a branch without one unless that is dated later. That is wrong only if release 0.2.0 was restored after a later one had been, and its clock was behind.

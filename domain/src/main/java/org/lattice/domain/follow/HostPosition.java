@@ -68,6 +68,14 @@ final class HostPosition {
     return true;
   }
 
+  /**
+   * Whether the host's log is shorter than it once was in this epoch, as after its disks were
+   * rolled back. Otherwise it starts each connection no earlier than it was asked to.
+   */
+  boolean isRewoundTo(long index) {
+    return !heardOnConnection && index < heard;
+  }
+
   void heard(long index) {
     heard = index;
     heardOnConnection = true;

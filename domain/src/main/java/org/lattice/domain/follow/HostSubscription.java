@@ -140,8 +140,7 @@ public final class HostSubscription {
   /** The rest of a packet, after its segments. */
   public void receive(Packet packet) {
     if (packet.getEpoch() != 0 && position.enter(packet.getEpoch())) {
-      fetcher.fetches().forEach(fetch -> fetch.sinceIndex = 0);
-      survey.start();
+      doubtAll();
     }
     if (packet.getEpoch() != 0 && stall == Stall.SUBSCRIBED_AGAIN) {
       link.afterEarlierPackets(this::listsAgain);
@@ -168,6 +167,9 @@ public final class HostSubscription {
             listing = page ? more : listing;
             hostHasListed |= page || through > 0;
             if (through > 0 && !missed) {
+              if (position.isRewoundTo(through)) {
+                doubtAll();
+              }
               position.heard(through);
             }
             if (isAllListed()) {
@@ -319,6 +321,11 @@ public final class HostSubscription {
         && !stopped.contains(fetch.conversation)
         && fetch.target - term.ledger().conversation(fetch.conversation).version()
             >= (overdue ? 1 : FAR_BEHIND_VERSIONS);
+  }
+
+  private void doubtAll() {
+    fetcher.fetches().forEach(fetch -> fetch.sinceIndex = 0);
+    survey.start();
   }
 
   private void listsAgain() {

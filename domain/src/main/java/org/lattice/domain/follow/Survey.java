@@ -12,8 +12,9 @@ import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 
 /**
- * Asks a host that has a new epoch about each of its conversations that we hold. It may have lost
- * or replaced versions of any, and a listing shows only those in which it has more than we do.
+ * Asks a host that has a new epoch, or a shorter log, about each of its conversations that we hold.
+ * It may have lost or replaced versions of any, and a listing shows only those in which it has more
+ * than we do.
  */
 final class Survey {
   private static final int MOST_ASKED = 256;

@@ -134,6 +134,31 @@ class EndedRecoveryTest {
     awaitFork();
   }
 
+  /** No new epoch tells the follower, and the host has no more versions than it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void soIsOneWhoseDisksWereAllRolledBack(int newVersions) {
+    var user = federation.user(ALICE);
+    OpenConversation alice = user.create("pad", ">", List.of(BOB));
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    List<SimulatedStorage> old = host.nodes().stream().map(node -> node.storage().copy()).toList();
+    write(user.create("other", ">", List.of(BOB)), 30);
+    write(alice, 3);
+    federation.await("bob has them", () -> bob.version() == 4);
+    bob.close();
+    federation.runFor(Duration.ofMinutes(2));
+    user.client().disconnect();
+    federation.linkDown(follower.name());
+    host.nodes().forEach(SimulatedNode::kill);
+    host.nodes().forEach(node -> node.restart(old.get(node.number())));
+    write(federation.user(ALICE).open(PAD), newVersions);
+
+    federation.heal(follower.name());
+
+    federation.runFor(Duration.ofMinutes(1));
+    assertThat(stopped()).extracting(Stopped::conversation).contains(PAD);
+  }
+
   @Test
   void aDepartureLeavesAForkedCopyBehindItsAuthorsOtherEdits() {
     loseThreeVersions();
