@@ -93,7 +93,7 @@ public enum Keys {
   /** No parts: the secret of {@link Hallmarks}. */
   HALLMARK('H'),
   /** No parts: the epochs of the backups that this store descends from, oldest first. */
-  LINEAGE('I'),
+  LINEAGE('C'),
   /** Followed conversation: a SignedHead that stands in for the one stored with that version. */
   RENEWED_HEAD('J'),
   /** Host: the id of the last of its keys for which its conversations' heads were renewed. */
@@ -110,7 +110,7 @@ public enum Keys {
    * No parts, from a restore until nothing is left to borrow; and a host and a domain that has
    * given all that it holds of that host's: nothing.
    */
-  BORROWING('P'),
+  BORROWING('Y'),
   /** Host: whom it has Shunned. */
   SHUNNED('X'),
   /** Stopped conversation: nothing. */
