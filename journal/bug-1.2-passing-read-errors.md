@@ -29,10 +29,11 @@ We also found that only lengths were compared, so a deposed leader's unsaved ent
 
 **Test.** `UnreadableLogTest`. `PassingErrorTest.aLogThatWasGivenUpIsNotFollowedByTheLastOne` had a node give up a wholly unreadable log after a restart of all three, which is this bug. It now loses one sector, and checks the same.
 
-**Cost.** If such an error lasts, and a sibling restarts before the node is repaired, the domain waits until an operator empties that node. A log that failed is read once more.
+**Cost.** If such an error lasted, and a sibling restarted before the node was repaired, the domain waited for an operator: see [23.1](bug-23.1-unreadable-log-and-a-power-cut.md). A log that failed is read once more.
 
 **What no fix can cover.** Take two domains whose three nodes have all restarted, and in which node 0 cannot read the one page after entry N. Nodes 1 and 2 end at N.
 In the first, the page is dead and held nothing saved. That is one bad disk, so the promises require the domain to go on by itself, and it will give N+1 to a new entry.
 In the second, the page holds a saved N+1, node 1 was rolled back to N, and the error will pass. Every byte that any node can read is the same in both, for as long as the error lasts, so the second goes on too.
 The same holds for the last entries that no later record shows to be committed, which a power cut leaves on one node alone. So with two bad disks at once, a node can still give up those entries and that one page, and only if a sibling holds all before them.
 Recording the log's end in a second place would add a write to every commit, and the argument would then hold for two pages.
+`UnreadableLogTest.theLastHolderWaitsForAnEntryThatItCommittedAsThePowerWent` shows the loss, and is expected to fail.

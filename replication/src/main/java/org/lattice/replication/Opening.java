@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Storage;
+import org.lattice.replication.log.CommitMark;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
@@ -15,18 +16,21 @@ import org.lattice.replication.scope.Scope;
 /** The files that a replica has open. Its calls block, so the background worker makes them. */
 final class Opening {
   private final Storage storage;
+  private final CommitMark mark;
   private @Nullable NodeState state;
   private @Nullable LogFiles files;
   private Running.@Nullable Recovered recovered;
 
   Opening(Storage storage) {
     this.storage = storage;
+    mark = new CommitMark(storage.beside());
   }
 
   /** Closes whatever an earlier life left open, and reads the term and vote. */
   void openState() {
     recovered = null;
     storage.store().close();
+    mark.close();
     if (files != null) {
       files.close();
     }
@@ -47,7 +51,7 @@ final class Opening {
     files = new LogFiles(storage.disk());
     files.scan();
     DiskLog log = new DiskLog(scope, files, settled, segmentBytes, new SplittableRandom(seed));
-    recovered = new Running.Recovered(state(), log, settled);
+    recovered = new Running.Recovered(state(), log, settled, mark);
   }
 
   NodeState state() {

@@ -248,7 +248,7 @@ public final class Replica implements ReplicatedLog {
     } else {
       int leader = running != null ? running.member().leader() : NO_LEADER;
       int donor = scope.peers().contains(leader) ? scope.third(leader) : scope.peers().getFirst();
-      rebuild(reason, () -> Need.faulty(reason, donor, opening.state(), world.storage().disk()));
+      rebuild(reason, () -> Need.faulty(reason, donor, opening.state(), world.storage()));
       if (unreadable) {
         reopenOnce(attempt -> !attempt.hasDonor());
       }

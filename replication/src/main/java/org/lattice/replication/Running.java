@@ -10,6 +10,7 @@ import org.lattice.replication.ReplicatedLog.Status;
 import org.lattice.replication.copy.Donor;
 import org.lattice.replication.copy.Dump;
 import org.lattice.replication.copy.Need;
+import org.lattice.replication.log.CommitMark;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.log.NodeState;
 import org.lattice.replication.log.Position;
@@ -26,7 +27,7 @@ final class Running implements Member.Owner, Donor.Owner {
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(10);
 
   /** What was found on disk. */
-  record Recovered(NodeState state, DiskLog log, Position settled) {}
+  record Recovered(NodeState state, DiskLog log, Position settled, CommitMark mark) {}
 
   private final Logger logger;
   private final Scope scope;
@@ -35,6 +36,7 @@ final class Running implements Member.Owner, Donor.Owner {
   private final StateMachine machine;
   private final Consumer<Need> rebuild;
   private final Applier applier;
+  private final CommitMarker marker;
   private final Member member;
   private final Donor donor;
   private @Nullable Status published;
@@ -64,6 +66,7 @@ final class Running implements Member.Owner, Donor.Owner {
     log = recovered.log;
     member = new Member(scope, state, log, this);
     applier = new Applier(scope, settings, log, member, recovered.settled);
+    marker = new CommitMarker(scope, log, member, recovered.mark);
     donor = new Donor(scope, settings.sliceBytes(), this);
   }
 
@@ -181,6 +184,7 @@ final class Running implements Member.Owner, Donor.Owner {
     }
     publish();
     member.releaseBarriers();
+    marker.advance();
     if (applier.applied() < member.commitIndex() && !paused && !sliceScheduled) {
       sliceScheduled = true;
       scope.execute(

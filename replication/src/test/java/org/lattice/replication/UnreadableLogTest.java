@@ -2,6 +2,7 @@ package org.lattice.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.platform.Disk;
 import org.lattice.platform.simulated.MemoryDisk;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.log.CommitMark;
 
 /** A node cannot read its log, or part of it. It is node 0 unless a test says otherwise. */
 class UnreadableLogTest {
@@ -130,15 +132,78 @@ class UnreadableLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no sibling can be proven without this node, so it keeps its log",
-      withExceptions = AssertionError.class)
   void aLogThatIsLostAltogetherIsRepairedAfterAllThreeHaveRestarted() {
     SimulatedDomain domain = whole();
     domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
     ALL.forEach(domain::restart);
     domain.runFor(120_000);
     assertThat(domain.leader()).isPresent();
+    domain.commitEverywhere(1);
+    assertThat(domain.history.size()).isEqualTo(201);
+  }
+
+  @Test
+  void soItIsAfterAPowerCutUnderLoad() {
+    for (int seed = 1; seed <= 20; seed++) {
+      SimulatedDomain domain = new SimulatedDomain(seed, 3);
+      domain.commitEverywhere(20);
+      domain.commit(10 * seed, 1000);
+      domain.node(domain.awaitLeader()).machine().propose(10);
+      ALL.forEach(domain::kill);
+      domain.disks.forEach(SimulatedStorage::losePower);
+      domain.taps.get(0).loseTerm();
+      domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
+      ALL.forEach(domain::restart);
+      domain.commitEverywhere(1);
+    }
+  }
+
+  @Test
+  void theLastHolderWaitsWhileItsMarkCannotBeReadEither() {
+    SimulatedDomain domain = withOneHolder();
+    SimulatedStorage storage = domain.disks.getFirst();
+    List<MemoryDisk> folders = List.of(storage.disk(), storage.beside());
+    folders.forEach(folder -> folder.setReadsFail(true));
+    expectItToKeepItsLog(domain, () -> folders.forEach(folder -> folder.setReadsFail(false)));
+  }
+
+  @Test
+  void aMarkOnABadSectorIsWrittenElsewhere() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commitEverywhere(20);
+    MemoryDisk beside = domain.disks.getFirst().beside();
+    beside.loseSector("committed", 0);
+    domain.runFor(2000);
+    domain.commitEverywhere(20);
+    domain.runFor(10_000);
+    domain.commitEverywhere(1);
+    assertThat(beside.hasLostSector()).isFalse();
+    assertThat(CommitMark.read(beside).orElseThrow().index()).isGreaterThan(40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "1.2: no file that can be read shows the last entry, so this looks like one bad disk",
+      withExceptions = AssertionError.class)
+  void theLastHolderWaitsForAnEntryThatItCommittedAsThePowerWent() {
+    SimulatedDomain domain = new SimulatedDomain(1, 3);
+    domain.commitEverywhere(20);
+    int holder = domain.awaitLeader();
+    int rolledBack = (holder + 1) % 3;
+    domain.runFor(2000);
+    SimulatedStorage old = domain.disks.get(rolledBack).copy();
+    domain.network.isolate((holder + 2) % 3);
+    domain.commit(1, 100);
+    ALL.forEach(domain::kill);
+    domain.network.heal();
+    domain.restart(rolledBack, old);
+    domain.taps.get(holder).loseTerm();
+    domain.disks.get(holder).disk().setReadsFail(true);
+
+    ALL.forEach(domain::restart);
+    domain.scheduler.runUntil(
+        () -> domain.disks.get(holder).disk().list().contains("lacking"), Duration.ofSeconds(30));
+    assertThat(domain.disks.get(holder).disk().list()).doesNotContain("lacking");
   }
 
   private static SimulatedDomain whole() {

@@ -16,6 +16,7 @@ final class TimedCommits {
   static Storage of(Storage real, Loop loop, long commitNanos) {
     return new Storage(
         new CustomSyncDisk(real.disk(), _ -> {}),
+        real.beside(),
         real.store(),
         new TimedWorker(loop, commitNanos),
         real.background());

@@ -30,6 +30,7 @@ public final class DataFolder implements AutoCloseable {
     storage =
         new Storage(
             new FileDisk(folder.resolve("log")),
+            new FileDisk(folder),
             new RocksStore(folder.resolve("store")),
             urgent,
             background);

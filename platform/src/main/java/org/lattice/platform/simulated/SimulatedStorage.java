@@ -13,6 +13,7 @@ import org.lattice.platform.Worker;
 public final class SimulatedStorage {
   private final Scheduler scheduler;
   private final MemoryDisk disk;
+  private final MemoryDisk beside;
   private final MemoryStore store;
   private long maxJobNanos = 600_000;
 
@@ -22,12 +23,14 @@ public final class SimulatedStorage {
   private boolean inUrgentJob;
 
   public SimulatedStorage(Scheduler scheduler) {
-    this(scheduler, new MemoryDisk(), new MemoryStore());
+    this(scheduler, new MemoryDisk(), new MemoryDisk(), new MemoryStore());
   }
 
-  private SimulatedStorage(Scheduler scheduler, MemoryDisk disk, MemoryStore store) {
+  private SimulatedStorage(
+      Scheduler scheduler, MemoryDisk disk, MemoryDisk beside, MemoryStore store) {
     this.scheduler = scheduler;
     this.disk = disk;
+    this.beside = beside;
     this.store = store;
   }
 
@@ -36,6 +39,7 @@ public final class SimulatedStorage {
     store.crash(scheduler.random());
     return new Storage(
         new CustomSyncDisk(disk, this::sync),
+        beside,
         store,
         new SlowWorker(process, true),
         new SlowWorker(process, false));
@@ -44,10 +48,12 @@ public final class SimulatedStorage {
   /** Loses or tears unsynced writes. End the process first. */
   public void losePower() {
     disk.losePower(scheduler.random());
+    beside.losePower(scheduler.random());
   }
 
   public void setFull(boolean full) {
     disk.setFull(full);
+    beside.setFull(full);
     store.setFull(full);
   }
 
@@ -63,11 +69,15 @@ public final class SimulatedStorage {
 
   /** A copy for another simulation. */
   public SimulatedStorage copy(Scheduler other) {
-    return new SimulatedStorage(other, disk.copy(), store.copy(scheduler.random()));
+    return new SimulatedStorage(other, disk.copy(), beside.copy(), store.copy(scheduler.random()));
   }
 
   public MemoryDisk disk() {
     return disk;
+  }
+
+  public MemoryDisk beside() {
+    return beside;
   }
 
   public MemoryStore store() {

@@ -1,7 +1,8 @@
 package org.lattice.replication.copy;
 
-import org.lattice.platform.Disk;
+import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
+import org.lattice.replication.log.CommitMark;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
 import org.lattice.replication.log.Position;
@@ -32,11 +33,11 @@ public record Need(
    * The node's files failed, so it needs a store that its own log continues. Blocks, to read that
    * log. If it cannot, no store is known to be enough.
    */
-  public static Need faulty(String reason, int firstDonor, NodeState state, Disk disk) {
+  public static Need faulty(String reason, int firstDonor, NodeState state, Storage storage) {
     SliceRequest.Builder terms = SliceRequest.newBuilder().setOrigin(state.origin());
     Report.Builder holding = Report.newBuilder().setEra(state.era()).setOrigin(state.origin());
     Position committed;
-    try (LogFiles files = new LogFiles(disk)) {
+    try (LogFiles files = new LogFiles(storage.disk())) {
       files.scan();
       LogFiles.Extent log = files.newest();
       // The first entry only opens a term.
@@ -55,7 +56,10 @@ public record Need(
         return obsolete(reason, firstDonor, 0, 0);
       }
       terms.setMinEra(Integer.MAX_VALUE);
-      committed = Remains.committed(disk).orElse(UNKNOWN);
+      committed =
+          Remains.committed(storage.disk())
+              .or(() -> CommitMark.read(storage.beside()))
+              .orElse(UNKNOWN);
       // Not empty, but of unknown length.
       holding.setLastIndex(2);
     }
