@@ -249,8 +249,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 4.17 | [Stale far lines, and a caret that blocked keys](bug-4.17-typing-landed-elsewhere.md) |
 | 4.18 | [A stale quote, a false "Edited by", and a misleading link](bug-4.18-quote-edited-link.md) |
 | 4.19 | [A conversation that was created offline was not found after a restart](bug-4.19-created-offline.md) |
-| 4.20 | [A mistyped invitation undid a later removal, under "Saved"](bug-4.20-mistyped-invitation.md) |
 | 4.20 | [Inviting again ignored the chosen role](bug-4.20-inviting-again.md) |
+| 4.20 | [A mistyped invitation undid a later removal, under "Saved"](bug-4.20-mistyped-invitation.md) |
 | 4.21 | [Leaving from another tab overtook held text](bug-4.21-leaving-overtook-held-text.md) |
 | 4.22 | [Refused text on the device lost its addresses, strikes and list marks](bug-4.22-refused-text-on-the-device.md) |
 | 4.22 | [Refused text on the server lost its addresses, strikes and list marks](bug-4.22-refused-text-on-the-server.md) |
@@ -344,6 +344,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 20.4 | [A saved document repeated an address for each writer](bug-20.4-an-address-for-each-writer.md) |
 | 20.5 | [The first start on a full disk exited](bug-20.5-first-start-on-a-full-disk.md) |
 | 20.6 | [`lattice export` hid the state of the copy](bug-20.6-export-hid-the-state.md) |
+| 20.7 | [An exception in a packet's later step ended the node](bug-20.7-later-step-of-a-packet.md) |
 | 21.1 | [A restore repeated changes from before its backup](bug-21.1-restore-repeats-an-abandoned-history.md) |
 | 21.2 | [A restore undid a removal whose author had gained the right since the backup](bug-21.2-restore-undoes-a-newcomers-removal.md) |
 | 21.3 | [A restore undid a demotion](bug-21.3-restore-undoes-a-demotion.md) |
@@ -357,7 +358,16 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 25.2 | [A tab adopted typing that another had taken, and overwrote that tab's keys](bug-25.2-tab-adopts-typing-that-another-has-taken.md) |
 | 26.1 | [A read just after a socket's resume is stale, but says `live`](bug-26.1-read-after-a-resume.md) |
 | 27.1 | [Messages after a paste were not marked as new](bug-27.1-new-messages-unmarked.md) |
-|  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
+| 30.3 | [A token that was newer than the backup outlasted a disabling](bug-30.3-token-newer-than-the-backup.md) |
+| 30.4 | [A restore brought back a password that 0.2.0 had replaced](bug-30.4-undated-account-changes.md) |
+| 30.6 | [A restore of an older backup repeated an abandoned invitation](bug-30.6-abandoned-invitation.md) |
+| 31.1 | [A second restore undid a removal](bug-31.1-second-restore-undoes-a-removal.md) |
+| 31.2 | [A killed restore left a node that served with the old access](bug-31.2-killed-restore.md) |
+| 31.3 | [A restore applied changes that had been refused](bug-31.3-restore-applies-refused-changes.md) |
+| 31.4 | [A restore repeated an invitation, but not its removal by a partner](bug-31.4-partners-removal.md) |
+| 31.5 | [A restored node that started late undid a newer removal](bug-31.5-late-node-undoes-a-removal.md) |
+| 31.6 | [A second restore repeated a lost conversation's invitations in its namesake](bug-31.6-namesake.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
-|  | [Two rebuilds waited for each other](bug-two-rebuilds-waited-for-each-other.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
+|  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
+|  | [Two rebuilds waited for each other](bug-two-rebuilds-waited-for-each-other.md) |

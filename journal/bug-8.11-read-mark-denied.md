@@ -7,3 +7,5 @@
 **Fix.** It asks, as in [5.1](bug-5.1-saved-version-denied.md).
 
 **Test.** `AbsenceTest.callsFindAnInvitationAndAVersionThatOnlyTheHostHasYet`.
+
+**Cost.** A read mark for a version that the copy lacks takes a round trip to the host.

@@ -7,3 +7,5 @@
 **Fix.** A node that has not heard its leader asks it about each read: see [5.4](bug-5.4-live-without-the-hosts-word.md). The first version of that fix still showed the bug.
 
 **Test.** `CopyStateTest.aNodeThatMissedTheNewsDoesNotCallACopyLive`.
+
+**Cost.** Until it has heard its leader, a node's reads take a round trip to it.

@@ -7,3 +7,5 @@
 **Fix.** It asks the parent's host first, as in [5.1](bug-5.1-saved-version-denied.md).
 
 **Test.** `AbsenceTest.aPrivateReplyMayIncludeSomeoneWhomOnlyTheParentsHostKnowsOfYet`.
+
+**Cost.** A private reply that names someone whom the copy lacks takes a round trip to the parent's host.

@@ -7,3 +7,5 @@
 **Fix.** A stopped copy answers from what it holds: see [5.1](bug-5.1-saved-version-denied.md). That is wrong for someone who was invited since, which is 12.2.
 
 **Test.** `AbsenceTest.anOpenOfAForkedCopyThatLacksTheInvitationIsAnswered`.
+
+**Cost.** None.

@@ -67,11 +67,15 @@ public final class BackupFile {
     Path staged = folder.resolve("restoring");
     try (DataFolder own = NodeData.lock(config, Runnable::run)) {
       delete(staged);
-      Backup.Summary backup;
+      List<Path> unreadable;
       try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
-        backup =
+        Backup.Summary backup =
             Backup.restore(
                 in, data.storage(), keepTokens ? prepare : prepare.andThen(Restore::endTokens));
+        data.storage().store().open();
+        var taken = new WithdrawalSearch.Moment(epoch.get(), backup.index());
+        // First, so that a restore which is cut short leaves no node that would start without it.
+        unreadable = WithdrawalsFile.write(config, own, data.storage().store(), taken);
       } catch (IOException e) {
         delete(staged);
         throw e;
@@ -79,9 +83,9 @@ public final class BackupFile {
       Optional<Path> aside = NodeData.replace(folder, staged);
       OwnerFile.claim(folder, config);
       delete(staged);
-      own.storage().store().open();
-      var taken = new WithdrawalSearch.Moment(epoch.get(), backup.index());
-      return new Restored(aside, WithdrawalsFile.write(config, own.storage().store(), taken));
+      return new Restored(
+          aside,
+          unreadable.stream().map(old -> old.equals(folder) ? aside.orElse(old) : old).toList());
     }
   }
 

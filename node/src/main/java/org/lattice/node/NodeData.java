@@ -116,7 +116,7 @@ public final class NodeData {
   }
 
   private static Optional<Path> moveAside(Path folder) throws IOException {
-    if (isEmpty(folder.resolve("log")) && isEmpty(folder.resolve("store"))) {
+    if (!holdsData(folder)) {
       Files.deleteIfExists(folder.resolve(OwnerFile.NAME));
       return Optional.empty();
     }
@@ -131,6 +131,10 @@ public final class NodeData {
     Folders.sync(aside);
     Folders.sync(folder);
     return Optional.of(aside);
+  }
+
+  static boolean holdsData(Path folder) throws IOException {
+    return !isEmpty(folder.resolve("log")) || !isEmpty(folder.resolve("store"));
   }
 
   private static boolean isEmpty(Path folder) throws IOException {

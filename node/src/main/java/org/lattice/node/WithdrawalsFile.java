@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,21 +28,29 @@ final class WithdrawalsFile {
 
   private WithdrawalsFile() {}
 
-  /** Searches all the data that was ever set aside. Returns the folders that could not be read. */
-  static List<Path> write(NodeConfig config, Store restored, WithdrawalSearch.Moment backup)
+  /**
+   * Searches the node's own data, and all that was ever set aside. Returns the folders that could
+   * not be read.
+   */
+  static List<Path> write(
+      NodeConfig config, DataFolder own, Store restored, WithdrawalSearch.Moment backup)
       throws IOException {
     Path folder = config.paths().data();
     WithdrawalList.Builder list = WithdrawalList.newBuilder();
     List<Path> unreadable = new ArrayList<>();
-    for (Path aside : NodeData.setAsideFolders(folder)) {
-      try (DataFolder data = DataFolder.open(aside, Runnable::run);
-          Leftovers leftovers = new Leftovers(data.storage())) {
+    List<Path> olds = new ArrayList<>(NodeData.setAsideFolders(folder));
+    if (NodeData.holdsData(folder)) {
+      olds.add(folder);
+    }
+    for (Path old : olds) {
+      try (DataFolder aside = old.equals(folder) ? null : DataFolder.open(old, Runnable::run);
+          Leftovers leftovers = new Leftovers(requireNonNullElse(aside, own).storage())) {
         leftovers.open();
         list.addAllWithdrawals(WithdrawalSearch.run(config.domain(), restored, backup, leftovers));
       } catch (IOException | RuntimeException e) {
         // Damage of any kind may be the very reason for the restore.
-        LOG.debug("Cannot read {}", aside, e);
-        unreadable.add(aside);
+        LOG.debug("Cannot read {}", old, e);
+        unreadable.add(old);
       }
     }
     if (list.getWithdrawalsCount() == 0) {

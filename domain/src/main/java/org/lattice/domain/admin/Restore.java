@@ -29,8 +29,8 @@ public final class Restore {
     Store.Batch batch = new Store.Batch().delete(Keys.EPOCH.of());
     Hallmarks.descend(store, batch);
     // Cursors may be ahead of conversations that had not been flushed, so everything is listed
-    // anew.
-    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING)) {
+    // anew. The other tables are of an earlier restore.
+    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING, Keys.SETTLED_ROLE)) {
       store.scan(
           table.of(),
           Keys.end(table.of()),

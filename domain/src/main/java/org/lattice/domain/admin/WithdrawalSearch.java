@@ -1,56 +1,40 @@
 package org.lattice.domain.admin;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.lattice.document.Delta;
-import org.lattice.document.Names;
-import org.lattice.document.Op;
-import org.lattice.document.Role;
-import org.lattice.domain.host.RepeatedChanges;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
-import org.lattice.domain.ledger.Members;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.LedgerProto.Withdrawal;
 import org.lattice.platform.Store;
-import org.lattice.protocol.Version;
 import org.lattice.replication.Leftovers;
 import org.lattice.replication.log.Position;
 
 /** Finds, in data that was set aside, the access that was taken away after a restored backup. */
 public final class WithdrawalSearch {
-  private final String domain;
   private final Store restored;
   private final Store later;
 
   /** The rows of accounts, tokens and the epoch that only the log has. */
   private final Map<byte[], Row> logged = new TreeMap<>(Arrays::compareUnsigned);
 
-  /** By hosted conversation, the changes of its participants by this domain's users, in order. */
-  private final Map<String, List<Change>> changes = new LinkedHashMap<>();
-
-  /** The log may repeat what the store has. */
-  private final Set<ByteString> noted = new HashSet<>();
-
   private final List<Withdrawal> found = new ArrayList<>();
-
-  private record Change(long timeMillis, Delta delta) {}
 
   /**
    * When a backup was taken.
@@ -59,8 +43,7 @@ public final class WithdrawalSearch {
    */
   public record Moment(ByteString epoch, long index) {}
 
-  private WithdrawalSearch(String domain, Store restored, Store later) {
-    this.domain = domain;
+  private WithdrawalSearch(Store restored, Store later) {
     this.restored = restored;
     this.later = later;
   }
@@ -68,7 +51,7 @@ public final class WithdrawalSearch {
   /** The leftovers are open. */
   public static List<Withdrawal> run(
       String domain, Store restored, Moment backup, Leftovers leftovers) {
-    WithdrawalSearch search = new WithdrawalSearch(domain, restored, leftovers.store());
+    WithdrawalSearch search = new WithdrawalSearch(restored, leftovers.store());
     leftovers.forEachEntry((entry, _) -> search.readRows(entry));
     byte[] epoch = search.laterRow(Keys.EPOCH.of());
     boolean sameEpoch = epoch != null && Stored.wrap(epoch).equals(backup.epoch());
@@ -78,16 +61,16 @@ public final class WithdrawalSearch {
             : !search.beganLater(leftovers.lastIndex(), backup.index()))) {
       return List.of();
     }
-    search.readHistories(sameEpoch);
+    RoleSearch roles =
+        new RoleSearch(domain, restored, leftovers.store(), sameEpoch, search::hasAccount);
     leftovers.forEachEntry(
-        (entry, index) -> {
-          if (!sameEpoch || index > backup.index()) {
-            search.readOrders(entry);
-          }
-        });
-    search.findAccounts();
+        (entry, index) ->
+            commands(entry)
+                .forEach(
+                    command -> roles.read(command, index, !sameEpoch || index > backup.index())));
+    search.findAccounts(sameEpoch, leftovers.lastIndex());
     search.findTokens();
-    search.changes.forEach(search::findParticipants);
+    roles.rows().forEach(search::add);
     return search.found;
   }
 
@@ -106,40 +89,10 @@ public final class WithdrawalSearch {
         : later > backup;
   }
 
-  private void readHistories(boolean sameEpoch) {
-    for (String id : Stored.names(later, Keys.CONVERSATION.of())) {
-      if (Names.isHostedBy(id, domain)) {
-        long reordered = sameEpoch ? 0 : row(later, id).getReorderedFrom();
-        long backedUp = row(restored, id).getVersion();
-        long after = reordered == 0 ? backedUp : Math.min(backedUp, reordered - 1);
-        later.scan(
-            Keys.BLOCK.of(id, after + 1),
-            Keys.end(Keys.BLOCK.of(id)),
-            (_, block) -> {
-              for (Version version : Stored.segment(Stored.wrap(block)).versions()) {
-                if (version.number() > after) {
-                  note(id, version.entry().timeMillis(), version.entry().delta());
-                }
-              }
-              return true;
-            });
-      }
-    }
-  }
-
   private static List<Command> commands(ByteString entry) {
     Round round = Stored.parse(Round.parser(), entry.toByteArray());
     Stored.checkFormat(round.getFormat());
     return round.getCommandsList();
-  }
-
-  private void readOrders(ByteString entry) {
-    for (Command command : commands(entry)) {
-      if (command.hasOrder()) {
-        Delta delta = Stored.delta(command.getOrder().getDelta());
-        note(command.getConversation(), command.getOrder().getTimeMs(), delta);
-      }
-    }
   }
 
   private void readRows(ByteString entry) {
@@ -153,33 +106,47 @@ public final class WithdrawalSearch {
     }
   }
 
-  private void note(String conversation, long timeMillis, Delta delta) {
-    if (Names.isAt(delta.writer().author(), domain)
-        && delta.ops().stream().anyMatch(RepeatedChanges::isOfParticipants)
-        && noted.add(delta.bytes())) {
-      List<Change> list = changes.computeIfAbsent(conversation, _ -> new ArrayList<>());
-      // Times order the changes, also among those that other nodes find.
-      long least = list.isEmpty() ? 0 : list.getLast().timeMillis() + 1;
-      list.add(new Change(Math.max(timeMillis, least), delta));
-    }
+  private boolean hasAccount(String address) {
+    return laterRow(Keys.ACCOUNT.of(address.substring(0, address.indexOf('@')))) != null;
   }
 
-  private void findAccounts() {
+  /** If not, any account of that name in the old data was made apart from the restored one. */
+  private boolean isInBoth(String name) {
+    byte[] created = later.get(Keys.CREATED.of(name));
+    return restored.get(Keys.ACCOUNT.of(name)) != null
+        && laterRow(Keys.ACCOUNT.of(name)) != null
+        && (created == null || Arrays.equals(created, restored.get(Keys.CREATED.of(name))));
+  }
+
+  private void findAccounts(boolean sameEpoch, long lastIndex) {
     for (String name : Stored.names(restored, Keys.ACCOUNT.of())) {
-      byte[] row = laterRow(Keys.ACCOUNT.of(name));
-      byte[] created = later.get(Keys.CREATED.of(name));
-      if (row == null
-          || (created != null && !Arrays.equals(created, restored.get(Keys.CREATED.of(name))))) {
-        continue; // Any account of that name there was made apart from this one.
+      if (!isInBoth(name)) {
+        continue;
       }
       AccountRow before = Tokens.account(restored, name);
-      AccountRow after = Stored.parse(AccountRow.parser(), row);
+      AccountRow after =
+          Stored.parse(AccountRow.parser(), requireNonNull(laterRow(Keys.ACCOUNT.of(name))));
+      // Another restore may have brought back a row from before the backup.
+      boolean changed =
+          sameEpoch ? !after.equals(before) : after.getGeneration() > before.getGeneration();
+      if (changed && after.getChangedMs() == 0) {
+        after = after.toBuilder().setChangedMs(undatedMillis(lastIndex)).build();
+      }
       if (Withdrawals.isLater(after, before)) {
         Withdrawal.Account.Builder account =
             Withdrawal.Account.newBuilder().setName(name).setLater(after);
         found.add(Withdrawal.newBuilder().setAccount(account).build());
       }
     }
+  }
+
+  /**
+   * Stands in for the time of a change under an earlier release, which kept none. It rises with the
+   * length of the log that holds the change, and is before any real time.
+   */
+  private static long undatedMillis(long lastIndex) {
+    long restores = lastIndex / Position.RESTORE_GAP;
+    return (restores << Integer.SIZE) + Math.min(lastIndex % Position.RESTORE_GAP, 0xffff_ffffL);
   }
 
   private void findTokens() {
@@ -210,56 +177,24 @@ public final class WithdrawalSearch {
     }
   }
 
-  /** A token may have outlasted a new password, whose generation would otherwise end it. */
+  /**
+   * A token may have outlasted a new password, whose generation would otherwise end it. One that is
+   * newer than the backup needs a trace too, or no later generation would.
+   */
   private void keep(byte[] key, TokenRow token) {
     boolean suspended = restored.get(key) == null;
     byte[] at = suspended ? Tokens.endedKey(key) : key;
     byte[] before = restored.get(at);
     byte[] after = suspended ? Tokens.suspended(token) : token.toByteArray();
-    if (before != null && !Arrays.equals(before, after)) {
+    if ((before != null || isInBoth(Keys.name(key, 1))) && !Arrays.equals(before, after)) {
       Row row = Stored.put(at, Stored.wrap(after));
-      found.add(Withdrawal.newBuilder().setRow(row).setOnlyIf(Stored.wrap(before)).build());
+      ByteString onlyIf = Stored.wrap(requireNonNullElse(before, Keys.NOTHING));
+      found.add(Withdrawal.newBuilder().setRow(row).setOnlyIf(onlyIf).build());
     }
-  }
-
-  /** A removal may depend on any change before it, such as the naming of another owner. */
-  private void findParticipants(String conversation, List<Change> list) {
-    if (mayWithdraw(row(restored, conversation), list)) {
-      for (Change change : list) {
-        add(RepeatedChanges.row(conversation, change.timeMillis(), change.delta()));
-      }
-    }
-  }
-
-  /**
-   * Whether one removes someone, or gives less than an owner's role to one who may have had any.
-   */
-  private boolean mayWithdraw(ConversationRow row, List<Change> list) {
-    Set<String> known = new HashSet<>(row.getLocalsList());
-    Set<String> others = new HashSet<>(Members.parse(row.getMembers()).domains());
-    others.remove(domain);
-    for (Change change : list) {
-      for (Op op : change.delta().ops()) {
-        if (op instanceof Op.RemoveParticipant
-            || (op instanceof Op.SetParticipant set
-                && (!known.add(set.address()) || others.contains(Names.domainOf(set.address())))
-                && set.role() != Role.OWNER)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private void add(Row row) {
     found.add(Withdrawal.newBuilder().setRow(row).build());
-  }
-
-  private static ConversationRow row(Store store, String conversation) {
-    byte[] row = store.get(Keys.CONVERSATION.of(conversation));
-    return row == null
-        ? ConversationRow.getDefaultInstance()
-        : Stored.parse(ConversationRow.parser(), row);
   }
 
   private byte @Nullable [] laterRow(byte[] key) {

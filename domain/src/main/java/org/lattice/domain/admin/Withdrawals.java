@@ -11,7 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.host.RepeatedChanges;
+import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
@@ -67,11 +67,8 @@ public final class Withdrawals {
     store.write(new Store.Batch().put(Keys.WITHDRAWING.of(), Keys.NOTHING));
   }
 
-  /** Rows of earlier releases have no time. */
   static boolean isLater(AccountRow row, AccountRow than) {
-    return row.getChangedMs() == than.getChangedMs()
-        ? row.getGeneration() > than.getGeneration()
-        : row.getChangedMs() > than.getChangedMs();
+    return row.getChangedMs() > than.getChangedMs();
   }
 
   /** Comes before the node starts. {@code onLogged} runs once it needs them no longer. */
@@ -103,8 +100,8 @@ public final class Withdrawals {
     }
     if (!services.equals(settled)
         && left.isEmpty()
-        && !RepeatedChanges.areBeingLogged(services.ledger())
-        && !RepeatedChanges.areDue(services.ledger())) {
+        && !EndedRoles.areBeingLogged(services.ledger())
+        && !EndedRoles.areDue(services.ledger())) {
       settled = services;
     }
     return services.equals(settled);
@@ -147,19 +144,22 @@ public final class Withdrawals {
 
   private AccountChange change(Services services, List<Withdrawal> some) {
     AccountChange change = new AccountChange();
-    some.forEach(withdrawal -> add(services, withdrawal, change));
-    if (change.read(services, Keys.WITHDRAWING.of()) != null) {
+    boolean awaited = change.read(services, Keys.WITHDRAWING.of()) != null;
+    some.forEach(withdrawal -> add(services, withdrawal, awaited, change));
+    if (awaited) {
       report(services.ledger().store(), left.size() - some.size(), change);
     }
     return change;
   }
 
-  private static void add(Services services, Withdrawal withdrawal, AccountChange change) {
+  private static void add(
+      Services services, Withdrawal withdrawal, boolean awaited, AccountChange change) {
     if (withdrawal.hasRow()) {
       byte[] key = withdrawal.getRow().getKey().toByteArray();
-      if (!withdrawal.hasOnlyIf()
-          || Arrays.equals(change.read(services, key), withdrawal.getOnlyIf().toByteArray())) {
-        change.write(withdrawal.getRow());
+      byte[] onlyIf =
+          withdrawal.getOnlyIf().isEmpty() ? null : withdrawal.getOnlyIf().toByteArray();
+      if (!withdrawal.hasOnlyIf() || Arrays.equals(change.read(services, key), onlyIf)) {
+        change.write(awaited ? withdrawal.getRow() : EndedRoles.late(withdrawal.getRow()));
       }
       return;
     }

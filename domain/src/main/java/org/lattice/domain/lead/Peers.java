@@ -25,11 +25,11 @@ import org.lattice.domain.follow.Recovery;
 import org.lattice.domain.follow.Shunning;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.follow.WaitingHistory;
+import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.host.Memberships;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.host.Reception;
-import org.lattice.domain.host.RepeatedChanges;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
@@ -67,7 +67,7 @@ final class Peers implements Links.Handler {
   private final Shunning shunning;
   private final Borrower borrower;
   private final Lender lender;
-  private final RepeatedChanges repeats;
+  private final EndedRoles endedRoles;
   private final Reception reception;
   private final Publisher publisher;
   private final Comparisons comparisons;
@@ -126,7 +126,7 @@ final class Peers implements Links.Handler {
             term, fetching, keyring, links, peer -> host(peer).subscription().isCaughtUp());
     this.lender = new Lender(ledger, background, links, shunning);
     this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
-    this.repeats = new RepeatedChanges(term, time);
+    this.endedRoles = new EndedRoles(term, time);
     this.reception =
         new Reception(
             term,
@@ -134,7 +134,7 @@ final class Peers implements Links.Handler {
             time,
             links,
             publisher,
-            () -> recovery.takesEdits() && repeats.isDone());
+            () -> recovery.takesEdits() && endedRoles.isDone());
     this.comparisons =
         new Comparisons(
             term,
@@ -159,7 +159,7 @@ final class Peers implements Links.Handler {
   }
 
   List<Ledger.Listener> listeners() {
-    return List.of(publisher, reception, recovery, repeats, comparisons);
+    return List.of(publisher, reception, recovery, endedRoles, comparisons);
   }
 
   Links links() {

@@ -70,8 +70,10 @@ public enum Keys {
   REFUSED_LINK('F'),
   /** Conversation, author, writer: the Denial of an HTTP write. */
   DENIAL('N'),
-  /** Conversation, time, number: a lost delta whose changes of participants are to be repeated. */
-  REPEAT('M'),
+  /** Conversation, address, time: a LastRole that a restore has yet to act on. */
+  LAST_ROLE('P'),
+  /** Conversation, address: the time of the latest LastRole that this restore has acted on. */
+  SETTLED_ROLE('I'),
   /** No parts, while restored nodes log their withdrawals; and each node: how many it has left. */
   WITHDRAWING('O'),
   /** Signer id: signer info. */

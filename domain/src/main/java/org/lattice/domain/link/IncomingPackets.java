@@ -5,7 +5,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import java.io.IOException;
-import org.lattice.platform.Loop;
 import org.lattice.protocol.Packets;
 import org.lattice.protocol.proto.FederationProto.Header;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -19,15 +18,13 @@ final class IncomingPackets {
   /** Unknown fields would take a hundred times their size in memory. */
   private static final Parser<Packet> PACKETS = DiscardUnknownFieldsParser.wrap(Packet.parser());
 
-  private final Loop loop;
   private final Link link;
   private final PacketQueue queue;
   private final PacketQueue.Sender sender;
   private final Links.Handler handler;
   private long handling;
 
-  IncomingPackets(Loop loop, Link link, PacketQueue queue, Links.Handler handler) {
-    this.loop = loop;
+  IncomingPackets(Link link, PacketQueue queue, Links.Handler handler) {
     this.link = link;
     this.queue = queue;
     this.sender = queue.newSender();
@@ -76,11 +73,7 @@ final class IncomingPackets {
   private void handle(PeerConnection from, Header header, int bytes, Runnable handle) {
     if (!from.isClosed()) {
       handling = header.getNumber();
-      if (!loop.attempt(handle)) {
-        // Both ends start again from their ledgers, so whatever it brought comes again.
-        link.blame("sent a packet that this server failed on");
-        link.restart();
-      } else if (header.getNumber() != 0) {
+      if (link.attempt(handle) && header.getNumber() != 0) {
         from.handled(header.getNumber(), bytes, header.getTraffic());
         link.restartIfOverfull();
       }

@@ -78,7 +78,7 @@ public final class Link {
     this.patience = new Patience(delays);
     this.congestion = new Congestion(now);
     this.pace = new LinkPace(links.paced().pacer(), now);
-    this.incoming = new IncomingPackets(loop, this, links.inbound(), links.handler());
+    this.incoming = new IncomingPackets(this, links.inbound(), links.handler());
     this.urgentSources = new PacedSender.Queue(this, pace.own(), Traffic.URGENT);
     this.bulkSources = new PacedSender.Queue(this, pace.own(), Traffic.BULK);
     this.prober = new Prober(loop, this, links);
@@ -281,9 +281,20 @@ public final class Link {
     PeerConnection present = connection;
     return () -> {
       if (present != null && !present.isClosed()) {
-        task.run();
+        var _ = attempt(task);
       }
     };
+  }
+
+  /** Runs work for this peer. If it throws, the connection ends. */
+  boolean attempt(Runnable work) {
+    boolean done = loop.attempt(work);
+    if (!done) {
+      // Both ends start again from their ledgers, so whatever it brought comes again.
+      blame("sent a packet that this server failed on");
+      restart();
+    }
+    return done;
   }
 
   /** Something is waiting for a connection. */

@@ -1,6 +1,7 @@
 package org.lattice.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -217,6 +218,108 @@ class RestoredAccessTest {
     emptied.awaitReady();
 
     assertThat(ann.through(emptied.url()).call("GET " + PAD).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aSecondRestoreLetsNobodyBackIn() throws Exception {
+    Program erin = Program.signUp(domain, "erin");
+    byte[] backup = backup();
+    give(alice, erin, "editor");
+    remove(dave, erin).ok();
+    remove(dave, dave).ok();
+
+    for (byte[] file : List.of(backup, backup, backup())) {
+      restore(file);
+      assertThat(roles()).containsExactly("alice@a.test owner", "ann@a.test editor");
+    }
+  }
+
+  @Test
+  void whatWasRefusedStaysUndone() throws Exception {
+    byte[] backup = backup();
+    remove(alice, dave).ok();
+    String typo = "PUT " + PAD + "/participants/nobody@a.test";
+    assertThat(alice.call(typo, "{'role':'owner'}").status()).isBetween(400, 499);
+    assertThat(remove(alice, alice).status()).isEqualTo(409);
+    give(alice, ann, "owner");
+
+    restore(backup);
+
+    assertThat(roles()).containsExactly("alice@a.test owner", "ann@a.test editor");
+  }
+
+  @Test
+  void aNodeThatStartsLateUndoesNothingThatWasDoneMeanwhile() throws Exception {
+    Program erin = Program.signUp(domain, "erin");
+    String other = "conversations/a.test/other";
+    String withAnn = "{'name':'other','participants':[{'address':'ann@a.test','role':'editor'}]}";
+    byte[] backup = backup();
+    remove(alice, ann).ok();
+    give(alice, dave, "reader");
+    give(alice, erin, "editor");
+    alice.call("POST conversations", withAnn).ok();
+    alice.call("DELETE " + other + "/participants/ann@a.test").ok();
+    domain.nodes().forEach(node -> node.process().kill());
+    for (LocalNode node : domain.nodes()) {
+      var _ = BackupFile.restore(node.config(), new ByteArrayInputStream(backup), true);
+    }
+    LocalNode first = domain.nodes().getFirst();
+    LocalNode late = domain.nodes().getLast();
+    first.process().start();
+    domain.nodes().get(1).process().start();
+    while (!first.admin().answers() || !first.admin().status().state().startsWith("waiting")) {
+      Thread.sleep(100);
+    }
+    first.admin().proceedWithout(late.index());
+    first.awaitReady();
+    Program owner = alice.through(first.url());
+    give(owner, ann, "editor");
+    remove(owner, dave).ok();
+    owner.call("POST conversations", withAnn).ok();
+
+    late.process().start();
+    late.awaitReady();
+
+    assertThat(roles()).containsExactly("alice@a.test owner", "ann@a.test editor");
+    ann.call("GET " + other).ok();
+  }
+
+  @Test
+  void aRestoreThatCannotKeepWhatItFoundLeavesTheNodeAsItWas() throws Exception {
+    byte[] backup = backup();
+    remove(alice, ann).ok();
+    domain.nodes().forEach(node -> node.process().kill());
+    for (LocalNode node : domain.nodes()) {
+      Files.createDirectory(node.dataDir().resolve("withdrawals.new"));
+      assertThatIOException()
+          .isThrownBy(
+              () -> BackupFile.restore(node.config(), new ByteArrayInputStream(backup), true));
+      node.process().start();
+    }
+    for (LocalNode node : domain.nodes()) {
+      node.awaitReady();
+    }
+
+    assertThat(ann.call("GET " + PAD).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aTokenThatIsNewerThanTheBackupCanStillBeEnded() throws Exception {
+    byte[] backup = backup();
+    List<Admin.NewAccount> list =
+        List.of(
+            new Admin.NewAccount("ann", null, "ann.a-secret-that-came-later"),
+            new Admin.NewAccount("dave", null, "dave.a-secret-that-came-later"));
+    domain.admin().putAccounts(list);
+    restore(backup);
+    domain.admin().disable("dave");
+    domain.admin().enable("dave");
+
+    domain.admin().putAccounts(list);
+
+    ann.bearing("ann.a-secret-that-came-later").call("GET " + PAD).ok();
+    assertThat(dave.bearing("dave.a-secret-that-came-later").call("GET " + PAD).status())
+        .isEqualTo(401);
   }
 
   private static void give(Program by, Program to, String role) throws Exception {

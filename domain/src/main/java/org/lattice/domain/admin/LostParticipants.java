@@ -1,0 +1,123 @@
+package org.lattice.domain.admin;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Op;
+import org.lattice.document.Refusal;
+import org.lattice.document.RoleChangeMark;
+import org.lattice.document.WriterId;
+import org.lattice.domain.proto.LastRoleProto.LastRole;
+
+/** Follows who took part in one conversation, through its history and then an old log. */
+final class LostParticipants {
+  /** Takes only the changes of participants, and so tells which logged ones the host refused. */
+  private final Conversation outline;
+
+  private final Set<ByteString> seen = new HashSet<>();
+  private final Set<WriterId> refused = new HashSet<>();
+  private final Map<String, LastRole> last = new TreeMap<>();
+  private LastRole.Origin creation = LastRole.Origin.getDefaultInstance();
+  private long timeMillis;
+
+  LostParticipants(String conversation) {
+    outline = Conversation.empty(conversation);
+  }
+
+  static boolean areChangedBy(Delta delta) {
+    return delta.ops().stream().anyMatch(LostParticipants::isOfParticipants);
+  }
+
+  /** Of the history. It is {@code lost} if the backup lacks it. */
+  void saved(Delta delta, long atMillis, boolean lost) {
+    if (seen.add(delta.bytes())) {
+      var _ = order(delta);
+      note(delta, atMillis, lost);
+    }
+  }
+
+  /** The log has what was asked, and not the answer. */
+  void asked(Delta delta, long atMillis, boolean lost, Predicate<String> mayBeNamed) {
+    if (seen.contains(delta.bytes()) || refused.contains(delta.writer())) {
+      return;
+    }
+    if (delta.creates() == (outline.version() == 0)
+        && delta.ops().stream()
+            .allMatch(
+                op -> !(op instanceof Op.SetParticipant set) || mayBeNamed.test(set.address()))
+        && keepsItsMarks(delta)
+        && order(delta)) {
+      seen.add(delta.bytes());
+      note(delta, atMillis, lost);
+    } else {
+      refused.add(delta.writer());
+    }
+  }
+
+  /** One for each address that a lost change names. */
+  Collection<LastRole> lastRoles() {
+    return last.values();
+  }
+
+  private boolean keepsItsMarks(Delta delta) {
+    try {
+      RoleChangeMark.check(outline, delta);
+      return true;
+    } catch (Refusal _) {
+      return false;
+    }
+  }
+
+  private boolean order(Delta delta) {
+    WriterId writer = new WriterId(delta.writer().author(), outline.version() + 1);
+    List<Op> ops = delta.ops().stream().filter(LostParticipants::isOfParticipants).toList();
+    try {
+      var _ =
+          outline.order(
+              Delta.of(writer, 1, outline.version(), outline.hash(), ByteString.EMPTY, ops), 0);
+      return true;
+    } catch (Refusal _) {
+      return false;
+    }
+  }
+
+  private void note(Delta delta, long atMillis, boolean lost) {
+    LastRole.Origin origin =
+        LastRole.Origin.newBuilder()
+            .setAuthor(delta.writer().author())
+            .setWriter(delta.writer().id())
+            .setNumber(delta.number())
+            .build();
+    if (delta.creates()) {
+      creation = origin;
+    }
+    if (!lost) {
+      return;
+    }
+    // Times order the changes, also among those that other nodes find.
+    timeMillis = Math.max(atMillis, timeMillis + 1);
+    LastRole.Builder change =
+        LastRole.newBuilder().setTimeMs(timeMillis).setChange(origin).setCreation(creation);
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant set) {
+        last.put(
+            set.address(), change.setAddress(set.address()).setRole(set.role().name()).build());
+      } else if (op instanceof Op.RemoveParticipant(String address)) {
+        last.put(address, change.setAddress(address).clearRole().build());
+      }
+    }
+  }
+
+  private static boolean isOfParticipants(Op op) {
+    return op instanceof Op.SetParticipant
+        || op instanceof Op.RemoveParticipant
+        || op instanceof Op.SetStanding;
+  }
+}

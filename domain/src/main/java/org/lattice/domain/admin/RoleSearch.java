@@ -1,0 +1,173 @@
+package org.lattice.domain.admin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Members;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.Store;
+import org.lattice.protocol.Version;
+
+/** Finds, in data that was set aside, how each participant of a hosted conversation last stood. */
+final class RoleSearch {
+  private final String domain;
+  private final Store restored;
+  private final Store later;
+  private final boolean sameEpoch;
+  private final Predicate<String> hasAccount;
+
+  /** By conversation, the changes that only the log has. */
+  private final Map<String, List<Logged>> logged = new HashMap<>();
+
+  /**
+   * @param decided it came back in a recovery, so the host had taken it
+   */
+  private record Logged(
+      Delta delta, long timeMillis, boolean lost, boolean decided, boolean anyAccount) {}
+
+  /**
+   * @param sameEpoch the old data went on from the backup with no restore in between
+   */
+  RoleSearch(
+      String domain, Store restored, Store later, boolean sameEpoch, Predicate<String> hasAccount) {
+    this.domain = domain;
+    this.restored = restored;
+    this.later = later;
+    this.sameEpoch = sameEpoch;
+    this.hasAccount = hasAccount;
+  }
+
+  /** In the log's order, each command. It is {@code lost} if it came after the backup. */
+  void read(Command command, long index, boolean lost) {
+    String id = command.getConversation();
+    if (!(command.hasOrder() || command.hasAppend()) || !Names.isHostedBy(id, domain)) {
+      return;
+    }
+    List<Logged> changes = new ArrayList<>();
+    if (command.hasOrder()) {
+      Order order = command.getOrder();
+      Delta delta = Stored.delta(order.getDelta());
+      changes.add(new Logged(delta, order.getTimeMs(), lost, false, order.getRepeated()));
+    } else {
+      for (Version version : Stored.segment(command.getAppend().getSegment()).versions()) {
+        changes.add(
+            new Logged(version.entry().delta(), version.entry().timeMillis(), lost, true, true));
+      }
+    }
+    changes.removeIf(change -> !LostParticipants.areChangedBy(change.delta()));
+    if (!changes.isEmpty() && index > row(later, id).getAppliedIndex()) {
+      logged.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(changes);
+    }
+  }
+
+  List<Row> rows() {
+    Set<String> conversations = new TreeSet<>(Stored.names(later, Keys.CONVERSATION.of()));
+    conversations.addAll(logged.keySet());
+    List<Row> rows = new ArrayList<>();
+    for (String id : conversations) {
+      if (Names.isHostedBy(id, domain) && matters(id)) {
+        follow(id).lastRoles().forEach(last -> rows.add(EndedRoles.row(id, last)));
+      }
+    }
+    return rows;
+  }
+
+  private LostParticipants follow(String id) {
+    LostParticipants participants = new LostParticipants(id);
+    long shared = sharedVersion(id);
+    forEachChange(
+        id,
+        0,
+        version ->
+            participants.saved(
+                version.entry().delta(), version.entry().timeMillis(), version.number() > shared));
+    for (Logged change : logged.getOrDefault(id, List.of())) {
+      if (change.decided()) {
+        participants.saved(change.delta(), change.timeMillis(), change.lost());
+      } else {
+        participants.asked(
+            change.delta(),
+            change.timeMillis(),
+            change.lost(),
+            address ->
+                change.anyAccount() || !Names.isAt(address, domain) || hasAccount.test(address));
+      }
+    }
+    return participants;
+  }
+
+  /**
+   * Whether a lost change may have taken access away. After another restore any change counts,
+   * since it may outdate a removal that still older data shows.
+   */
+  private boolean matters(String id) {
+    List<Delta> lost = new ArrayList<>();
+    forEachChange(id, sharedVersion(id), version -> lost.add(version.entry().delta()));
+    logged.getOrDefault(id, List.of()).stream()
+        .filter(Logged::lost)
+        .forEach(change -> lost.add(change.delta()));
+    if (lost.isEmpty() || !sameEpoch) {
+      return !lost.isEmpty();
+    }
+    ConversationRow row = row(restored, id);
+    Set<String> known = new HashSet<>(row.getLocalsList());
+    Set<String> others = new HashSet<>(Members.parse(row.getMembers()).domains());
+    others.remove(domain);
+    for (Delta delta : lost) {
+      for (Op op : delta.ops()) {
+        if (op instanceof Op.RemoveParticipant
+            || (op instanceof Op.SetParticipant set
+                && (!known.add(set.address()) || others.contains(Names.domainOf(set.address())))
+                && set.role() != Role.OWNER)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The last version that the backup surely has too. */
+  private long sharedVersion(String id) {
+    long reordered = sameEpoch ? 0 : row(later, id).getReorderedFrom();
+    long backedUp = row(restored, id).getVersion();
+    return reordered == 0 ? backedUp : Math.min(backedUp, reordered - 1);
+  }
+
+  private void forEachChange(String id, long after, Consumer<Version> visitor) {
+    later.scan(
+        Keys.BLOCK.of(id, after + 1),
+        Keys.end(Keys.BLOCK.of(id)),
+        (_, block) -> {
+          for (Version version : Stored.segment(Stored.wrap(block)).versions()) {
+            if (version.number() > after
+                && LostParticipants.areChangedBy(version.entry().delta())) {
+              visitor.accept(version);
+            }
+          }
+          return true;
+        });
+  }
+
+  private static ConversationRow row(Store store, String conversation) {
+    byte[] row = store.get(Keys.CONVERSATION.of(conversation));
+    return row == null
+        ? ConversationRow.getDefaultInstance()
+        : Stored.parse(ConversationRow.parser(), row);
+  }
+}

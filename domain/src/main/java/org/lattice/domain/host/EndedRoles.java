@@ -1,0 +1,197 @@
+package org.lattice.domain.host;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Limits;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Standing;
+import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Invitations;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Timekeeper;
+import org.lattice.domain.proto.LastRoleProto.LastRole;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.Alarm;
+
+/**
+ * Takes away again the roles that ended after a restored backup, where the recovery did not bring
+ * that back. It comes before any new edit, so nobody who was removed reads one.
+ */
+public final class EndedRoles implements Ledger.Listener {
+  private static final int ROWS_PER_COMMAND = 256;
+
+  private final LeaderTerm term;
+  private final Timekeeper time;
+  private final Alarm next;
+  private boolean waiting;
+  private boolean proposed;
+
+  public EndedRoles(LeaderTerm term, Timekeeper time) {
+    this.term = term;
+    this.time = time;
+    this.next = new Alarm(term.loop(), this::propose);
+    this.waiting = areBeingLogged(term.ledger()) || nextConversation(term.ledger()) != null;
+    if (waiting) {
+      next.after(0);
+    }
+  }
+
+  /** The row that asks for a participant to have no more than that. */
+  public static Row row(String conversation, LastRole last) {
+    return Stored.put(
+        Keys.LAST_ROLE.of(conversation, last.getAddress(), last.getTimeMs()), last.toByteString());
+  }
+
+  /** The row, of whatever table, as it is to be logged once the domain has gone on. */
+  public static Row late(Row row) {
+    return isLastRole(row)
+        ? row.toBuilder()
+            .setValue(parse(row).toBuilder().setLate(true).build().toByteString())
+            .build()
+        : row;
+  }
+
+  /** Whether some are left that wait for nothing but the leader. */
+  public static boolean areDue(Ledger ledger) {
+    return !ledger.isRecovering() && nextConversation(ledger) != null;
+  }
+
+  /** Whether some restored node may yet have more. */
+  public static boolean areBeingLogged(Ledger ledger) {
+    return ledger.store().get(Keys.WITHDRAWING.of()) != null;
+  }
+
+  public boolean isDone() {
+    return !waiting;
+  }
+
+  @Override
+  public void applied(Command command) {
+    for (Row row : command.getRows().getRowsList()) {
+      waiting |= isLastRole(row);
+    }
+    if (waiting) {
+      next.within(0);
+    }
+  }
+
+  private void propose() {
+    if (proposed || term.ledger().isRecovering() || areBeingLogged(term.ledger())) {
+      return;
+    }
+    String id = nextConversation(term.ledger());
+    waiting = id != null;
+    if (id != null) {
+      proposed = true;
+      settle(term.ledger().conversation(id));
+    }
+  }
+
+  /** The rows go last. A leader that takes over halfway finds what is left to do. */
+  private void settle(ConversationCopy copy) {
+    Conversation document = term.ledger().documents().of(copy);
+    List<Row> rows = rows(copy.id());
+    List<Row> done = new ArrayList<>();
+    Map<String, LastRole> latest = new TreeMap<>();
+    for (Row row : rows) {
+      LastRole last = parse(row);
+      byte[] settled = term.ledger().store().get(settledKey(copy, last));
+      if (holds(document, last.getCreation())
+          && (settled == null || Longs.fromByteArray(settled) < last.getTimeMs())) {
+        latest.put(last.getAddress(), last);
+      }
+    }
+    // A history that has the change may well have later ones.
+    List<LastRole> lost =
+        latest.values().stream().filter(last -> !holds(document, last.getChange())).toList();
+    Lowerings.of(term.ledger().domain(), document, lost)
+        .forEach(change -> order(copy, document, change));
+    for (LastRole last : latest.values()) {
+      done.add(
+          Stored.put(settledKey(copy, last), Stored.wrap(Longs.toByteArray(last.getTimeMs()))));
+    }
+    rows.forEach(row -> done.add(Stored.delete(row.getKey().toByteArray())));
+    List<List<Row>> parts = Lists.partition(done, ROWS_PER_COMMAND);
+    parts.subList(0, parts.size() - 1).forEach(part -> term.rounds().add(Stored.write(part)));
+    term.rounds()
+        .add(
+            Stored.write(parts.getLast()),
+            () -> {
+              proposed = false;
+              next.within(0);
+            });
+  }
+
+  private void order(ConversationCopy copy, Conversation document, Lowerings.Change change) {
+    WriterId writer =
+        new WriterId(change.author(), term.loop().random().nextLong(1, Limits.MAX_INTEGER));
+    Delta delta = Delta.of(writer, 1, copy.version(), copy.hash(), ByteString.EMPTY, change.ops());
+    Order.Builder order =
+        time.stamp(
+            Order.newBuilder().setDelta(delta.bytes()).setRepeated(true), document.keyTimeMillis());
+    if (change.ops().stream().anyMatch(this::namesLostAccount)) {
+      // As with any invitation from before the restore, nobody may take over from that address.
+      term.rounds().add(Stored.write(Invitations.began(order.getTimeMs() + 1)));
+    }
+    term.rounds().add(Command.newBuilder().setConversation(copy.id()).setOrder(order).build());
+  }
+
+  private boolean namesLostAccount(Op op) {
+    return op instanceof Op.SetParticipant set
+        && Names.isAt(set.address(), term.ledger().domain())
+        && term.ledger().invitations().standing(set.address()) == Standing.UNKNOWN;
+  }
+
+  private static boolean holds(Conversation document, LastRole.Origin delta) {
+    return document.lastNumber(new WriterId(delta.getAuthor(), delta.getWriter()))
+        >= delta.getNumber();
+  }
+
+  private static byte[] settledKey(ConversationCopy copy, LastRole last) {
+    return Keys.SETTLED_ROLE.of(copy.id(), last.getAddress());
+  }
+
+  /** By address, and then oldest first. */
+  private List<Row> rows(String conversation) {
+    byte[] prefix = Keys.LAST_ROLE.of(conversation);
+    List<Row> rows = new ArrayList<>();
+    term.ledger()
+        .store()
+        .scan(
+            prefix,
+            Keys.end(prefix),
+            (key, value) -> rows.add(Stored.put(key, Stored.wrap(value))));
+    return rows;
+  }
+
+  private static @Nullable String nextConversation(Ledger ledger) {
+    List<String> first = new ArrayList<>();
+    byte[] table = Keys.LAST_ROLE.of();
+    ledger.store().scan(table, Keys.end(table), (key, _) -> !first.add(Keys.name(key, 1)));
+    return Iterables.getFirst(first, null);
+  }
+
+  private static boolean isLastRole(Row row) {
+    return row.hasValue() && row.getKey().byteAt(0) == Keys.LAST_ROLE.of()[0];
+  }
+
+  private static LastRole parse(Row row) {
+    return Stored.parse(LastRole.parser(), row.getValue().toByteArray());
+  }
+}

@@ -1,0 +1,62 @@
+package org.lattice.domain.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.platform.Storage;
+import org.lattice.platform.Store;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.Leftovers;
+import org.lattice.replication.log.Position;
+import org.lattice.replication.log.SettledMark;
+
+class WithdrawalSearchTest {
+  private static final ByteString EPOCH = ByteString.copyFromUtf8("an epoch");
+
+  @Test
+  void passwordsThatAnEarlierReleaseSetAreOrderedByTheLengthOfTheLog() {
+    AccountRow lagging = found("second", 20);
+    AccountRow latest = found("third", 30);
+
+    assertThat(latest.getPasswordHash()).isEqualTo("third");
+    assertThat(Withdrawals.isLater(latest, lagging)).isTrue();
+    assertThat(Withdrawals.isLater(lagging, latest)).isFalse();
+  }
+
+  private static AccountRow found(String password, long index) {
+    Storage restored = storage("first", 10);
+    restored.store().open();
+    try (Leftovers old = new Leftovers(storage(password, index))) {
+      old.open();
+      var backup = new WithdrawalSearch.Moment(EPOCH, 10);
+      List<AccountRow> rows =
+          WithdrawalSearch.run("a.test", restored.store(), backup, old).stream()
+              .map(withdrawal -> withdrawal.getAccount().getLater())
+              .toList();
+      assertThat(rows).hasSize(1);
+      return rows.getFirst();
+    }
+  }
+
+  private static Storage storage(String password, long index) {
+    Scheduler scheduler = new Scheduler(1);
+    Storage storage = new SimulatedStorage(scheduler).mount(scheduler.newProcess("node"));
+    storage.store().open();
+    byte[] account = AccountRow.newBuilder().setPasswordHash(password).build().toByteArray();
+    storage
+        .store()
+        .write(
+            new Store.Batch()
+                .put(Keys.EPOCH.of(), EPOCH.toByteArray())
+                .put(Keys.ACCOUNT.of("erin"), account));
+    SettledMark.write(storage.store(), new Position(index, 1));
+    storage.store().flush();
+    storage.store().close();
+    return storage;
+  }
+}
