@@ -86,8 +86,13 @@ final class Screening {
         Signer signer = signerGate.find(id);
         if (signer == null) {
           unknown.add(claim);
-        } else if (claim.head() || !copy.hosted() || isImpostor(signer, trust)) {
+        } else if (claim.head() || !copy.hosted()) {
           claim.checkKey(signer, trust, at);
+        } else if (isImpostor(signer, trust)) {
+          throw new BadHistoryException(
+              ("version %d is signed under a root that is not known here."
+                      + " If that is an earlier root of %s, add it with lattice trust add")
+                  .formatted(claim.version().number(), signer.domain()));
         }
       } else {
         VouchedKey key = signerGate.findVouched(copy.host(), id);
