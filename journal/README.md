@@ -330,7 +330,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 17.1 | [A token that was ended after a restore came back](bug-17.1-token-ended-after-a-restore.md) |
 | 17.2 | [Release 0.2.0 restored a backup that it could not serve](bug-17.2-old-release-restores-a-newer-backup.md) |
 | 17.3 | [`restore` crashed beside a node of 0.2.0](bug-17.3-restore-beside-an-old-node.md) |
-| 17.4 | [A restored follower gets nothing from other followers (open)](bug-17.4-restored-follower-and-a-gone-host.md) |
+| 17.4 | [A restored follower got nothing from other followers](bug-17.4-restored-follower-and-a-gone-host.md) |
 | 17.5 | [A restored domain deposed an owner who had begun as an editor](bug-17.5-owner-who-began-as-editor.md) |
 | 17.6 | [A clock that was ahead made a restore take an abandoned branch](bug-17.6-fast-clock-picks-a-branch.md) |
 | 17.7 | [An upgrade ended streams in a domain that had once been restored](bug-17.7-upgrade-ends-streams.md) |
@@ -351,9 +351,9 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 21.4 | [A lagging node's old data brought back a password](bug-21.4-lagging-node-restores-a-password.md) |
 | 21.5 | [A store that was older than the backup passed for a later change](bug-21.5-stale-store-undoes-a-backed-up-password.md) |
 | 21.6 | [A node without old data served before its siblings had logged their finds](bug-21.6-emptied-node-serves-too-soon.md) |
-| 22.1 | [A page's move of added words undoes a deletion that crosses it (open)](bug-22.1-a-move-undoes-a-deletion.md) |
+| 22.1 | [A page's move of added words undoes a deletion that crosses it](bug-22.1-a-move-undoes-a-deletion.md) |
 | 23.1 | [One unreadable log and a power cut stop a domain](bug-23.1-unreadable-log-and-a-power-cut.md) |
-| 24.1 | [A revocation misses edits when no peer's clock agrees](bug-24.1-revocation-misses-when-no-clock-agrees.md) |
+| 24.1 | [A revocation missed edits when no peer's clock agreed](bug-24.1-revocation-misses-when-no-clock-agrees.md) |
 | 25.1 | [A key in another tab moves the caret to before one's unsaved typing](bug-25.1-another-tabs-key-moves-the-caret.md) |
 | 25.2 | [A tab adopted typing that another had taken, and overwrote that tab's keys](bug-25.2-tab-adopts-typing-that-another-has-taken.md) |
 | 26.1 | [A read just after a socket's resume is stale, but says `live`](bug-26.1-read-after-a-resume.md) |
@@ -361,12 +361,19 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 30.3 | [A token that was newer than the backup outlasted a disabling](bug-30.3-token-newer-than-the-backup.md) |
 | 30.4 | [A restore brought back a password that 0.2.0 had replaced](bug-30.4-undated-account-changes.md) |
 | 30.6 | [A restore of an older backup repeated an abandoned invitation](bug-30.6-abandoned-invitation.md) |
+| 30.7 | [The nodes' advice to empty two of them lost a saved edit](bug-30.7-advice-to-empty-two-nodes.md) |
+| 30.8 | [A node that was left out of a restore erased the only old data](bug-30.8-node-left-out-is-erased.md) |
+| 30.9 | [A restore revived a token that 0.1.0 had revoked](bug-30.9-token-that-the-first-release-revoked.md) |
 | 31.1 | [A second restore undid a removal](bug-31.1-second-restore-undoes-a-removal.md) |
 | 31.2 | [A killed restore left a node that served with the old access](bug-31.2-killed-restore.md) |
 | 31.3 | [A restore applied changes that had been refused](bug-31.3-restore-applies-refused-changes.md) |
 | 31.4 | [A restore repeated an invitation, but not its removal by a partner](bug-31.4-partners-removal.md) |
 | 31.5 | [A restored node that started late undid a newer removal](bug-31.5-late-node-undoes-a-removal.md) |
 | 31.6 | [A second restore repeated a lost conversation's invitations in its namesake](bug-31.6-namesake.md) |
+| 31.7 | [After a restore, a held invitation undid the removal that had followed it](bug-31.7-held-invitation-undoes-its-removal.md) |
+| 31.9 | [A restore that was killed between two renames, and repeated, found nothing](bug-31.9-split-old-data.md) |
+| 33.1 | [Followers did not notice a host whose disks were rolled back](bug-33.1-rolled-back-host-goes-unnoticed.md) |
+| 34.1 | [An entry of 0.2.0 can bear the mark of a believed time by chance](bug-34.1-a-mark-by-chance.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |

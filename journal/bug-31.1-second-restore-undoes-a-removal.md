@@ -10,7 +10,7 @@
 The one grant is that owners are named again where an owner steps down, who otherwise could not. A change is made in its author's name if that author is ours and may still make it, and otherwise in that of an owner or editor here.
 A change that the recovery brought back is left alone, since that history may go on past the old data.
 
-**Wrong guess.** 6.2's entry rejected repeating only removals, because of the owner who hands over. That needs one exception, and not a replay. The replay then had fourteen finds in two rounds of testing, most of which gave access that the backup never had.
+**Wrong guess.** 6.2's entry rejected repeating only removals, because of the owner who hands over. That needs one exception, and not a replay. The replay then had more than a dozen finds in two rounds of testing, many of which gave access that the backup never had.
 
 **Test.** `RestoredAccessTest.aSecondRestoreLetsNobodyBackIn`, and `LoweringsTest`, which plays 3,000 random histories.
 

@@ -1,6 +1,6 @@
 # 31.3: A restore applied changes that had been refused
 
-**Found by** the second tester of [6.2's fix](bug-6.2-restore-gives-access-back.md), a model that did not write the code. The third operator's tester found it too (30.1).
+**Found by** the second tester of [6.2's fix](bug-6.2-restore-gives-access-back.md), a model that did not write the code. The third operator's tester found it too (30.1), and 31.8 is the same fault with a later promotion.
 
 **How it showed.** A role change that had been refused with `removed` brought that person back. A reader's refused invitation took effect, and so did the last owner's refused departure.
 

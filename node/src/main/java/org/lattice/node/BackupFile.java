@@ -67,6 +67,7 @@ public final class BackupFile {
     Path staged = folder.resolve("restoring");
     try (DataFolder own = NodeData.lock(config, Runnable::run)) {
       delete(staged);
+      NodeData.finishMovingAside(folder);
       List<Path> unreadable;
       try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
         Backup.Summary backup =

@@ -91,6 +91,7 @@ public final class NodeData {
    */
   public static Optional<Path> setAside(NodeConfig config) throws IOException {
     try (DataFolder _ = lock(config, Runnable::run)) {
+      finishMovingAside(config.paths().data());
       return moveAside(config.paths().data());
     }
   }
@@ -113,6 +114,21 @@ public final class NodeData {
     }
     Folders.sync(folder);
     return aside;
+  }
+
+  /** Joins a store to its log, if a command ended between setting the one aside and the other. */
+  static void finishMovingAside(Path folder) throws IOException {
+    for (Path aside : setAsideFolders(folder).reversed()) {
+      if (Files.exists(aside.resolve("log"))
+          && !Files.exists(aside.resolve("store"))
+          && isEmpty(folder.resolve("log"))) {
+        Files.move(folder.resolve("store"), aside.resolve("store"));
+        Files.createDirectory(folder.resolve("store"));
+        Folders.sync(aside);
+        Folders.sync(folder);
+        return;
+      }
+    }
   }
 
   private static Optional<Path> moveAside(Path folder) throws IOException {

@@ -213,6 +213,19 @@ class OperatorSlipTest {
   }
 
   @Test
+  void aRestoreThatLeavesANodeOutDoesNotEraseIt() {
+    ALL.forEach(domain::kill);
+    domain.restart(0, domain.restoredDisk(backup));
+    domain.restart(1, domain.restoredDisk(backup));
+    domain.restart(2);
+    domain.runFor(10_000);
+
+    assertThat(domain.leader()).isEmpty();
+    assertThat(ALL)
+        .allMatch(node -> domain.state(node).contains("restored; put their set-aside data back"));
+  }
+
+  @Test
   void aSecondRestoreThatLeavesANodeOutIsNotUndone() {
     restoreAll();
     ALL.forEach(domain::kill);

@@ -1,7 +1,7 @@
 package org.lattice.domain.admin;
 
 import com.google.protobuf.ByteString;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,18 +12,23 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
+import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
+import org.lattice.domain.host.Lowerings;
 import org.lattice.domain.proto.LastRoleProto.LastRole;
 
 /** Follows who took part in one conversation, through its history and then an old log. */
 final class LostParticipants {
+  /** Only a change whose answer was still on its way is sent again. */
+  private static final int MOST_OVERTAKEN = 16;
+
   /** Takes only the changes of participants, and so tells which logged ones the host refused. */
   private final Conversation outline;
 
   private final Set<ByteString> seen = new HashSet<>();
   private final Set<WriterId> refused = new HashSet<>();
-  private final Map<String, LastRole> last = new TreeMap<>();
+  private final Map<String, List<LastRole>> changes = new TreeMap<>();
   private LastRole.Origin creation = LastRole.Origin.getDefaultInstance();
   private long timeMillis;
 
@@ -62,8 +67,8 @@ final class LostParticipants {
   }
 
   /** One for each address that a lost change names. */
-  Collection<LastRole> lastRoles() {
-    return last.values();
+  List<LastRole> lastRoles() {
+    return changes.values().stream().map(LostParticipants::last).toList();
   }
 
   private boolean keepsItsMarks(Delta delta) {
@@ -103,16 +108,30 @@ final class LostParticipants {
     }
     // Times order the changes, also among those that other nodes find.
     timeMillis = Math.max(atMillis, timeMillis + 1);
-    LastRole.Builder change =
-        LastRole.newBuilder().setTimeMs(timeMillis).setChange(origin).setCreation(creation);
+    LastRole change =
+        LastRole.newBuilder().setTimeMs(timeMillis).setChange(origin).setCreation(creation).build();
     for (Op op : delta.ops()) {
-      if (op instanceof Op.SetParticipant set) {
-        last.put(
-            set.address(), change.setAddress(set.address()).setRole(set.role().name()).build());
+      if (op instanceof Op.SetParticipant(String address, Role role)) {
+        add(change.toBuilder().setAddress(address).setRole(role.name()).build());
       } else if (op instanceof Op.RemoveParticipant(String address)) {
-        last.put(address, change.setAddress(address).clearRole().build());
+        add(change.toBuilder().setAddress(address).build());
       }
     }
+  }
+
+  private void add(LastRole change) {
+    changes.computeIfAbsent(change.getAddress(), _ -> new ArrayList<>()).add(change);
+  }
+
+  private static LastRole last(List<LastRole> ofOne) {
+    LastRole last = ofOne.getLast();
+    LastRole.Builder whole = last.toBuilder();
+    ofOne.reversed().stream()
+        .filter(earlier -> Lowerings.rank(earlier) > Lowerings.rank(last))
+        .filter(earlier -> !earlier.getChange().equals(last.getChange()))
+        .limit(MOST_OVERTAKEN)
+        .forEach(earlier -> whole.addOvertaken(earlier.getChange()));
+    return whole.build();
   }
 
   private static boolean isOfParticipants(Op op) {

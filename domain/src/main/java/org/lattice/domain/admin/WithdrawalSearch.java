@@ -69,7 +69,7 @@ public final class WithdrawalSearch {
                 .forEach(
                     command -> roles.read(command, index, !sameEpoch || index > backup.index())));
     search.findAccounts(sameEpoch, leftovers.lastIndex());
-    search.findTokens();
+    search.findTokens(sameEpoch);
     roles.rows().forEach(search::add);
     return search.found;
   }
@@ -149,16 +149,18 @@ public final class WithdrawalSearch {
     return (restores << Integer.SIZE) + Math.min(lastIndex % Position.RESTORE_GAP, 0xffff_ffffL);
   }
 
-  private void findTokens() {
+  private void findTokens(boolean sameEpoch) {
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    for (Keys table : List.of(Keys.TOKEN, Keys.ENDED_TOKEN)) {
-      later.scan(
-          table.of(),
-          Keys.end(table.of()),
-          (key, _) -> {
-            keys.add(Tokens.keyOfTrace(key));
-            return true;
-          });
+    for (Store store : List.of(later, restored)) {
+      for (Keys table : List.of(Keys.TOKEN, Keys.ENDED_TOKEN)) {
+        store.scan(
+            table.of(),
+            Keys.end(table.of()),
+            (key, _) -> {
+              keys.add(Tokens.keyOfTrace(key));
+              return true;
+            });
+      }
     }
     logged.keySet().stream()
         .filter(key -> key[0] == Keys.TOKEN.of()[0] || key[0] == Keys.ENDED_TOKEN.of()[0])
@@ -168,7 +170,9 @@ public final class WithdrawalSearch {
         continue;
       }
       byte[] valid = laterRow(key);
-      if (Tokens.hasEnded(this::laterRow, key)) {
+      // Release 0.1.0 revoked a token by deleting it.
+      boolean deleted = sameEpoch && valid == null && laterRow(Tokens.endedKey(key)) == null;
+      if (deleted || Tokens.hasEnded(this::laterRow, key)) {
         add(Stored.delete(key));
         add(TokenRows.ended(key));
       } else if (valid != null) {

@@ -14,6 +14,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Refusal;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -21,6 +22,7 @@ import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.proto.LastRoleProto.LastRole;
@@ -35,6 +37,8 @@ import org.lattice.platform.Alarm;
  */
 public final class EndedRoles implements Ledger.Listener {
   private static final int ROWS_PER_COMMAND = 256;
+  private static final String OVERTAKEN =
+      "The host was restored from a backup, and this change gives access that had ended since.";
 
   private final LeaderTerm term;
   private final Timekeeper time;
@@ -122,6 +126,7 @@ public final class EndedRoles implements Ledger.Listener {
         latest.values().stream().filter(last -> !holds(document, last.getChange())).toList();
     Lowerings.of(term.ledger().domain(), document, lost)
         .forEach(change -> order(copy, document, change));
+    refuseOvertaken(copy, document, lost);
     for (LastRole last : latest.values()) {
       done.add(
           Stored.put(settledKey(copy, last), Stored.wrap(Longs.toByteArray(last.getTimeMs()))));
@@ -152,6 +157,23 @@ public final class EndedRoles implements Ledger.Listener {
     term.rounds().add(Command.newBuilder().setConversation(copy.id()).setOrder(order).build());
   }
 
+  /** One whose author never heard that it was saved would come again, after what had ended it. */
+  private void refuseOvertaken(ConversationCopy copy, Conversation document, List<LastRole> lost) {
+    Map<WriterId, Long> firsts = new TreeMap<>();
+    lost.stream()
+        .flatMap(last -> last.getOvertakenList().stream())
+        .filter(grant -> !holds(document, grant))
+        .forEach(grant -> firsts.merge(writer(grant), grant.getNumber(), Math::min));
+    firsts.forEach(
+        (writer, number) -> {
+          if (term.ledger().refusals().of(copy, writer) == null) {
+            var refusal = Refusals.refusal(copy, writer, number, Refusal.REMOVED, OVERTAKEN);
+            term.rounds()
+                .add(Command.newBuilder().setConversation(copy.id()).setRefusal(refusal).build());
+          }
+        });
+  }
+
   private boolean namesLostAccount(Op op) {
     return op instanceof Op.SetParticipant set
         && Names.isAt(set.address(), term.ledger().domain())
@@ -159,8 +181,11 @@ public final class EndedRoles implements Ledger.Listener {
   }
 
   private static boolean holds(Conversation document, LastRole.Origin delta) {
-    return document.lastNumber(new WriterId(delta.getAuthor(), delta.getWriter()))
-        >= delta.getNumber();
+    return document.lastNumber(writer(delta)) >= delta.getNumber();
+  }
+
+  private static WriterId writer(LastRole.Origin delta) {
+    return new WriterId(delta.getAuthor(), delta.getWriter());
   }
 
   private static byte[] settledKey(ConversationCopy copy, LastRole last) {

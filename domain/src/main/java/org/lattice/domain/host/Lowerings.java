@@ -22,7 +22,7 @@ import org.lattice.domain.proto.LastRoleProto.LastRole;
  * The changes that leave nobody in a conversation with more than they last had. They give nothing,
  * but that owners are named again where one steps down.
  */
-final class Lowerings {
+public final class Lowerings {
   /** The host can write only in the names of its own users. */
   record Change(String author, List<Op> ops) {}
 
@@ -43,7 +43,7 @@ final class Lowerings {
     // Those who can make a change go last, so that they can make the others first.
     List<LastRole> lower =
         lasts.stream()
-            .filter(last -> rank(role(last)) < rank(document.role(last.getAddress())))
+            .filter(last -> rank(last) < rank(document.role(last.getAddress())))
             .sorted(
                 Comparator.comparing((LastRole last) -> Names.isAt(last.getAddress(), domain))
                     .thenComparingInt(last -> rank(document.role(last.getAddress()))))
@@ -110,6 +110,11 @@ final class Lowerings {
 
   private static @Nullable Role role(LastRole last) {
     return last.getRole().isEmpty() ? null : Role.valueOf(last.getRole());
+  }
+
+  /** Higher for more access. */
+  public static int rank(LastRole last) {
+    return rank(role(last));
   }
 
   private static int rank(@Nullable Role role) {

@@ -6,7 +6,11 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.domain.proto.LedgerProto.Withdrawal;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.Scheduler;
@@ -26,6 +30,22 @@ class WithdrawalSearchTest {
     assertThat(latest.getPasswordHash()).isEqualTo("third");
     assertThat(Withdrawals.isLater(latest, lagging)).isTrue();
     assertThat(Withdrawals.isLater(lagging, latest)).isFalse();
+  }
+
+  @Test
+  void aTokenThatTheFirstReleaseDeletedHasEnded() {
+    byte[] key = Tokens.key("erin.secret").toByteArray();
+    Storage restored = storage("first", 10);
+    restored.store().open();
+    restored.store().write(new Store.Batch().put(key, TokenRow.getDefaultInstance().toByteArray()));
+    try (Leftovers old = new Leftovers(storage("first", 20))) {
+      old.open();
+      var backup = new WithdrawalSearch.Moment(EPOCH, 10);
+
+      assertThat(WithdrawalSearch.run("a.test", restored.store(), backup, old))
+          .extracting(Withdrawal::getRow)
+          .containsExactly(Stored.delete(key), TokenRows.ended(key));
+    }
   }
 
   private static AccountRow found(String password, long index) {

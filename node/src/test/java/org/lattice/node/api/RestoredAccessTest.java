@@ -322,6 +322,36 @@ class RestoredAccessTest {
         .isEqualTo(401);
   }
 
+  @Test
+  void aRestoreThatWasCutShortBetweenLogAndStoreFindsBothWhenRepeated() throws Exception {
+    restore(backup()); // So the stores on disk hold what the logs lack.
+    byte[] backup = backup();
+    remove(alice, ann).ok();
+    for (LocalNode node : domain.nodes()) {
+      node.process().kill();
+      Path aside = Files.createDirectory(node.dataDir().resolve("set-aside-9999"));
+      Files.move(node.dataDir().resolve("log"), aside.resolve("log"));
+    }
+
+    restore(backup);
+
+    assertThat(ann.call("GET " + PAD).status()).isEqualTo(404);
+  }
+
+  @Test
+  void anInvitationThatIsSentAgainDoesNotUndoItsRemoval() throws Exception {
+    Program erin = Program.signUp(domain, "erin");
+    byte[] backup = backup();
+    String invite = "PUT " + PAD + "/participants/" + erin.address();
+    dave.write("once", invite, "{'role':'editor'}").ok();
+    remove(alice, erin).ok();
+
+    restore(backup);
+
+    assertThat(dave.write("once", invite, "{'role':'editor'}").status()).isBetween(400, 499);
+    assertThat(erin.call("GET " + PAD).status()).isEqualTo(404);
+  }
+
   private static void give(Program by, Program to, String role) throws Exception {
     by.call("PUT " + PAD + "/participants/" + to.address(), "{'role':'" + role + "'}").ok();
   }

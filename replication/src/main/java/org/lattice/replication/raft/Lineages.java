@@ -15,7 +15,7 @@ import org.lattice.replication.proto.ReplicationProto.Report;
 /**
  * Whether the nodes' data may be merged by an election. A new domain and a restore each have a new
  * origin and an override does not, so eras of one origin never conflict. A restore overrules data
- * only if two nodes were given it, and only the data of an earlier era.
+ * only once two nodes have gone on with it, and only the data of an earlier era.
  */
 final class Lineages {
   /** The origin of data from before origins were drawn, and of a node that has lost its state. */
@@ -87,7 +87,8 @@ final class Lineages {
     Predicate<Report> prevailing = report -> report.getOrigin() == newest.getFirst();
     if (newest.stream().distinct().count() == 1
         && nodes(prevailing).size() == 2
-        && nodes(prevailing).containsAll(fresh)) {
+        && nodes(prevailing).containsAll(fresh)
+        && fresh.size() < 2) {
       return null;
     }
     return fresh.isEmpty() ? different() : only(fresh);
@@ -126,10 +127,11 @@ final class Lineages {
     return "nodes " + groups + " hold different restores or setups; empty those that are wrong";
   }
 
+  /** Two nodes may have been the only holders of a commit, so emptying them would lose it. */
   private static String only(List<Integer> fresh) {
     return (fresh.size() == 1
             ? "only node " + fresh + " was restored; empty it"
-            : "only nodes " + fresh + " were restored; empty them")
+            : "only nodes " + fresh + " were restored; put their set-aside data back")
         + " to keep the domain's data, or restore all three to go back to the backup";
   }
 }
