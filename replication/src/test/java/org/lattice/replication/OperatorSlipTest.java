@@ -215,8 +215,8 @@ class OperatorSlipTest {
   @Test
   void aRestoreThatLeavesANodeOutDoesNotEraseIt() {
     ALL.forEach(domain::kill);
-    domain.restart(0, domain.restoredDisk(backup));
-    domain.restart(1, domain.restoredDisk(backup));
+    restore(0);
+    restore(1);
     domain.restart(2);
     domain.runFor(10_000);
 
