@@ -15,6 +15,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.VisibleEdit;
 import org.lattice.document.WriterId;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
@@ -46,6 +47,27 @@ class FinalAnswersTest extends CallStory {
     assertThat(answer(write(writer, "k").apply(PAD, insertAt(2, 0)))).isEqualTo("bad_request");
     typeUpTo(2);
     assertThat(answer(write(writer, "k").apply(PAD, insertAt(2, 0)))).isEqualTo("bad_request");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ANN, BOB})
+  void anEditOfAMessageThatWasNotThereIsNotAppliedOnceItIs(String writer) {
+    assertThat(answer(write(writer, "k").apply(PAD, prefix(7)))).isEqualTo("no_message");
+    save(new Op.AddMessage(7, 0));
+    federation.runFor(ofSeconds(3));
+    assertThat(answer(write(writer, "k").apply(PAD, prefix(7)))).isEqualTo("no_message");
+    assertThat(answer(write(writer, "new").apply(PAD, prefix(7)))).isEqualTo("ok");
+    assertThat(answer(write(writer, "new").apply(PAD, prefix(8)))).isEqualTo("key_reused");
+  }
+
+  @Test
+  void aMessageThatTheHostMayHaveIsNotDenied() {
+    federation.linkDown(B);
+    save(new Op.AddMessage(7, 0));
+    assertThat(answer(write(BOB, "k").apply(PAD, prefix(7)))).isEqualTo("unavailable");
+    federation.heal(B);
+    federation.runFor(ofSeconds(20));
+    assertThat(answer(write(BOB, "k").apply(PAD, prefix(7)))).isEqualTo("ok");
   }
 
   @ParameterizedTest
@@ -115,6 +137,10 @@ class FinalAnswersTest extends CallStory {
     InboxPage page =
         await(new Inbox(nodeOf(ANN).domain(), ANN).list(new InboxQuery("", null, "", 1)));
     assertThat(page.conversations().getFirst().readVersion()).isEqualTo(3);
+  }
+
+  private static Change prefix(long message) {
+    return new Change.Edit(1, message, List.of(VisibleEdit.insert(0, "Sorry: ")));
   }
 
   private List<RefusedTexts.Text> kept(String writer) {

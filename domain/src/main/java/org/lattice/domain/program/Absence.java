@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.lattice.document.Refusal;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.HostHeads;
 import org.lattice.domain.ledger.Access;
@@ -41,8 +42,10 @@ record Absence(DomainAccess domain, String address, String conversation) {
                     : failedFuture(failure));
   }
 
-  static boolean isOfVersionOrAccess(Throwable cause) {
+  /** Whether a call failed for want of a version, a message or access. */
+  static boolean isReason(Throwable cause) {
     return cause instanceof NoSuchVersionException
+        || DeniedException.hasCode(cause, Refusal.NO_MESSAGE)
         || DeniedException.hasCode(cause, DeniedException.NOT_FOUND);
   }
 

@@ -19,6 +19,14 @@ public sealed interface Change {
 
   List<Op> ops(Conversation document) throws Refusal;
 
+  /**
+   * The same change, with each replacement after the first item that it replaces, so that what
+   * others add on either side stays on its side.
+   */
+  default Change anchored(Conversation document) {
+    return this;
+  }
+
   /** Operations that touch no existing text, and so can stand on version 0. */
   record Plain(long base, List<Op> ops) implements Change {
     public Plain(List<Op> ops) {
@@ -37,6 +45,22 @@ public sealed interface Change {
     public List<Op> ops(Conversation document) throws Refusal {
       return List.of(document.editAt(base, message, edits));
     }
+
+    @Override
+    public Change anchored(Conversation document) {
+      List<VisibleEdit> split = new ArrayList<>();
+      for (VisibleEdit edit : edits) {
+        if (edit instanceof VisibleEdit.Splice(int at, int count, String text, var attributes)
+            && count > 0
+            && !text.isEmpty()) {
+          split.add(VisibleEdit.delete(at, 1));
+          split.add(new VisibleEdit.Splice(at + 1, count - 1, text, attributes));
+        } else {
+          split.add(edit);
+        }
+      }
+      return new Edit(base, message, split);
+    }
   }
 
   /** Replaces all that a message held at the base. What others have typed since stays. */
@@ -48,6 +72,19 @@ public sealed interface Change {
           span -> edits.add(new VisibleEdit.Splice(0, 0, span.text(), span.attributes())));
       edits.add(VisibleEdit.delete(0, document.lengthAt(base, message)));
       return List.of(document.editAt(base, message, edits));
+    }
+
+    @Override
+    public Change anchored(Conversation document) {
+      int length = document.lengthAt(base, message);
+      if (length == 0 || spans.stream().allMatch(span -> span.text().isEmpty())) {
+        return this;
+      }
+      List<VisibleEdit> edits = new ArrayList<>(List.of(VisibleEdit.delete(0, 1)));
+      spans.forEach(
+          span -> edits.add(new VisibleEdit.Splice(1, 0, span.text(), span.attributes())));
+      edits.add(VisibleEdit.delete(1, length - 1));
+      return new Edit(base, message, edits);
     }
   }
 

@@ -23,7 +23,7 @@ final class Denials {
   private Denials() {}
 
   static boolean couldPass(Throwable cause) {
-    return Absence.isOfVersionOrAccess(cause) || DeniedException.hasCode(cause, Refusal.FORBIDDEN);
+    return Absence.isReason(cause) || DeniedException.hasCode(cause, Refusal.FORBIDDEN);
   }
 
   /** The history has no delta of the writer up to {@code seen}. */

@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
-import org.lattice.document.Refusal;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.Aside;
@@ -78,9 +77,7 @@ public final class Reads {
       String conversation, Function<Conversation, CompletableFuture<T>> work) {
     return new Absence(domain, address, conversation)
         .confirm(
-            cause ->
-                Absence.isOfVersionOrAccess(cause)
-                    || DeniedException.hasCode(cause, Refusal.NO_MESSAGE),
+            Absence::isReason,
             () ->
                 startUnchecked(
                     conversation,

@@ -101,7 +101,7 @@ public final class Write {
         () ->
             new Absence(domain, caller.address(), conversation)
                 .confirm(
-                    Absence::isOfVersionOrAccess,
+                    Absence::isReason,
                     () ->
                         checkReply(conversation, ops)
                             .thenCompose(_ -> applyChecked(conversation, asked))));
@@ -187,7 +187,7 @@ public final class Write {
             throw exists(conversation);
           }
           checkDenial(services, conversation, change);
-          return submit(services, conversation, change, delta(services, document, change))
+          return submit(services, conversation, change, deltas(services, document, change))
               .thenApply(
                   outcome -> {
                     if (outcome instanceof Outcome.Refused refused
@@ -209,16 +209,26 @@ public final class Write {
             if (!admitted) {
               throw DeniedException.notFound(conversation);
             }
-            return submit(services, conversation, change, delta(services, document, change));
+            return submit(services, conversation, change, deltas(services, document, change));
           }
           if (!admitted) {
             return repeatFromOutside(services, document, change);
           }
-          if (change.base() > document.version()) {
-            throw new Settled(Submission.keyReused());
-          }
-          return submit(services, conversation, change, delta(services, document, change));
+          return submit(services, conversation, change, repeated(services, document, change));
         });
+  }
+
+  /** The key's first request made a delta, so one that makes none is another request. */
+  private List<Delta> repeated(Services services, Conversation document, Change change) {
+    try {
+      return deltas(services, document, change);
+    } catch (DeniedException | NoSuchVersionException _) {
+      // Another node may have made the first from versions that this one has yet to check.
+      throw isSaved(document)
+              || document.version() == services.ledger().conversation(document.id()).version()
+          ? new Settled(Submission.keyReused())
+          : Submission.unanswered();
+    }
   }
 
   /**
@@ -230,16 +240,18 @@ public final class Write {
     return completedFuture(change)
         .thenCompose(
             _ -> {
-              Delta delta = delta(services, document, change);
+              List<Delta> deltas = deltas(services, document, change);
+              Delta delta = deltas.getFirst();
               ConversationCopy copy = services.ledger().conversation(document.id());
               Refusals refusals = services.ledger().refusals();
               // A refusal covers any delta, and earlier releases did not always note whose it was.
               if (change.base() > 0
                   && refusals.covering(copy, delta) != null
-                  && !delta.link().equals(refusals.refusedLink(copy, delta))) {
+                  && deltas.stream()
+                      .noneMatch(one -> one.link().equals(refusals.refusedLink(copy, one)))) {
                 throw notFound;
               }
-              return submit(services, document.id(), change, delta);
+              return submit(services, document.id(), change, deltas);
             })
         .exceptionally(
             failure -> {
@@ -290,27 +302,51 @@ public final class Write {
     return new Reads(domain, caller.address()).startUnchecked(conversation, write);
   }
 
-  private Delta delta(Services services, Conversation document, Change change) {
+  /** The delta of a new write, and then the one that earlier releases made, if that differs. */
+  private List<Delta> deltas(Services services, Conversation document, Change change) {
     Reads.checkVersion(change.base(), document);
     List<Op> ops;
+    List<Op> anchored;
     try {
       ops = change.ops(document);
+      Change better = change.anchored(document);
+      anchored = better.equals(change) ? ops : better.ops(document);
     } catch (Refusal refusal) {
       throw new DeniedException(refusal.code(), refusal.getMessage());
     }
     ByteString baseHash = HeldVersions.hashAt(services.ledger(), document.id(), change.base());
-    return Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
+    Delta plain = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
+    try {
+      return anchored.equals(ops)
+          ? List.of(plain)
+          : List.of(
+              Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, anchored), plain);
+    } catch (IllegalArgumentException _) {
+      return List.of(plain); // Anchoring takes a few more bytes, which a full delta lacks.
+    }
   }
 
   private CompletableFuture<Outcome> submit(
-      Services services, String conversation, Change change, Delta delta) {
-    return new Submission(loop, caller.waitMillis())
-        .submit(domain, caller.token(), conversation, delta)
+      Services services, String conversation, Change change, List<Delta> deltas) {
+    return submit(conversation, deltas)
         .thenApply(
             outcome -> {
               checkDenial(services, conversation, change); // Another try's may have overtaken it.
               return outcome;
             });
+  }
+
+  /** Once the key is known to be taken, another delta can only be recognised, never applied. */
+  private CompletableFuture<Outcome> submit(String conversation, List<Delta> deltas) {
+    return new Submission(loop, caller.waitMillis())
+        .submit(domain, caller.token(), conversation, deltas.getFirst())
+        .exceptionallyCompose(
+            failure ->
+                deltas.size() > 1
+                        && DeniedException.hasCode(
+                            Absence.cause(failure), DeniedException.KEY_REUSED)
+                    ? submit(conversation, deltas.subList(1, deltas.size()))
+                    : failedFuture(failure));
   }
 
   private static DeniedException exists(String conversation) {
