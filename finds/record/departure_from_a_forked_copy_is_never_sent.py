@@ -19,12 +19,7 @@ def scenario(fed: rig.Federation, control: bool) -> str | None:
     fed.command(ALPHA, 0, "backup", backup)
     fed.must(BOB, "POST", path + "/messages", {"text": "one"})
     fed.link_down(BETA)
-    for node in fed.nodes[ALPHA]:
-        node.kill()
-    for i, node in enumerate(fed.nodes[ALPHA]):
-        fed.command(ALPHA, i, "restore", "--keep-tokens", backup)
-        node.start()
-    fed.await_serving(ALPHA)
+    fed.restore(ALPHA, backup)
     fed.command(ALPHA, 0, "end-recovery", "--yes")
     for text in "two", "three":
         fed.must(ANN, "POST", path + "/messages", {"text": text})

@@ -23,12 +23,7 @@ def scenario(fed: rig.Federation, control: bool) -> str | None:
     if control:
         fed.command(ALPHA, 0, "backup", backup)
     fed.link_down(BETA)
-    for node in fed.nodes[ALPHA]:
-        node.kill()
-    for i, node in enumerate(fed.nodes[ALPHA]):
-        fed.command(ALPHA, i, "restore", "--keep-tokens", backup)
-        node.start()
-    fed.await_serving(ALPHA)
+    fed.restore(ALPHA, backup)
     fed.command(ALPHA, 0, "end-recovery", "--yes")
     fed.must(ANN, "PUT", f"{path}/participants/{CAT}", {"role": "editor"})
     fed.link_up(BETA)

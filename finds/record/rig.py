@@ -342,6 +342,16 @@ class Federation:
             raise SetupError(f"lattice {arguments}: {done.stdout} {done.stderr}")
         return done.stdout
 
+    def restore(self, domain: str, backup: str) -> None:
+        """Kills the domain's nodes, and starts them from the backup."""
+        for node in self.nodes[domain]:
+            node.kill()
+        for i in range(len(self.nodes[domain])):
+            self.command(domain, i, "restore", "--keep-tokens", backup)
+        for node in self.nodes[domain]:
+            node.start()
+        self.await_serving(domain)
+
     def control(self, change: bytes) -> None:
         """One request to the relay, as docs/relay.md describes."""
         with socket.create_connection(("127.0.0.1", self.relay_port), 10) as link:

@@ -18,12 +18,7 @@ def scenario(fed: rig.Federation, control: bool) -> str | None:
     if not control:
         fed.must(BOB, "POST", path + "/messages", {"text": "one"})
     fed.link_down(BETA)
-    for node in fed.nodes[ALPHA]:
-        node.kill()
-    for i, node in enumerate(fed.nodes[ALPHA]):
-        fed.command(ALPHA, i, "restore", "--keep-tokens", backup)
-        node.start()
-    fed.await_serving(ALPHA)
+    fed.restore(ALPHA, backup)
     fed.command(ALPHA, 0, "end-recovery", "--yes")
     fed.link_up(BETA)
     state = "live" if control else "stopped"

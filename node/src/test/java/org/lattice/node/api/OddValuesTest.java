@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
 import com.google.common.net.PercentEscaper;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
@@ -17,15 +18,20 @@ import java.util.Random;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.lattice.node.launch.LocalNode;
 
-/** No value in any field of any HTTP call gets 500, or stops a node. */
+/** No value in any field of any HTTP call gets 500, stops a node, or holds its loop for long. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OddValuesTest extends ApiFixture {
   private static final long SEED = 1;
   private static final int MIXES_PER_CALL = 20;
+
+  /** For all the turns that one call takes, so for each of them too. */
+  private static final long MOST_LOOP_BYTES = 48 << 20;
+
   private static final PercentEscaper IN_URL = new PercentEscaper("-._", false);
 
   /** A field, around a value that is well formed there. */
@@ -131,6 +137,14 @@ class OddValuesTest extends ApiFixture {
 
   private final Random random = new Random(SEED);
   private final List<String> failures = new ArrayList<>();
+  private final List<LoopWork> loops = new ArrayList<>();
+
+  @AfterEach
+  void detach() throws IOException {
+    for (LoopWork loop : loops) {
+      loop.close();
+    }
+  }
 
   @Test
   void everyFieldAloneAndSomeTogether() throws Exception {
@@ -139,6 +153,9 @@ class OddValuesTest extends ApiFixture {
       String path =
           route.path().replace(UserApi.CONVERSATION, "C").replaceAll("\\{\\w+}", "<[^>]*>");
       assertThat(calls).anyMatch(call -> call.matches(route.method() + "\\|" + path + "[?|].*"));
+    }
+    for (LocalNode node : a.nodes()) {
+      loops.add(new LoopWork(node));
     }
     for (String call : calls) {
       tryAll(call);
@@ -234,8 +251,15 @@ class OddValuesTest extends ApiFixture {
         answer.transferTo(OutputStream.nullOutputStream());
       }
     }
+    String call = Ascii.truncate(String.join(" ", parts[0], target, header, body), 300, "...");
     if (response.statusCode() >= 500 && response.statusCode() != 503) {
-      failures.add(Ascii.truncate(String.join(" ", parts[0], target, header, body), 300, "..."));
+      failures.add(call);
+    }
+    for (LoopWork loop : loops) {
+      long bytes = loop.bytesSinceLastAsked();
+      if (bytes > MOST_LOOP_BYTES) {
+        failures.add(bytes + " bytes on a loop for " + call);
+      }
     }
   }
 }
