@@ -358,6 +358,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 25.2 | [A tab adopted typing that another had taken, and overwrote that tab's keys](bug-25.2-tab-adopts-typing-that-another-has-taken.md) |
 | 26.1 | [A read just after a socket's resume is stale, but says `live`](bug-26.1-read-after-a-resume.md) |
 | 27.1 | [Messages after a paste were not marked as new](bug-27.1-new-messages-unmarked.md) |
+| 29.1 | [A write that was answered 404 `no_message` was applied by its repeat](bug-29.1-no-message-applied-later.md) |
+| 29.8 | [A replacement over HTTP landed left of what someone had typed before the replaced words](bug-29.8-http-replacement-jumps-left.md) |
 | 30.3 | [A token that was newer than the backup outlasted a disabling](bug-30.3-token-newer-than-the-backup.md) |
 | 30.4 | [A restore brought back a password that 0.2.0 had replaced](bug-30.4-undated-account-changes.md) |
 | 30.6 | [A restore of an older backup repeated an abandoned invitation](bug-30.6-abandoned-invitation.md) |
@@ -373,6 +375,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 31.7 | [After a restore, a held invitation undid the removal that had followed it](bug-31.7-held-invitation-undoes-its-removal.md) |
 | 31.9 | [A restore that was killed between two renames, and repeated, found nothing](bug-31.9-split-old-data.md) |
 | 33.1 | [Followers did not notice a host whose disks were rolled back](bug-33.1-rolled-back-host-goes-unnoticed.md) |
+| 33.2 | [A recovery that lacked an author's earlier root named the wrong cause](bug-33.2-recovery-lacks-an-earlier-root.md) |
 | 34.1 | [An entry of 0.2.0 can bear the mark of a believed time by chance](bug-34.1-a-mark-by-chance.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
