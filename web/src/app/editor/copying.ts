@@ -19,6 +19,7 @@ class ListSerializer extends DOMSerializer {
       const { line, indent, checked } = lineAttrs(node);
       const element = standard.serializeNode(node, options) as HTMLElement;
       element.dataset.lattice = "";
+      for (const anchor of element.querySelectorAll(".anchor")) anchor.replaceChildren();
       const item = isList(line) ? element.querySelector("li") : null;
       const depth = Math.min(indent, lists.length);
       if (!item) {

@@ -131,9 +131,10 @@ export class MessageEditor {
             host.used(this, true);
             setTimeout(() => host.refresh(), COMPOSITION_END_MS);
           },
-          // The browser's own undo, from its menu or a shake, knows nothing of other people.
-          // It has one stack for the page, so it also comes here from Ctrl+Z in other fields.
           beforeinput: (view, event) => {
+            if (event.inputType === "insertText") typeAcrossLines(view, event);
+            // The browser's own undo, from its menu or a shake, knows nothing of other people.
+            // It has one stack for the page, so it also comes here from Ctrl+Z in other fields.
             if (!event.inputType.startsWith("history")) return;
             event.preventDefault();
             if (view.hasFocus()) this.perform(event.inputType === "historyUndo" ? "undo" : "redo");
@@ -369,6 +370,19 @@ export class MessageEditor {
     this.carets.show(this.shownCursors, projection, (address) => this.host.nameOf(address));
     view.updateState(tr.docChanged ? view.state.apply(tr.setStoredMarks(storedMarks)) : view.state);
   }
+}
+
+/**
+ * Text that comes without a key, such as an emoji. Over several lines, Chromium would merge their
+ * lists, and ProseMirror would read back only one of the items.
+ */
+function typeAcrossLines(view: EditorView, event: InputEvent): void {
+  if (view.composing || !event.data || !event.cancelable || getSelection()?.isCollapsed) return;
+  document.dispatchEvent(new Event("selectionchange"));
+  const { selection, tr } = view.state;
+  if (selection.$from.depth > 0 && selection.$from.sameParent(selection.$to)) return;
+  event.preventDefault();
+  view.dispatch(tr.insertText(event.data).scrollIntoView());
 }
 
 function isBlank({ childCount, firstChild }: Node): boolean {

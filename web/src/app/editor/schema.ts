@@ -66,6 +66,29 @@ function lineToDom(node: Node): DOMOutputSpec {
   }
 }
 
+// A browser may copy or rebuild elements as it edits, and ProseMirror then reads them again. What
+// has no rule for that is taken for deleted. Pasted HTML does not come this way.
+
+function lineFromDom(element: HTMLElement): LineAttrs {
+  const {
+    line = "",
+    indent = "",
+    checked,
+    start = "",
+  } = element.closest<HTMLElement>(".line")?.dataset ?? {};
+  const attributes = { line, indent, start, checked: checked === "true" ? "1" : "" };
+  return lineAttrsFrom(new Map(Object.entries(attributes)));
+}
+
+function anchorFromDom({ dataset: { reply } }: HTMLElement) {
+  return reply !== undefined && /^\d+$/.test(reply) && { reply };
+}
+
+function linkFromDom(element: HTMLElement) {
+  const href = element.getAttribute("href") ?? "";
+  return isSafeLink(href) && { href };
+}
+
 function simpleMark(tag: string) {
   return { parseDOM: [{ tag }], toDOM: (): DOMOutputSpec => [tag, 0] };
 }
@@ -83,7 +106,7 @@ export const schema = new Schema({
         start: { default: null },
         continues: { default: false },
       },
-      parseDOM: [{ tag: "p" }, { tag: "li" }],
+      parseDOM: [{ tag: "p, li, h1, h2, h3, blockquote, pre", getAttrs: lineFromDom }],
       toDOM: lineToDom,
     },
     text: { group: "inline" },
@@ -93,9 +116,12 @@ export const schema = new Schema({
       atom: true,
       selectable: false,
       attrs: { reply: {} },
+      parseDOM: [{ tag: "span.anchor", getAttrs: anchorFromDom }],
       toDOM: (node) => [
         "span",
         { class: "anchor", role: "img", "aria-label": "Inline reply", "data-reply": replyOf(node) },
+        // Chromium removes an empty element together with a cancelled composition beside it.
+        ["img", { alt: "" }],
       ],
     },
   },
@@ -111,6 +137,7 @@ export const schema = new Schema({
     link: {
       attrs: { href: {} },
       inclusive: false,
+      parseDOM: [{ tag: "a[href]", getAttrs: linkFromDom }],
       toDOM: (mark) => {
         const href = hrefOf(mark);
         return ["a", { href, title: href, target: "_blank", rel: "noopener noreferrer" }, 0];

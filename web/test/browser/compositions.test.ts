@@ -1,0 +1,104 @@
+// A browser rewrites the page around a composition, and the editor reads that part again.
+import { expect, test } from "vitest";
+import { ANCHOR_MARKER, attributesOf } from "../../src/client";
+import { BOB, startConversation } from "../support/federation";
+import { inputMethodOf } from "../support/neighbours";
+import { Person } from "../support/person";
+
+type Part = string | readonly [string, Record<string, string>];
+
+const LINK = { link: "https://example.org/menu" };
+
+/** Alice's message, in which each anchor has a reply. `kept` are her live items, with their attributes. */
+async function alicesMessage(...parts: Part[]) {
+  const alice = await startConversation([BOB], (edits) => {
+    const message = edits.post("");
+    const spans = parts.map((part) => {
+      const [text, given] = typeof part === "string" ? [part, {}] : part;
+      const reply = text === ANCHOR_MARKER && { reply: `${edits.post("Why?", message.id).id}` };
+      return { text, attributes: attributesOf({ ...given, ...reply }) };
+    });
+    edits.insert(message, undefined, spans);
+  });
+  const bob = await Person.arrive(BOB, alice.id);
+  const message = alice.document?.messages[0] ?? expect.unreachable();
+  const becomes = (text: string) => expect.poll(() => message.text).toBe(text);
+  const stateOf = (items = message.items.slice()) =>
+    items.map(({ char, deleted, attributes }) => [char, deleted, ...attributes]);
+  const items = message.items.slice();
+  const before = stateOf(items);
+  /** Expects that her items from an index on are as she wrote them. */
+  const keeps = (from = 0) => expect(stateOf(items.slice(from))).toEqual(before.slice(from));
+  return { bob, message, becomes, keeps, ...(await inputMethodOf(bob)) };
+}
+
+test.each([LINK, { bold: "1" }, { italic: "1", underline: "1" }, { strike: "1", code: "1" }])(
+  "an accent within %o leaves the other letters alone",
+  async (style) => {
+    const { bob, compose, commit, becomes, keeps } = await alicesMessage(
+      "See ",
+      ["caf menu", style],
+      " today",
+    );
+    await bob.point(0, "caf ");
+    await bob.press("ArrowLeft");
+    await compose("´");
+    await becomes("See caf´ menu today");
+    await commit("é");
+    await becomes("See café menu today");
+    keeps();
+  },
+);
+
+test.each([
+  ...["", "h2", "check", "number", "quote", "code"].map((line) => ["an emoji", line]),
+  ["a composition", "bullet"],
+])(
+  "%s over the end of a '%s' line keeps the words, link and inline reply around it",
+  async (how, line) => {
+    const marker: Part = ["\n", line ? { line } : {}];
+    const { bob, compose, commit, becomes, message } = await alicesMessage(
+      ...[marker, "one two", marker, ["the menu", LINK] as const, ["now", { bold: "1" }] as const],
+      ...[ANCHOR_MARKER, "."],
+    );
+    await bob.point(0, "twothe", "select");
+    if (how === "a composition") await compose("か");
+    await commit("😀");
+    await becomes(`\none 😀 menunow${ANCHOR_MARKER}.`);
+    const textWith = (key: string) =>
+      message.runs.flatMap(({ text, attributes }) => (attributes.has(key) ? text : [])).join("");
+    expect(textWith("link")).toContain(" menu");
+    expect(["bold", "reply", "line"].map(textWith)).toEqual(["now", ANCHOR_MARKER, line && "\n"]);
+  },
+);
+
+test.each([
+  ["ends a line", ["Go", ANCHOR_MARKER], ["End"]],
+  ["is within a line", ["Go", ANCHOR_MARKER, "!"], ["End", "ArrowLeft"]],
+  ["follows the caret", ["Go", ANCHOR_MARKER], ["End", "ArrowLeft"]],
+  ["is alone in its line", ["Go\n", ANCHOR_MARKER], ["Control+End"]],
+  ["follows another", ["Go", ANCHOR_MARKER, ANCHOR_MARKER], ["End"]],
+])("a cancelled composition keeps an inline reply that %s", async (_where, parts, keys) => {
+  const { bob, compose, becomes, keeps, message } = await alicesMessage(...parts);
+  await bob.point(0, "G");
+  await bob.press(...keys);
+  await compose("か");
+  await expect.poll(() => message.text).toContain("か");
+  const typed = message.text.replace("か", "x");
+  await compose("");
+  await becomes(parts.join(""));
+  await bob.type("x");
+  await becomes(typed);
+  keeps();
+});
+
+test("only a safe link is read from the page", async () => {
+  const { bob, becomes, message } = await alicesMessage("See");
+  await bob.point(0, "See");
+  await bob.editor(0).evaluate((editor) => {
+    const html = '<a href="javascript:void 0">a</a><span class="anchor" data-reply="x"></span>';
+    editor.firstElementChild?.insertAdjacentHTML("beforeend", html);
+  });
+  await becomes("Seea");
+  expect(message.runs.map(({ attributes }) => attributes.size)).toEqual([0]);
+});
