@@ -32,23 +32,25 @@ async function alicesMessage(...parts: Part[]) {
   return { bob, message, becomes, keeps, ...(await inputMethodOf(bob)) };
 }
 
-test.each([LINK, { bold: "1" }, { italic: "1", underline: "1" }, { strike: "1", code: "1" }])(
-  "an accent within %o leaves the other letters alone",
-  async (style) => {
-    const { bob, compose, commit, becomes, keeps } = await alicesMessage(
-      "See ",
-      ["caf menu", style],
-      " today",
-    );
-    await bob.point(0, "caf ");
-    await bob.press("ArrowLeft");
-    await compose("´");
-    await becomes("See caf´ menu today");
-    await commit("é");
-    await becomes("See café menu today");
-    keeps();
-  },
-);
+test.each<Record<string, string>>([
+  LINK,
+  { bold: "1" },
+  { italic: "1", underline: "1" },
+  { strike: "1", code: "1" },
+])("an accent within %o leaves the other letters alone", async (style) => {
+  const { bob, compose, commit, becomes, keeps } = await alicesMessage(
+    "See ",
+    ["caf menu", style],
+    " today",
+  );
+  await bob.point(0, "caf ");
+  await bob.press("ArrowLeft");
+  await compose("´");
+  await becomes("See caf´ menu today");
+  await commit("é");
+  await becomes("See café menu today");
+  keeps();
+});
 
 test.each([
   ...["", "h2", "check", "number", "quote", "code"].map((line) => ["an emoji", line]),
