@@ -9,8 +9,9 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ public final class VerifyCommand implements Callable<Integer> {
       names = "--root",
       paramLabel = "DOMAIN=FILE",
       description = "Trust this root certificate for this domain. May be repeated.")
-  private Map<String, Path> rootFiles = new LinkedHashMap<>();
+  private List<String> rootFiles = new ArrayList<>();
 
   @Option(
       names = "--includes",
@@ -79,9 +80,13 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private Roots roots() throws KeysException {
     var byDomain = ImmutableSetMultimap.<String, X509Certificate>builder();
-    for (var root : rootFiles.entrySet()) {
-      String domain = Spellings.domain(root.getKey());
-      byDomain.put(domain, TrustEditor.readRoot(root.getValue(), domain));
+    for (String root : rootFiles) {
+      int equals = root.indexOf('=');
+      if (equals < 0) {
+        throw new ParameterException(spec.commandLine(), "--root takes DOMAIN=FILE, not " + root);
+      }
+      String domain = Spellings.domain(root.substring(0, equals));
+      byDomain.put(domain, TrustEditor.readRoot(Path.of(root.substring(equals + 1)), domain));
     }
     return keys != null || rootFiles.isEmpty()
         ? new KeysFolder(keys == null ? Path.of("keys") : keys).rootsWith(byDomain.build())

@@ -64,6 +64,16 @@ class VerifyCommandTest {
   }
 
   @Test
+  void trustsEveryRootThatItIsGivenForOneDomain() {
+    run(0, "keys init b.test --keys @again");
+    String host = "verify @pad --root a.test=@a.test/root.pem";
+
+    run(0, host + " --root b.test=@b.test/root.pem --root b.test=@again/root.pem");
+    run(0, host + " --root b.test=@again/root.pem --root b.test=@b.test/root.pem");
+    assertThat(run(2, host + " --root b.test")).contains("DOMAIN=FILE");
+  }
+
+  @Test
   void saysWhoVouchedForARootThatItLacks() throws Exception {
     exportWithVouching();
 
