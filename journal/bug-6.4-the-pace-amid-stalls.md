@@ -35,6 +35,18 @@ A cut's pause is also at most a second. It was up to four round trips, which a r
 
 That last case showed only in the model. On the old programs, frames held for 120 s, or delayed by 5 and 10 s, kept another peer's keystrokes for at most 1.1 s.
 
+## Two slow peers
+
+**Shown** by `finds/operator/two_slow_peers_hold_up_keystrokes_to_others.py`. Each confirmed the other's queue, and a keystroke to a third waited 4.7 s.
+
+**Fix.** While the pace is below its first, a link that has not met the queue in 30 s is not held up for it. The cut is divided among those that have, if they are at most eight. The wait was then at most 1.3 s, in four runs.
+`SharedPaceTest` had asked that two witnesses hold up all. It now asks that of nine, and of a third that has met the queue too.
+
+**Cost.** If the queue is the host's own, each such trial overshoots. On a host's link of 1 Mbit/s, filled for two peers and with pastes to a third, the longest wait of keystrokes to a fourth rose from 0.5 to 1.2 s, in one run each.
+
+**What failed.** Counting any report of over 50 ms as a witness, to make trials rarer. On busy cores a keystroke then waited 7.2 s, probably because the third peer had made such a report.
+So one that reports a like delay within 2 s of a cut, for a reason of its own, can still wait with the thin ones.
+
 ## `hot.json` at `--rate 5`
 
 One run each, of 10 or 15 s, with every process on the same four cores of a busy machine. Every promise held in each.
@@ -54,4 +66,3 @@ was completed in its 10 s. It needs a larger machine.
 `PacerTest.aPaceThatStartsAmidStallsStillGrows` and `aDelayOfMinutesStopsThePaceOnlyBriefly`, and `SharedPaceTest`.
 
 On a link that stalls, a real queue is believed later. In the model its p99 rose from 38 to 55 ms with one peer on 200 Mbit/s, and from 319 to 651 ms with large blocks on 3 Mbit/s.
-Two thin peers that catch up together still pass for the host's own link, and lower the pace for all.

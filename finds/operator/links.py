@@ -27,7 +27,7 @@ def text(size: int) -> str:
 def put_behind_proxy(r: rig.Rig, domain: rig.Domain, most_bytes: int,
                      hold: Callable[[int], object]) -> None:
     """Before it passes on a piece, in either direction, the proxy calls `hold` with its size."""
-    port = r.base + 99
+    port = r.base + 99 - r.domains.index(domain)
     door = socket.create_server(("127.0.0.1", port))
 
     def pump(source: socket.socket, sink: socket.socket) -> None:

@@ -19,22 +19,24 @@ HOLD_SECONDS = int(os.environ.get("HOLD_SECONDS", 0))
 BYTES_PER_SECOND, LONGEST_SECONDS = 32_000, 3
 
 
-def story(r: rig.Rig) -> str | None:
-    alpha, beta, gamma = (r.domain(name + ".test", 1) for name in ("alpha", "beta", "gamma"))
+def story(r: rig.Rig, slow_names: tuple[str, ...] = ("gamma",)) -> str | None:
+    alpha, beta, *slow = (r.domain(name + ".test", 1) for name in ("alpha", "beta", *slow_names))
     if not (rig.CONTROL or DELAY_SECONDS or HOLD_SECONDS):
-        links.put_behind_proxy(r, gamma, 1000, lambda size: time.sleep(size / BYTES_PER_SECOND))
+        for peer in slow:
+            links.put_behind_proxy(r, peer, 1000, lambda size: time.sleep(size / BYTES_PER_SECOND))
     links.federate(r)
     near = alpha.create("ann", "near", "ann@beta.test")
-    far = alpha.create("ann", "far", "ann@gamma.test")
+    far = alpha.create("ann", "far", *(f"ann@{peer.name}" for peer in slow))
     reader = links.Reader(beta, near)
-    links.Reader(gamma, far)
+    for peer in slow:
+        links.Reader(peer, far)
     done = threading.Event()
 
-    def write_to_gamma() -> None:
+    def write_far() -> None:
         while not done.wait(0.05):
             alpha.post("ann", far, links.text(3000))
 
-    writer = links.start(write_to_gamma)
+    writer = links.start(write_far)
     time.sleep(3)
     if DELAY_SECONDS:
         links.impair(r, [40, 1000 * DELAY_SECONDS, 40])
@@ -55,4 +57,5 @@ def story(r: rig.Rig) -> str | None:
     return f"a keystroke waited {longest:.1f} s" if longest > LONGEST_SECONDS else None
 
 
-rig.main(story)
+if __name__ == "__main__":
+    rig.main(story)

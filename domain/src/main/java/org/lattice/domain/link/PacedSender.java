@@ -140,10 +140,9 @@ public final class PacedSender {
   }
 
   private boolean urgentStep() {
-    if (!urgent.isEmpty()) {
-      // If any is not the lone witness, then one of these is not.
-      sharedPace.needed(urgent.getFirst().pacer, loop.nanos());
-      sharedPace.needed(urgent.getLast().pacer, loop.nanos());
+    long now = loop.nanos();
+    if (sharedPace.isInDoubt(now)) {
+      urgent.forEach(queue -> sharedPace.needed(queue.pacer, now));
     }
     boolean sent = step(urgent, URGENT_LEAD_NANOS);
     scheduleBulk(); // Bulk may have earned a turn.

@@ -3,6 +3,8 @@ package org.lattice.domain.link;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.List;
+
 /**
  * Sets the rate of paced traffic by the delay that it causes. The relay is first in, first out, so
  * any queue that it builds is one that keystrokes wait in. The rate falls as soon as a queue shows,
@@ -181,16 +183,23 @@ final class Pacer {
     return readyNanos - now;
   }
 
-  /** The queue was on a part of the way that the other paces. */
-  void handCutsTo(Pacer other, long now) {
-    if (rate < other.rate) {
-      other.rate = rate;
-      other.rateAtCut = rateAtCut;
-      other.lastCutNanos = lastCutNanos;
-      other.lastCutQueueNanos = lastCutQueueNanos;
-    }
+  boolean isBelowFirst() {
+    return rate < firstRate;
+  }
+
+  /** The queue was on parts of the way that the others pace. They divide the rate. */
+  void handCutsTo(List<Pacer> others, long now) {
+    double share = Math.max(LEAST_BYTES_PER_SECOND, rate / others.size());
     long pause = Math.min(aheadNanos(now), LONGEST_PAUSE_NANOS);
-    other.readyNanos = now + Math.max(other.aheadNanos(now), pause);
+    for (Pacer other : others) {
+      if (share < other.rate) {
+        other.rate = share;
+        other.rateAtCut = rateAtCut / others.size();
+        other.lastCutNanos = lastCutNanos;
+        other.lastCutQueueNanos = lastCutQueueNanos;
+      }
+      other.readyNanos = now + Math.max(other.aheadNanos(now), pause);
+    }
     rate = Math.max(rate, firstRate);
     readyNanos = now;
   }

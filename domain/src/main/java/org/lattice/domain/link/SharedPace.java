@@ -3,25 +3,45 @@ package org.lattice.domain.link;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pace of this domain's own connection to the relay. A queue that only one peer reports may as
- * well be on that peer's. So what was cut for it becomes that link's own affair as soon as it would
- * hold up something urgent for another. Links are named by their own pacers.
+ * The pace of this domain's own connection to the relay. A queue that only a few peers report may
+ * as well be on theirs. So what was cut for it becomes their own affair as soon as it would hold up
+ * something urgent for another. If the queue is ours after all, that link meets it too, and then
+ * waits with them. Links are named by their own pacers.
  */
 final class SharedPace {
-  /** Two links that report a like queue within this time of each other have met the same one. */
+  /** Links that report a like queue within this time of each other may have met the same one. */
   private static final long TOGETHER_NANOS = 2 * SECOND;
 
   private static final long NOTICED_NANOS = 100 * MILLI;
+  private static final long WITNESS_MEMORY_NANOS = 30 * SECOND;
+
+  /** More thin links than this leave about the first pace between them. */
+  private static final int MOST_SUSPECTS = 8;
 
   private final Pacer pacer;
-  private @Nullable Report last;
-  private @Nullable Report lastOfAnother;
-  private @Nullable Pacer loneWitness;
 
-  private record Report(Pacer link, long queueNanos, long nanos) {}
+  /** Each link's last. */
+  private final Map<Pacer, Report> reports = new LinkedHashMap<>();
+
+  /** When each link last met a queue that the pace was cut for. */
+  private final Map<Pacer, Long> witnessed = new LinkedHashMap<>();
+
+  /** Those that met the last one, until they are handed its cut. */
+  private List<Pacer> suspects = List.of();
+
+  private @Nullable Report cut;
+
+  private record Report(long queueNanos, long nanos) {
+    boolean isLike(Report cut) {
+      return Math.abs(cut.nanos - nanos) < TOGETHER_NANOS && queueNanos > cut.queueNanos / 4;
+    }
+  }
 
   SharedPace(Pacer pacer) {
     this.pacer = pacer;
@@ -32,24 +52,32 @@ final class SharedPace {
   }
 
   void reported(Pacer link, long queueNanos, long roundTripNanos, long now) {
-    if (last != null && !last.link().equals(link)) {
-      lastOfAnother = last;
-    }
-    last = new Report(link, queueNanos, now);
+    Report report = new Report(queueNanos, now);
+    reports.put(link, report);
     if (pacer.reported(queueNanos, roundTripNanos, now)) {
-      boolean confirmed =
-          lastOfAnother != null
-              && now - lastOfAnother.nanos() < TOGETHER_NANOS
-              && lastOfAnother.queueNanos() > queueNanos / 4;
-      loneWitness = confirmed ? null : link;
+      cut = report;
+      reports.values().removeIf(other -> !other.isLike(report));
+      witnessed.values().removeIf(nanos -> now - nanos > WITNESS_MEMORY_NANOS);
+      reports.keySet().forEach(witness -> witnessed.put(witness, now));
+      suspects = List.copyOf(reports.keySet());
+    } else if (cut != null && report.isLike(cut)) {
+      witnessed.put(link, now);
     }
+  }
+
+  /** Whether {@link #needed} could change anything. */
+  boolean isInDoubt(long now) {
+    return !suspects.isEmpty()
+        && pacer.aheadNanos(now) > NOTICED_NANOS
+        && (suspects.size() == 1 || (witnessed.size() <= MOST_SUSPECTS && pacer.isBelowFirst()));
   }
 
   /** This link has something urgent to send. */
   void needed(Pacer link, long now) {
-    if (loneWitness != null && !loneWitness.equals(link) && pacer.aheadNanos(now) > NOTICED_NANOS) {
-      pacer.handCutsTo(loneWitness, now);
-      loneWitness = null;
+    if (isInDoubt(now)
+        && !(suspects.size() == 1 ? suspects.contains(link) : witnessed.containsKey(link))) {
+      pacer.handCutsTo(suspects, now);
+      suspects = List.of();
     }
   }
 }
