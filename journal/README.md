@@ -359,6 +359,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 26.1 | [A read just after a socket's resume is stale, but says `live`](bug-26.1-read-after-a-resume.md) |
 | 27.1 | [Messages after a paste were not marked as new](bug-27.1-new-messages-unmarked.md) |
 | 29.1 | [A write that was answered 404 `no_message` was applied by its repeat](bug-29.1-no-message-applied-later.md) |
+| 29.5 | [29.6: A key before a link, or an accent within it, removed the link](bug-29.5-links-read-back-as-text.md) |
+| 29.7 | [A cancelled composition deleted the inline reply's mark before it](bug-29.7-cancelled-composition-took-an-anchor.md) |
 | 29.8 | [A replacement over HTTP landed left of what someone had typed before the replaced words](bug-29.8-http-replacement-jumps-left.md) |
 | 30.3 | [A token that was newer than the backup outlasted a disabling](bug-30.3-token-newer-than-the-backup.md) |
 | 30.4 | [A restore brought back a password that 0.2.0 had replaced](bug-30.4-undated-account-changes.md) |
@@ -366,6 +368,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 30.7 | [The nodes' advice to empty two of them lost a saved edit](bug-30.7-advice-to-empty-two-nodes.md) |
 | 30.8 | [A node that was left out of a restore erased the only old data](bug-30.8-node-left-out-is-erased.md) |
 | 30.9 | [A restore revived a token that 0.1.0 had revoked](bug-30.9-token-that-the-first-release-revoked.md) |
+| 30.10 | [`verify` kept only the last `--root` of a domain](bug-30.10-verify-keeps-one-root.md) |
 | 31.1 | [A second restore undid a removal](bug-31.1-second-restore-undoes-a-removal.md) |
 | 31.2 | [A killed restore left a node that served with the old access](bug-31.2-killed-restore.md) |
 | 31.3 | [A restore applied changes that had been refused](bug-31.3-restore-applies-refused-changes.md) |
@@ -377,6 +380,12 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 33.1 | [Followers did not notice a host whose disks were rolled back](bug-33.1-rolled-back-host-goes-unnoticed.md) |
 | 33.2 | [A recovery that lacked an author's earlier root named the wrong cause](bug-33.2-recovery-lacks-an-earlier-root.md) |
 | 34.1 | [An entry of 0.2.0 can bear the mark of a believed time by chance](bug-34.1-a-mark-by-chance.md) |
+| 35.1 | [An emoji over parts of two list items deleted the first item's other words](bug-35.1-emoji-over-two-list-items.md) |
+| 36.1 | [A restore kept a removed owner whose heir was disabled in the backup](bug-36.1-heir-was-disabled.md) |
+| 36.2 | [A second restore named an owner of a history that had been given up](bug-36.2-abandoned-owner.md) |
+| 36.3 | [After a second restore, a repeated promotion undid a removal](bug-36.3-repeat-after-two-restores.md) |
+| 36.4 | [One node's lost store made a restore end valid tokens](bug-36.4-lost-store-ends-tokens.md) |
+| 36.5 | [A restore repeated a removal that was older than its backup](bug-36.5-removal-older-than-the-backup.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |

@@ -47,6 +47,9 @@ final class WithdrawalsFile {
           Leftovers leftovers = new Leftovers(requireNonNullElse(aside, own).storage())) {
         leftovers.open();
         list.addAllWithdrawals(WithdrawalSearch.run(config.domain(), restored, backup, leftovers));
+        if (!leftovers.isWhole()) {
+          unreadable.add(old);
+        }
       } catch (IOException | RuntimeException e) {
         // Damage of any kind may be the very reason for the restore.
         LOG.debug("Cannot read {}", old, e);

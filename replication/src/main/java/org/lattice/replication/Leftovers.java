@@ -30,6 +30,11 @@ public final class Leftovers implements AutoCloseable {
     return Math.max(settledIndex, files.newest().last());
   }
 
+  /** False if entries are missing between the store and the log, as when the store was lost. */
+  public boolean isWhole() {
+    return lastIndex() == settledIndex || files.newest().first() <= settledIndex;
+  }
+
   public Store store() {
     return storage.store();
   }

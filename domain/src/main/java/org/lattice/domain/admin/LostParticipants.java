@@ -2,6 +2,7 @@ package org.lattice.domain.admin;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
@@ -23,10 +25,14 @@ final class LostParticipants {
   /** Only a change whose answer was still on its way is sent again. */
   private static final int MOST_OVERTAKEN = 16;
 
+  /** One is enough to name the others again. */
+  private static final int MOST_HEIRS = 16;
+
   /** Takes only the changes of participants, and so tells which logged ones the host refused. */
   private final Conversation outline;
 
   private final Set<ByteString> seen = new HashSet<>();
+  private final Set<String> everOwners = new HashSet<>();
   private final Set<WriterId> refused = new HashSet<>();
   private final Map<String, List<LastRole>> changes = new TreeMap<>();
   private LastRole.Origin creation = LastRole.Origin.getDefaultInstance();
@@ -68,7 +74,16 @@ final class LostParticipants {
 
   /** One for each address that a lost change names. */
   List<LastRole> lastRoles() {
-    return changes.values().stream().map(LostParticipants::last).toList();
+    List<String> heirs =
+        outline.participants().entrySet().stream()
+            .filter(one -> one.getValue() == Role.OWNER)
+            .map(Map.Entry::getKey)
+            .sorted(
+                Comparator.comparing((String owner) -> outline.absent().containsKey(owner))
+                    .thenComparing(owner -> !Names.isAt(owner, Names.hostOf(outline.id()))))
+            .limit(MOST_HEIRS)
+            .toList();
+    return changes.values().stream().map(ofOne -> last(ofOne, heirs)).toList();
   }
 
   private boolean keepsItsMarks(Delta delta) {
@@ -103,6 +118,11 @@ final class LostParticipants {
     if (delta.creates()) {
       creation = origin;
     }
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant(String address, Role role) && role == Role.OWNER) {
+        everOwners.add(address);
+      }
+    }
     if (!lost) {
       return;
     }
@@ -123,7 +143,7 @@ final class LostParticipants {
     changes.computeIfAbsent(change.getAddress(), _ -> new ArrayList<>()).add(change);
   }
 
-  private static LastRole last(List<LastRole> ofOne) {
+  private LastRole last(List<LastRole> ofOne, List<String> heirs) {
     LastRole last = ofOne.getLast();
     LastRole.Builder whole = last.toBuilder();
     ofOne.reversed().stream()
@@ -131,6 +151,9 @@ final class LostParticipants {
         .filter(earlier -> !earlier.getChange().equals(last.getChange()))
         .limit(MOST_OVERTAKEN)
         .forEach(earlier -> whole.addOvertaken(earlier.getChange()));
+    if (everOwners.contains(last.getAddress()) && !last.getRole().equals(Role.OWNER.name())) {
+      whole.addAllHeirs(heirs);
+    }
     return whole.build();
   }
 

@@ -91,20 +91,25 @@ final class RoleSearch {
   private LostParticipants follow(String id) {
     LostParticipants participants = new LostParticipants(id);
     long shared = sharedVersion(id);
+    // Another epoch may have begun from a backup, of another branch, that is older than this one.
+    long backedUpMillis = sameEpoch ? Long.MIN_VALUE : row(restored, id).getTimeMs();
     forEachChange(
         id,
         0,
-        version ->
-            participants.saved(
-                version.entry().delta(), version.entry().timeMillis(), version.number() > shared));
+        version -> {
+          long millis = version.entry().timeMillis();
+          boolean lost = version.number() > shared && millis > backedUpMillis;
+          participants.saved(version.entry().delta(), millis, lost);
+        });
     for (Logged change : logged.getOrDefault(id, List.of())) {
+      boolean lost = change.lost() && change.timeMillis() > backedUpMillis;
       if (change.decided()) {
-        participants.saved(change.delta(), change.timeMillis(), change.lost());
+        participants.saved(change.delta(), change.timeMillis(), lost);
       } else {
         participants.asked(
             change.delta(),
             change.timeMillis(),
-            change.lost(),
+            lost,
             address ->
                 change.anyAccount() || !Names.isAt(address, domain) || hasAccount.test(address));
       }

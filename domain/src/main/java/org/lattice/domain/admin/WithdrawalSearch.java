@@ -68,8 +68,9 @@ public final class WithdrawalSearch {
             commands(entry)
                 .forEach(
                     command -> roles.read(command, index, !sameEpoch || index > backup.index())));
-    search.findAccounts(sameEpoch, leftovers.lastIndex());
-    search.findTokens(sameEpoch);
+    boolean continues = sameEpoch && leftovers.isWhole();
+    search.findAccounts(continues, leftovers.lastIndex());
+    search.findTokens(continues);
     roles.rows().forEach(search::add);
     return search.found;
   }
@@ -118,7 +119,8 @@ public final class WithdrawalSearch {
         && (created == null || Arrays.equals(created, restored.get(Keys.CREATED.of(name))));
   }
 
-  private void findAccounts(boolean sameEpoch, long lastIndex) {
+  /** Only in data that {@code continues} the backup does every difference stand for a change. */
+  private void findAccounts(boolean continues, long lastIndex) {
     for (String name : Stored.names(restored, Keys.ACCOUNT.of())) {
       if (!isInBoth(name)) {
         continue;
@@ -126,9 +128,8 @@ public final class WithdrawalSearch {
       AccountRow before = Tokens.account(restored, name);
       AccountRow after =
           Stored.parse(AccountRow.parser(), requireNonNull(laterRow(Keys.ACCOUNT.of(name))));
-      // Another restore may have brought back a row from before the backup.
       boolean changed =
-          sameEpoch ? !after.equals(before) : after.getGeneration() > before.getGeneration();
+          continues ? !after.equals(before) : after.getGeneration() > before.getGeneration();
       if (changed && after.getChangedMs() == 0) {
         after = after.toBuilder().setChangedMs(undatedMillis(lastIndex)).build();
       }
@@ -149,7 +150,7 @@ public final class WithdrawalSearch {
     return (restores << Integer.SIZE) + Math.min(lastIndex % Position.RESTORE_GAP, 0xffff_ffffL);
   }
 
-  private void findTokens(boolean sameEpoch) {
+  private void findTokens(boolean continues) {
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
     for (Store store : List.of(later, restored)) {
       for (Keys table : List.of(Keys.TOKEN, Keys.ENDED_TOKEN)) {
@@ -171,7 +172,7 @@ public final class WithdrawalSearch {
       }
       byte[] valid = laterRow(key);
       // Release 0.1.0 revoked a token by deleting it.
-      boolean deleted = sameEpoch && valid == null && laterRow(Tokens.endedKey(key)) == null;
+      boolean deleted = continues && valid == null && laterRow(Tokens.endedKey(key)) == null;
       if (deleted || Tokens.hasEnded(this::laterRow, key)) {
         add(Stored.delete(key));
         add(TokenRows.ended(key));

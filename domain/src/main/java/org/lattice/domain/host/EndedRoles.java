@@ -2,11 +2,13 @@ package org.lattice.domain.host;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
@@ -112,21 +114,30 @@ public final class EndedRoles implements Ledger.Listener {
     Conversation document = term.ledger().documents().of(copy);
     List<Row> rows = rows(copy.id());
     List<Row> done = new ArrayList<>();
+    List<LastRole> found =
+        rows.stream()
+            .map(EndedRoles::parse)
+            .filter(last -> holds(document, last.getCreation()))
+            .toList();
     Map<String, LastRole> latest = new TreeMap<>();
-    for (Row row : rows) {
-      LastRole last = parse(row);
+    for (LastRole last : found) {
       byte[] settled = term.ledger().store().get(settledKey(copy, last));
-      if (holds(document, last.getCreation())
-          && (settled == null || Longs.fromByteArray(settled) < last.getTimeMs())) {
+      if (settled == null || Longs.fromByteArray(settled) < last.getTimeMs()) {
         latest.put(last.getAddress(), last);
       }
     }
     // A history that has the change may well have later ones.
-    List<LastRole> lost =
-        latest.values().stream().filter(last -> !holds(document, last.getChange())).toList();
-    Lowerings.of(term.ledger().domain(), document, lost)
+    Map<String, LastRole> lost = new TreeMap<>(latest);
+    lost.values().removeIf(last -> holds(document, last.getChange()));
+    Set<String> recovered = Sets.difference(latest.keySet(), lost.keySet());
+    Lowerings.of(
+            term.ledger().domain(),
+            document,
+            lost,
+            recovered,
+            term.ledger().invitations()::standing)
         .forEach(change -> order(copy, document, change));
-    refuseOvertaken(copy, document, lost);
+    refuseOvertaken(copy, document, found);
     for (LastRole last : latest.values()) {
       done.add(
           Stored.put(settledKey(copy, last), Stored.wrap(Longs.toByteArray(last.getTimeMs()))));
@@ -158,9 +169,9 @@ public final class EndedRoles implements Ledger.Listener {
   }
 
   /** One whose author never heard that it was saved would come again, after what had ended it. */
-  private void refuseOvertaken(ConversationCopy copy, Conversation document, List<LastRole> lost) {
+  private void refuseOvertaken(ConversationCopy copy, Conversation document, List<LastRole> found) {
     Map<WriterId, Long> firsts = new TreeMap<>();
-    lost.stream()
+    found.stream()
         .flatMap(last -> last.getOvertakenList().stream())
         .filter(grant -> !holds(document, grant))
         .forEach(grant -> firsts.merge(writer(grant), grant.getNumber(), Math::min));

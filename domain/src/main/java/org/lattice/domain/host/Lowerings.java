@@ -1,14 +1,19 @@
 package org.lattice.domain.host;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
@@ -16,71 +21,126 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
+import org.lattice.document.Standing;
 import org.lattice.domain.proto.LastRoleProto.LastRole;
 
 /**
  * The changes that leave nobody in a conversation with more than they last had. They give nothing,
- * but that owners are named again where one steps down.
+ * but that the heirs of an owner who steps down are named again.
  */
 public final class Lowerings {
   /** The host can write only in the names of its own users. */
   record Change(String author, List<Op> ops) {}
 
   private final String domain;
-  private final Map<String, Role> roles;
+  private final Function<String, Standing> truth;
+  private final Map<String, Role> roles = new TreeMap<>();
+  private final Set<String> absent;
+  private final Set<String> presentOwners = new HashSet<>();
   private final Set<String> localOwners = new LinkedHashSet<>();
   private final Set<String> localEditors = new LinkedHashSet<>();
   private final List<Change> changes = new ArrayList<>();
 
-  private Lowerings(String domain, Conversation document) {
+  private Lowerings(String domain, Conversation document, Function<String, Standing> truth) {
     this.domain = domain;
-    roles = new TreeMap<>();
+    this.truth = truth;
+    absent = new HashSet<>(document.absent().keySet());
     document.participants().forEach(this::set);
   }
 
-  static List<Change> of(String domain, Conversation document, Collection<LastRole> lasts) {
-    Lowerings plan = new Lowerings(domain, document);
+  /**
+   * @param lost by address, the last changes that the document lacks
+   * @param recovered the addresses whose last change it has
+   * @param truth of this domain's addresses
+   */
+  static List<Change> of(
+      String domain,
+      Conversation document,
+      Map<String, LastRole> lost,
+      Set<String> recovered,
+      Function<String, Standing> truth) {
+    Lowerings plan = new Lowerings(domain, document, truth);
     // Those who can make a change go last, so that they can make the others first.
     List<LastRole> lower =
-        lasts.stream()
+        lost.values().stream()
             .filter(last -> rank(last) < rank(document.role(last.getAddress())))
             .sorted(
                 Comparator.comparing((LastRole last) -> Names.isAt(last.getAddress(), domain))
                     .thenComparingInt(last -> rank(document.role(last.getAddress()))))
             .toList();
-    if (lower.stream().anyMatch(last -> document.role(last.getAddress()) == Role.OWNER)) {
-      lasts.stream()
-          .filter(last -> role(last) == Role.OWNER && !last.getLate())
-          .sorted(Comparator.comparing(last -> !Names.isAt(last.getAddress(), domain)))
-          .forEach(last -> plan.name(last, document.isOrphaned()));
+    Queue<LastRole> leaving = new ArrayDeque<>(lower);
+    leaving.removeIf(last -> document.role(last.getAddress()) != Role.OWNER);
+    Set<String> met = new HashSet<>(recovered);
+    while (!leaving.isEmpty()) {
+      LastRole owner = leaving.remove();
+      for (String heir : owner.getLate() ? List.<String>of() : owner.getHeirsList()) {
+        LastRole last = lost.get(heir);
+        if (!met.add(heir)) {
+          continue;
+        }
+        if (last == null || role(last) == Role.OWNER) {
+          plan.name(heir, requireNonNullElse(last, owner));
+        } else {
+          leaving.add(last); // Another node's data went further.
+        }
+      }
     }
     lower.forEach(plan::lower);
     return plan.changes;
   }
 
-  private void name(LastRole last, boolean orphaned) {
-    String address = last.getAddress();
-    Role now = roles.get(address);
-    if (now == Role.OWNER) {
+  private void name(String heir, LastRole cause) {
+    if (roles.get(heir) == Role.OWNER) {
       return;
     }
-    boolean takesOver = orphaned && now != null && Names.isAt(address, domain);
-    author(last, true)
-        .or(() -> Optional.of(address).filter(_ -> takesOver))
-        .ifPresent(author -> add(author, last, new Op.SetParticipant(address, Role.OWNER)));
+    boolean takesOver = presentOwners.isEmpty() && localEditors.contains(heir);
+    author(cause, true)
+        .or(() -> Optional.of(heir).filter(_ -> takesOver))
+        .ifPresent(by -> add(by, heir, Role.OWNER, new Op.SetParticipant(heir, Role.OWNER)));
   }
 
+  /**
+   * The last present owner cannot go. The lost statement that let this one go may be another
+   * domain's, so an owner of ours is called present, or else this one absent, for the moment.
+   */
   private void lower(LastRole last) {
+    String address = last.getAddress();
+    boolean closes = role(last) == null && roles.size() == 1;
+    if (closes || !presentOwners.equals(Set.of(address))) {
+      change(last);
+      return;
+    }
+    Optional<String> standIn = localOwners.stream().filter(absent::contains).findFirst();
+    if (standIn.isPresent()) {
+      state(standIn.get(), Standing.PRESENT);
+      change(last);
+      state(standIn.get(), truth.apply(standIn.get()));
+    } else if (localOwners.contains(address) && !last.getLate()) {
+      state(address, Standing.DISABLED);
+      change(last);
+      state(address, truth.apply(address));
+    }
+  }
+
+  private void change(LastRole last) {
     String address = last.getAddress();
     Role role = role(last);
     Optional<String> author = author(last, roles.get(address) == Role.OWNER);
     if (role == null) {
       author
           .or(() -> Optional.of(address).filter(own -> Names.isAt(own, domain)))
-          .ifPresent(by -> add(by, last, new Op.RemoveParticipant(address)));
+          .ifPresent(by -> add(by, address, null, new Op.RemoveParticipant(address)));
     } else {
       author.ifPresent(
-          by -> add(by, last, RoleChangeMark.OP, new Op.SetParticipant(address, role)));
+          by -> add(by, address, role, RoleChangeMark.OP, new Op.SetParticipant(address, role)));
+    }
+  }
+
+  private void state(String address, Standing standing) {
+    Role role = roles.get(address);
+    if (role != null
+        && (standing == Standing.PRESENT ? absent.remove(address) : absent.add(address))) {
+      add(Names.serverOf(domain), address, role, new Op.SetStanding(address, standing));
     }
   }
 
@@ -94,13 +154,17 @@ public final class Lowerings {
         .findFirst();
   }
 
-  private void add(String author, LastRole last, Op... ops) {
+  private void add(String author, String address, @Nullable Role role, Op... ops) {
     changes.add(new Change(author, List.of(ops)));
-    set(last.getAddress(), role(last));
+    set(address, role);
   }
 
   private void set(String address, @Nullable Role role) {
     roles.compute(address, (_, _) -> role);
+    presentOwners.remove(address);
+    if (role == Role.OWNER && !absent.contains(address)) {
+      presentOwners.add(address);
+    }
     localOwners.remove(address);
     localEditors.remove(address);
     if (Names.isAt(address, domain) && rank(role) >= rank(Role.EDITOR)) {

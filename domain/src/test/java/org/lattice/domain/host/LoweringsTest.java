@@ -6,13 +6,16 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
+import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LastRoleProto.LastRole;
 
@@ -36,7 +39,7 @@ class LoweringsTest {
         continue;
       }
 
-      for (Lowerings.Change change : Lowerings.of("a.test", restored, lasts.values())) {
+      for (Lowerings.Change change : plan(restored, lasts)) {
         assertThat(change.author()).endsWith("@a.test");
         order(restored, change.author(), change.ops());
         lowered++;
@@ -50,7 +53,7 @@ class LoweringsTest {
           assertThat(before.get(one.getKey())).isGreaterThanOrEqualTo(one.getValue());
         }
       }
-      assertThat(Lowerings.of("a.test", restored, lasts.values())).isEmpty();
+      assertThat(plan(restored, lasts)).isEmpty();
     }
     assertThat(lowered).isGreaterThan(1000);
   }
@@ -64,16 +67,30 @@ class LoweringsTest {
       Role role = pick == 3 ? null : List.of(Role.READER, Role.EDITOR, Role.OWNER).get(pick);
       Op op =
           role == null ? new Op.RemoveParticipant(address) : new Op.SetParticipant(address, role);
+      if (random.nextInt(6) == 0) {
+        Standing standing = random.nextBoolean() ? Standing.PRESENT : Standing.DISABLED;
+        op = new Op.SetStanding(address, standing);
+        author = Names.serverOf(Names.domainOf(address));
+      }
       try {
         order(document, author, List.of(op));
       } catch (Refusal _) {
+        continue;
+      }
+      if (op instanceof Op.SetStanding) {
         continue;
       }
       LastRole.Builder last = LastRole.newBuilder().setAddress(address);
       last.setRole(role == null ? "" : role.name()).getChangeBuilder().setAuthor(author);
       lasts.put(address, last.build());
     }
+    List<String> owners = PEOPLE.stream().filter(one -> document.role(one) == Role.OWNER).toList();
+    lasts.replaceAll((_, last) -> last.toBuilder().addAllHeirs(owners).build());
     return lasts;
+  }
+
+  private static List<Lowerings.Change> plan(Conversation restored, Map<String, LastRole> lasts) {
+    return Lowerings.of("a.test", restored, lasts, Set.of(), _ -> Standing.PRESENT);
   }
 
   private static void order(Conversation document, String author, List<Op> ops) throws Refusal {

@@ -347,9 +347,56 @@ class RestoredAccessTest {
     remove(alice, erin).ok();
 
     restore(backup);
+    give(alice, erin, "reader");
+    remove(alice, erin).ok();
+    restore(backup);
 
     assertThat(dave.write("once", invite, "{'role':'editor'}").status()).isBetween(400, 499);
     assertThat(erin.call("GET " + PAD).status()).isEqualTo(404);
+  }
+
+  @Test
+  void anOwnerWhoseInvitationWasGivenUpIsNotNamedLater() throws Exception {
+    Program erin = Program.signUp(domain, "erin");
+    give(alice, ann, "owner");
+    byte[] backup = backup();
+    give(alice, erin, "owner");
+    remove(alice, dave).ok();
+    restore(backup);
+    remove(alice, alice).ok();
+
+    restore(backup);
+
+    assertThat(roles()).containsExactly("ann@a.test owner");
+  }
+
+  @Test
+  void aLogWithoutItsStoreEndsNoToken() throws Exception {
+    restore(backup());
+    byte[] backup = backup();
+    remove(alice, dave).ok();
+    domain.nodes().forEach(node -> node.process().kill());
+    Path store = domain.nodes().getFirst().dataDir().resolve("store");
+    MoreFiles.deleteRecursively(store, RecursiveDeleteOption.ALLOW_INSECURE);
+
+    assertThat(restore(backup)).hasSize(1);
+
+    ann.call("GET " + PAD).ok();
+  }
+
+  @Test
+  void aRemovalThatIsOlderThanTheBackupIsNotRepeated() throws Exception {
+    byte[] first = backup();
+    remove(alice, dave).ok();
+    byte[] second = backup();
+    restore(first);
+    give(alice, dave, "editor");
+    byte[] third = backup();
+
+    restore(second);
+    restore(third);
+
+    assertThat(roles()).contains("dave@a.test editor");
   }
 
   private static void give(Program by, Program to, String role) throws Exception {
