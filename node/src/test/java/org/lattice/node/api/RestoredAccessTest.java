@@ -387,6 +387,9 @@ class RestoredAccessTest {
   @Test
   void aRemovalThatIsOlderThanTheBackupIsNotRepeated() throws Exception {
     byte[] first = backup();
+    for (int i = 0; i < 5; i++) {
+      alice.call("POST " + PAD + "/messages", "{'text':'so this branch is the longer'}").ok();
+    }
     remove(alice, dave).ok();
     byte[] second = backup();
     restore(first);
