@@ -1,4 +1,4 @@
-import { useCallback, useEffect, useLayoutEffect, useMemo } from "preact/hooks";
+import { useCallback, useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Access, Conversation } from "../../client";
 import { useSession } from "../account/session";
 import { openTitle } from "../shell/page-title";
@@ -24,7 +24,13 @@ export function ConversationPage({ id, route }: { id: string; route: Route }) {
   const conversation = useMemo(() => session.open(id), [id]);
   useLive(conversation);
   const { document } = conversation;
-  const stage = useMemo(() => document && new Stage(session, document, conversation), [document]);
+  const shown = useRef<Stage>(undefined);
+  const stage = useMemo(() => {
+    if (!document) return undefined;
+    const next = new Stage(session, document, conversation);
+    if (shown.current?.conversation === conversation) next.succeed(shown.current);
+    return (shown.current = next);
+  }, [document]);
   useChanges(
     conversation,
     useCallback(() => stage?.refresh(), [stage]),
@@ -70,6 +76,7 @@ function OpenConversation({
   const title = titleOf(stage.document.attributes.get("title"));
   useEffect(() => void (openTitle.value = title), [title]);
   useStartingPoint(stage, conversation, route);
+  useLayoutEffect(() => stage.resumeTyping(), [stage]);
   useSignposts(stage, conversation);
   useMarkRead(stage, conversation);
   usePrivateReplies(stage, conversation);

@@ -1,18 +1,42 @@
 import { useState } from "preact/hooks";
+import type { Place } from "../../client";
+import { placeIn } from "../../client/session/presence";
 import { linkAtSelection, setLink } from "../editor/link-commands";
 import { linkFromInput } from "../editor/links";
 import type { MessageEditor } from "../editor/message-editor";
 import { closeDialog, Dialog, DialogForm, openDialog } from "../ui/dialog";
+import type { Stage } from "./stage";
 
-export function openLinkDialog(editor: MessageEditor): void {
-  openDialog(<LinkDialog editor={editor} href={linkAtSelection(editor.view.state)?.href} />);
+interface Props {
+  readonly stage: Stage;
+  readonly editor: MessageEditor;
+  readonly href: string | undefined;
 }
 
-function LinkDialog({ editor, href }: { editor: MessageEditor; href: string | undefined }) {
+export function openLinkDialog(stage: Stage, editor: MessageEditor): void {
+  const href = linkAtSelection(editor.view.state)?.href;
+  openDialog(<LinkDialog stage={stage} editor={editor} href={href} />);
+}
+
+/** The editor's selection on a later stage, unless what it held is not there. */
+function selectionOn({ document }: Stage, { place: old }: MessageEditor): Place | undefined {
+  const place = placeIn(document, old);
+  const isLost = old.anchor === old.head ? old.head && !place?.head : place?.anchor === place?.head;
+  return isLost ? undefined : place;
+}
+
+function LinkDialog({ stage, editor, href }: Props) {
   const [error, setError] = useState<string>();
   const finish = (link: string | undefined) => {
+    const { current } = stage;
+    const place = current === stage ? editor.place : selectionOn(current, editor);
+    if (!place || !current.canEdit()) {
+      setError("That text can no longer be edited. Copy the address, and select the words again.");
+      return;
+    }
     closeDialog();
-    editor.run(setLink(link));
+    if (current !== stage) current.resume(place.message, place);
+    current.editors.get(place.message.id)?.run(setLink(link));
   };
   const submit = (field: (name: string) => string) => {
     const link = linkFromInput(field("address"));

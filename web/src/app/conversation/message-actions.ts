@@ -1,6 +1,7 @@
-import { ANCHOR_MARKER, attributesOf, type Edits, type Message } from "../../client";
+import { ANCHOR_MARKER, attributesOf, type Edits, type Item, type Message } from "../../client";
 import type { Action } from "../editor/formats";
 import type { MessageEditor } from "../editor/message-editor";
+import { toast } from "../ui/toasts";
 import { openLinkDialog } from "./link-dialog";
 import { isGone, plainText } from "./outline";
 import type { Stage } from "./stage";
@@ -18,11 +19,11 @@ export class MessageActions {
     if (action === "previous" || action === "next") this.step(message, action === "next" ? 1 : -1);
     if (action === "leave") this.leave();
     if (!stage.canEdit()) return;
-    if (action === "link") openLinkDialog(editor);
+    if (action === "link") openLinkDialog(stage, editor);
     if (stage.outline.isDraft(message)) return;
     if (action === "finish") this.write(message.parent);
     if (action === "reply") this.reply(message);
-    if (action === "inlineReply") this.replyInline(editor);
+    if (action === "inlineReply") this.replyAfter(message, editor.itemAtSelectionEnd);
   }
 
   /** Puts the caret in a new message, which nobody else sees until it has text. */
@@ -31,6 +32,19 @@ export class MessageActions {
     const draft = parent === 0 ? stage.outline.composer : stage.outline.startReply(parent);
     stage.refresh(true);
     stage.focus(draft.id);
+  }
+
+  /** Begins anew a message of an earlier stage that was never saved, as near to its place as is left. */
+  writeAgain(lost: Message, { document, outline }: Stage): void {
+    let parent = document.message(lost.parent);
+    while (parent && !this.stage.document.message(parent.id))
+      parent = document.message(parent.parent);
+    const heir = parent && this.stage.document.message(parent.id);
+    const anchor = parent?.items.anchors.find((it) => it.attributes.get("reply") === `${lost.id}`);
+    const place = outline.draftAnchors.get(lost) ?? (anchor && { left: anchor });
+    const left = heir?.items.heirOf(place?.left);
+    if (heir && left) this.replyAfter(heir, left);
+    else this.write(heir?.id ?? 0);
   }
 
   reply(message: Message): void {
@@ -58,6 +72,15 @@ export class MessageActions {
       edits.deleteMessage(message);
       if (document.attributes.get("summary") === id) edits.setAttribute("summary", "");
     });
+  }
+
+  /** Once the person has confirmed it, by when the document may be another. */
+  deleteConfirmed({ id }: Message): void {
+    const { current } = this.stage;
+    const message = current.document.message(id);
+    if (!current.canEdit()) toast("The message was not deleted, since you cannot edit just now.");
+    else if (message) current.actions.delete(message);
+    current.actions.leave();
   }
 
   setSummary(message: Message | undefined): void {
@@ -104,10 +127,10 @@ export class MessageActions {
   }
 
   /** The message is not touched until the reply has text. */
-  private replyInline(editor: MessageEditor): void {
+  private replyAfter(parent: Message, left: Item | undefined): void {
     const { stage } = this;
-    const draft = stage.outline.startReply(editor.message.id);
-    stage.outline.draftAnchors.set(draft, { left: editor.itemAtSelectionEnd });
+    const draft = stage.outline.startReply(parent.id);
+    stage.outline.draftAnchors.set(draft, { left });
     stage.refresh(true);
     stage.focus(draft.id);
   }

@@ -154,11 +154,7 @@ function Actions({ stage, message, isSummary, canEdit }: RowProps) {
       label: "Delete",
       icon: Trash,
       danger: true,
-      run: () =>
-        confirmThen(question, () => {
-          stage.actions.delete(message);
-          stage.actions.leave();
-        }),
+      run: () => confirmThen(question, () => stage.actions.deleteConfirmed(message)),
     },
   ];
   return (

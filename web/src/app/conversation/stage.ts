@@ -11,7 +11,7 @@ import {
 } from "../../client";
 import type { Session } from "../account/session";
 import type { Action } from "../editor/formats";
-import type { EditorHost, MessageEditor } from "../editor/message-editor";
+import { carryHistories, type EditorHost, type MessageEditor } from "../editor/message-editor";
 import { nameAmong } from "../ui/names";
 import { announce, toastError } from "../ui/toasts";
 import type { VirtualList } from "../ui/virtual-list";
@@ -38,6 +38,12 @@ export class Stage implements EditorHost {
   /** The message of the editor that was focused last, even after its row has gone. */
   lastUsed: Message | undefined;
   list: VirtualList<Row> | undefined;
+  /** The stage of the document that has replaced this one's. */
+  private successor: Stage | undefined;
+  /** The last stage, if it had the caret, until that has been put back. */
+  private interrupted: Stage | undefined;
+  /** Set while the caret is being put back into a message. */
+  private resumed: Message | undefined;
   private shownOutline = "";
   private readonly shownQuotes = new WeakMap<Message, string | undefined>();
   private newest: Message | undefined;
@@ -61,7 +67,40 @@ export class Stage implements EditorHost {
 
   /** The message being edited. It stays even if someone deletes it, or the next keys would be lost. */
   get inUse(): Message | undefined {
-    return this.canEdit() ? this.active.peek()?.editor.message : undefined;
+    return this.canEdit() ? (this.resumed ?? this.active.peek()?.editor.message) : undefined;
+  }
+
+  /** The one that is on screen. A dialog may outlast the stage that opened it. */
+  get current(): Stage {
+    return this.successor?.current ?? this;
+  }
+
+  /** Call it before this stage has editors, while that one still has its own. */
+  succeed(previous: Stage): void {
+    previous.successor = this;
+    carryHistories(previous.document, this.document);
+    if ([...previous.editors.values()].some(({ view }) => view.hasFocus()))
+      this.interrupted = previous;
+  }
+
+  /** Lets someone who was typing on the last stage go on: in the same message, or else in its thread. */
+  resumeTyping(): void {
+    const previous = this.interrupted;
+    this.interrupted = undefined;
+    if (!previous) return;
+    const { lastUsed } = previous;
+    const message = lastUsed && this.document.message(lastUsed.id);
+    const place = this.conversation?.interruptedAt;
+    if (message) this.resume(message, place?.message === message ? place : undefined);
+    else if (lastUsed) this.actions.writeAgain(lastUsed, previous);
+  }
+
+  /** As `focus`, even if someone has deleted the message. */
+  resume(message: Message, place?: Place): void {
+    this.resumed = message;
+    this.refresh(true);
+    this.focus(message.id, place);
+    this.resumed = undefined;
   }
 
   canEdit(): boolean {

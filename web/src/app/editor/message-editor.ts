@@ -1,9 +1,16 @@
 import type { Node } from "prosemirror-model";
-import { type Command, EditorState, TextSelection, type Transaction } from "prosemirror-state";
+import {
+  type Command,
+  EditorState,
+  type Selection,
+  TextSelection,
+  type Transaction,
+} from "prosemirror-state";
 import { DecorationSet, EditorView } from "prosemirror-view";
 import {
   type Edits,
   type Item,
+  type LocalDocument,
   type Message,
   type Peer,
   type Place,
@@ -44,6 +51,14 @@ const COMPOSITION_END_MS = 30;
 /** Outlives editors, which come and go as the list scrolls. */
 const histories = new WeakMap<Message, UndoHistory>();
 
+/** Lets undo go on in a document that replaces another. */
+export function carryHistories(from: LocalDocument, to: LocalDocument): void {
+  for (const message of from.messages) {
+    const [history, heir] = [histories.get(message), to.message(message.id)];
+    if (history?.canUndo && heir) histories.set(heir, history.carriedTo(heir));
+  }
+}
+
 /** What an editor needs of the conversation around it. */
 export interface EditorHost {
   readonly showAuthors: boolean;
@@ -80,6 +95,7 @@ export class MessageEditor {
   private farLinesTimer: ReturnType<typeof setTimeout> | undefined;
   private farLinesMs = FAR_LINES_MS;
   private needsAllLines = false;
+  private isFocusing = false;
   private pauseTimer: ReturnType<typeof setTimeout> | undefined;
   /** An item of an address edited here, while someone else's edit of it may yet turn out to cross. */
   private linked: Item | undefined;
@@ -139,7 +155,8 @@ export class MessageEditor {
             event.preventDefault();
             if (view.hasFocus()) this.perform(event.inputType === "historyUndo" ? "undo" : "redo");
           },
-          keydown: (_view, { key, ctrlKey, metaKey }) => {
+          keydown: (view, { key, ctrlKey, metaKey }) => {
+            trustSelection(view);
             if (ctrlKey || metaKey || JUMPS.test(key)) this.catchUp();
           },
         },
@@ -168,22 +185,13 @@ export class MessageEditor {
 
   focusAtEnd(): void {
     this.catchUp();
-    // ProseMirror focuses only what is editable.
-    if (!this.view.editable) this.view.dom.focus();
-    this.run(({ tr }, dispatch) => {
-      dispatch?.(tr.setSelection(TextSelection.atEnd(tr.doc)).scrollIntoView());
-      return true;
-    });
+    this.focusOn(TextSelection.atEnd(this.view.state.doc));
   }
 
   focusAt({ anchor, head }: Place): void {
     this.catchUp();
     const [from = 1, to = from] = [anchor, head].map((it) => this.projection.positionAfter(it));
-    if (!this.view.editable) this.view.dom.focus();
-    this.run(({ tr }, dispatch) => {
-      dispatch?.(tr.setSelection(TextSelection.create(tr.doc, from, to)).scrollIntoView());
-      return true;
-    });
+    this.focusOn(TextSelection.create(this.view.state.doc, from, to));
   }
 
   perform(action: Action): void {
@@ -306,9 +314,24 @@ export class MessageEditor {
     );
   }
 
-  /** A dialog that closes gives the focus back without a caret, and keys then go nowhere. */
+  private focusOn(selection: Selection): void {
+    const { view } = this;
+    view.dispatch(view.state.tr.setSelection(selection));
+    this.isFocusing = true;
+    // ProseMirror focuses only what is editable.
+    if (!view.editable) view.dom.focus();
+    view.focus();
+    this.isFocusing = false;
+    view.dispatch(view.state.tr.scrollIntoView());
+  }
+
+  /**
+   * A dialog that closes gives the focus back without a caret, and keys then go nowhere. `focusOn`
+   * gets one at the start, and ProseMirror would undo a key that soon moved it back there.
+   */
   private restoreCaret(): void {
-    if (!this.view.dom.contains(getSelection()?.anchorNode ?? null)) this.view.focus();
+    if (this.isFocusing || !this.view.dom.contains(getSelection()?.anchorNode ?? null))
+      this.view.focus();
   }
 
   private dispatch(tr: Transaction): void {
@@ -383,6 +406,11 @@ function typeAcrossLines(view: EditorView, event: InputEvent): void {
   if (selection.$from.depth > 0 && selection.$from.sameParent(selection.$to)) return;
   event.preventDefault();
   view.dispatch(tr.insertText(event.data).scrollIntoView());
+}
+
+/** For 200 ms after a focus, ProseMirror undoes any move to the very start, even a key's. */
+function trustSelection(view: EditorView): void {
+  (view as EditorView & { input: { lastFocus: number } }).input.lastFocus = 0;
 }
 
 function isBlank({ childCount, firstChild }: Node): boolean {

@@ -80,6 +80,9 @@ class Chunk {
   }
 }
 
+/** For each item of a list that `inherit` has copied: its copy, or that of the saved one on its left. */
+const heirs = new WeakMap<Item, Item | undefined>();
+
 export function itemsOf({ text, attributes }: Span): Item[] {
   return Array.from(text, (char) => new Item(char, attributes));
 }
@@ -316,16 +319,25 @@ export class ItemList {
     return runsOf(this.all());
   }
 
-  /** The same without anything that is unsaved. */
-  savedRuns(): Run[] {
-    const saved = this.all().filter((item) => !item.unsaved);
-    return runsOf(
-      saved.map(({ char, attributes, masks, deleted, deletion }) => ({
-        char,
-        attributes: masks?.saved ?? attributes,
-        deleted: deleted && deletion !== "unsaved",
-      })),
-    );
+  /** Fills an empty list with copies of another's items, as they are without its unsaved edits. */
+  inherit(from: ItemList): void {
+    const copies: Item[] = [];
+    for (const item of from.all()) {
+      if (!item.unsaved) {
+        const copy = new Item(item.char, item.masks?.saved ?? item.attributes);
+        copy.deleted = item.deleted && item.deletion !== "unsaved";
+        copy.deletion = copy.deleted ? item.deletion : undefined;
+        copy.author = item.author;
+        copies.push(copy);
+      }
+      heirs.set(item, copies.at(-1));
+    }
+    this.insertAfter(undefined, copies);
+  }
+
+  /** What stands here for an item of a list that this has inherited from, directly or not. */
+  heirOf(item: Item | undefined): Item | undefined {
+    return !item || item.chunk?.list === this ? item : this.heirOf(heirs.get(item));
   }
 
   private formatRemotely(items: readonly Item[], patch: Attributes): void {

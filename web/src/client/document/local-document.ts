@@ -183,7 +183,7 @@ export class LocalDocument {
     const document = new LocalDocument();
     document.savedSettings = new Settings(this.savedSettings);
     for (const message of this.savedMessages) {
-      const copy = new Message(message, message.savedRuns);
+      const copy = message.withSavedItems();
       copy.deleted = message.deleted && !this.unsavedDeletions.has(message);
       copy.editors = message.editors;
       copy.changedMs = message.changedMs;

@@ -43,8 +43,12 @@ export class Message implements MessageHeader {
     return this.body instanceof ItemList ? this.body.runs() : this.body;
   }
 
-  get savedRuns(): readonly Run[] {
-    return this.body instanceof ItemList ? this.body.savedRuns() : this.body;
+  /** A new message, without the unsaved edits of this one's items. */
+  withSavedItems(): Message {
+    if (!(this.body instanceof ItemList)) return new Message(this, this.body);
+    const copy = new Message(this);
+    copy.items.inherit(this.body);
+    return copy;
   }
 
   get text(): string {

@@ -87,6 +87,28 @@ export class UndoHistory {
     return this.revert(edits, this.undone, this.done);
   }
 
+  /** The history of this message's copy in a document that a refusal has made: undo of what is saved. */
+  carriedTo(message: Message): UndoHistory {
+    const history = new UndoHistory(message);
+    const savedPart = (effect: Effect): Effect => {
+      const isDelete = effect.kind === "delete";
+      const heirs = effect.items.map((item) => {
+        const isSaved = !item.unsaved && !(isDelete && item.deletion === "unsaved");
+        return isSaved ? message.items.heirOf(isDelete ? item : this.latestSaved(item)) : undefined;
+      });
+      const items = heirs.filter((item) => item !== undefined);
+      return effect.kind === "format"
+        ? { ...effect, items, before: effect.before.filter((_, i) => heirs[i]) }
+        : { ...effect, items };
+    };
+    for (const group of this.done)
+      history.record(
+        group.map(savedPart).filter(({ items }) => items.length > 0),
+        false,
+      );
+    return history;
+  }
+
   /** Whether this author's edits have crossed someone else's in a way that `reconcile` corrects. */
   needsReconciling(author: string): boolean {
     this.restoredEarly = this.restoredEarly.filter((item) => item.deletion);
@@ -305,6 +327,13 @@ export class UndoHistory {
         edits.format(this.message, group, new Map([[key, old]]));
       }
     }
+  }
+
+  private latestSaved(item: Item): Item {
+    const own = this.copies.get(item);
+    if (own) return own.unsaved ? item : this.latestSaved(own);
+    const other = this.message.items.restorations.copiesOf(item).at(0);
+    return other ? this.latestSaved(other) : item;
   }
 
   /** The item, or what stands for it now that this writer or another has restored it. */

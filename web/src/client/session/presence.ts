@@ -88,14 +88,10 @@ export class Presence {
   }
 }
 
-/** The same place in the copy that `withoutUnsaved` has just made, if its message is there. */
+/** The same place in a copy that `withoutUnsaved` has made, if its message is there. */
 export function placeIn(copy: LocalDocument, { message, anchor, head }: Place): Place | undefined {
   const target = copy.message(message.id);
-  const all = message.items.all();
-  const itemFor = (item: Item | undefined) => {
-    const upToIt = item ? all.slice(0, all.indexOf(item) + 1) : [];
-    return target?.items.beforeSaved(upToIt.filter(({ unsaved }) => !unsaved).length);
-  };
+  const itemFor = (item: Item | undefined) => target?.items.heirOf(item);
   return target && { message: target, anchor: itemFor(anchor), head: itemFor(head) };
 }
 
