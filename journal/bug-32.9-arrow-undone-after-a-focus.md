@@ -4,7 +4,7 @@
 
 **Cause.** The refusal focuses a new editor. For 200 ms after a focus, ProseMirror takes any move to the very start for the browser's mistake. Only Home and Ctrl+Home were guarded.
 
-**Fix.** Any key ends that time, which replaces the two guards. It sets a field that ProseMirror does not publish, so the test matters at an upgrade.
+**Fix.** Any key ends that time. It sets a field that ProseMirror does not publish, so the test matters at an upgrade.
 
 That passed the test, but the script still failed now and then. ProseMirror also puts the caret back after 20 ms if it is where the focus left it, which was the start. Now the caret is in its place before ProseMirror hears of the focus.
 

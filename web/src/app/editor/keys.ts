@@ -1,6 +1,6 @@
 import { chainCommands, deleteSelection, selectAll } from "prosemirror-commands";
 import { keydownHandler, keymap } from "prosemirror-keymap";
-import { type Command, Plugin } from "prosemirror-state";
+import { type Command, Plugin, TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { indentListBy, joinWithNext, joinWithPrevious, splitLine, toggleChecked } from "./commands";
 import { type Action, ACTIONS, FORMATS } from "./formats";
@@ -9,6 +9,16 @@ import { endFence } from "./markdown-rules";
 const enter = chainCommands(endFence, splitLine);
 const backspace = chainCommands(deleteSelection, joinWithPrevious);
 const forwardDelete = chainCommands(deleteSelection, joinWithNext);
+
+/** ProseMirror hears late of the browser's own moves, and the next key may come sooner. */
+const toStart: Command = ({ tr }, dispatch) => {
+  dispatch?.(tr.setSelection(TextSelection.atStart(tr.doc)).scrollIntoView());
+  return true;
+};
+const homeInTopRow: Command = (state, dispatch, view) =>
+  state.selection.$head.index(0) === 0 &&
+  view?.endOfTextblock("up") === true &&
+  toStart(state, dispatch);
 
 export const editingKeys = keymap({
   ...Object.fromEntries(Object.values(FORMATS).map(({ key, command }) => [key, command])),
@@ -23,6 +33,8 @@ export const editingKeys = keymap({
   "Mod-Delete": forwardDelete,
   Tab: indentListBy(1),
   "Shift-Tab": indentListBy(-1),
+  Home: homeInTopRow,
+  "Ctrl-Home": toStart,
   "Mod-a": selectAll,
 });
 
