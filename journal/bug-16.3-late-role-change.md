@@ -8,3 +8,5 @@
 After a reconnect role changes are sent first. Refusing the invitation until the change was saved was tried, and dropped because inviting should work offline.
 
 **Tests.** The unit `role-changes.test.ts`: "an invitation stands" and "sent ahead of the removal". **Cost.** One more version in that case.
+
+The rule of [32.1](bug-32.1-changes-of-participants-out-of-order.md) has since replaced this fix and its tests.

@@ -147,6 +147,18 @@ export class Link extends FakeNode {
     return true;
   }
 
+  /** The host reads one writer's first unread delta before those of other writers. */
+  favour(pick: <Choice>(choices: Choice[]) => Choice): void {
+    const unread = this.received.slice(this.taken);
+    const end = unread.findIndex((kind) => kind.case !== "submit");
+    const writers = (end < 0 ? unread : unread.slice(0, end)).map(
+      (kind) => kind.case === "submit" && fromBinary(DeltaSchema, kind.value.delta).writer,
+    );
+    if (writers.length === 0) return;
+    const index = this.taken + writers.indexOf(pick(writers));
+    this.received.splice(this.taken, 0, ...this.received.splice(index, 1));
+  }
+
   /** The host answers the Open, or else sends what is new. */
   serve(): boolean {
     const { host, waiting, shown } = this;

@@ -1,5 +1,11 @@
 import { expect, vi } from "vitest";
-import { Client, type Conversation, type Message, type Submission } from "../../src/client";
+import {
+  Client,
+  type Conversation,
+  type Message,
+  type Submission,
+  type SubmissionStore,
+} from "../../src/client";
 import { typeAt } from "./documents";
 import { type FakeHost, ID, type Link } from "./fake-host";
 
@@ -15,6 +21,7 @@ export class Tab {
   constructor(
     host: FakeHost,
     readonly address: string,
+    shared?: SubmissionStore["shared"],
   ) {
     const drop = (test: (it: Submission) => boolean) =>
       (this.stored = this.stored.filter((it) => !test(it)));
@@ -36,6 +43,7 @@ export class Tab {
           drop((it) => it.writer === refusal.writer);
         },
         written: () => this.written(),
+        shared,
       },
     });
     this.conversation = this.client.open(ID);

@@ -1,7 +1,11 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import type { Role } from "../../src/client/document/ops";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
-import { FakeHost } from "../support/fake-host";
+import { roleChange } from "../../src/client/session/role-changes";
+import { type Submission, Writer } from "../../src/client/session/writer";
+import { randomFrom } from "../support/documents";
+import { FakeHost, ID } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
 
 const ANN = "ann@a.example";
@@ -28,6 +32,12 @@ async function removeCarolUnseen(): Promise<void> {
   bob.mayBeRefused = true;
   ann.conversation.edit((edits) => edits.removeParticipant(CAROL));
   await settle(ann);
+}
+
+function changesOfPeople(): [string, Role | undefined][] {
+  return host.changes
+    .flatMap(({ ops }) => ops)
+    .flatMap((op) => ("address" in op ? [[op.address, "role" in op ? op.role : undefined]] : []));
 }
 
 test("a role change that crosses a removal does not add that person again, but an invitation does", async () => {
@@ -63,7 +73,8 @@ test("a stored role change waits in the next client, whose own change and typing
   next.type(" two");
   await settle(next);
   expect([host.document.participants.get(CAROL), host.text]).toEqual(["owner", "Start one two"]);
-  expect(new Set(host.changes.map(({ writer }) => writer)).size).toBe(2);
+  const typing = host.changes.filter(({ ops }) => ops[0]?.kind === "edit");
+  expect(new Set(typing.map(({ writer }) => writer)).size).toBe(1);
   expect(next.conversation.waitingRoles.size).toBe(0);
 });
 
@@ -79,19 +90,142 @@ test("after a reconnect, a role change is sent ahead of the removal that followe
   ]);
 });
 
-test.each([
-  ["first", 1],
-  ["last", -1],
-])("an invitation stands over an earlier role change that the host takes %s", (_, order) => {
+test("an invitation is not sent until an earlier role change has its answer", async () => {
   bob.conversation.changeRole(CAROL, "owner");
   bob.conversation.edit((edits) => {
     edits.removeParticipant(CAROL);
     edits.setParticipant(CAROL, "reader");
   });
-  const stored = bob.stored.toSorted((a, b) => order * (Number(!a.roleOf) - Number(!b.roleOf)));
-  for (const { bytes } of stored) host.order(bytes);
+  await vi.advanceTimersByTimeAsync(0);
+  expect([bob.link.deltas.length, bob.conversation.waitingRoles.size]).toEqual([1, 0]);
+  await settle(bob);
   expect(host.document.participants.get(CAROL)).toBe("reader");
 });
+
+test("typing and changes of other people do not wait for a role change", async () => {
+  bob.conversation.changeRole(CAROL, "owner");
+  bob.conversation.changeRole(ANN, "reader");
+  bob.conversation.edit((edits) => edits.setParticipant("dave@d.example", "reader"));
+  bob.type("!");
+  await vi.advanceTimersByTimeAsync(0);
+  expect(bob.link.deltas).toHaveLength(4);
+});
+
+test("a removal goes on once the role change before it is refused", async () => {
+  await removeCarolUnseen();
+  bob.conversation.changeRole(CAROL, "reader");
+  bob.conversation.edit((edits) => edits.removeParticipant(CAROL));
+  bob.type("!");
+  await settle(bob);
+  expect(host.text).toBe("Start!");
+});
+
+test("role changes that were stored without turns, and apart, are sent in order", async () => {
+  const writer = new Writer(ID, BOB);
+  const { head } = bob.conversation;
+  const [first, second] = (["owner", "reader"] as const).map((role) =>
+    roleChange(writer, CAROL, role, head),
+  );
+  const departure = new Writer(ID, BOB).write(
+    [{ op: { kind: "removeParticipant", address: BOB } }],
+    head,
+  );
+  const left = [departure, second ?? [], first ?? []];
+  const next: Tab = new Tab(host, BOB, {
+    nextTurn: () => Date.now(),
+    unanswered: () => Promise.resolve([...left.flat(), ...next.stored]),
+  });
+  for (let parcel = left.shift(); parcel; parcel = left.shift()) {
+    next.adopt(parcel);
+    await vi.advanceTimersByTimeAsync(0);
+  }
+  await settle(next);
+  await vi.advanceTimersByTimeAsync(1000);
+  await settle(next);
+  expect(changesOfPeople()).toEqual([
+    [CAROL, "owner"],
+    [CAROL, "reader"],
+    [BOB, undefined],
+  ]);
+});
+
+test.each(Array.from({ length: 300 }, (_, seed) => seed))(
+  "changes of participants take effect in order, across tabs and reloads (seed %i)",
+  async (seed) => {
+    const random = randomFrom(Math.imul(seed + 1, 0x9e3779b1));
+    const pick = <Choice>(choices: readonly Choice[]) => choices[random(choices.length)] as Choice;
+    host.gatherMs = pick([0, 0, 50]);
+    /** What closed tabs left, by writer. */
+    const left: Submission[][] = [];
+    const tabs: Tab[] = [];
+    let turn = 1;
+    const shared = {
+      nextTurn: () => ++turn,
+      unanswered: () => Promise.resolve([...left.flat(), ...tabs.flatMap((it) => it.stored)]),
+    };
+    const open = async () => {
+      const tab = new Tab(host, BOB, shared);
+      await settle(tab);
+      tabs.push(tab);
+    };
+    const roles = new Map(host.document.participants);
+    const made: [string, Role | undefined][] = [];
+    const change = ({ conversation }: Tab, address: string, role: Role | undefined) => {
+      const isListed = conversation.document?.lists(address);
+      // A tab that has not seen a removal would be refused.
+      if (!conversation.canEdit || (role && isListed && !roles.has(address))) return;
+      if (!role) conversation.edit((edits) => edits.removeParticipant(address));
+      else if (isListed) conversation.changeRole(address, role);
+      else conversation.edit((edits) => edits.setParticipant(address, role));
+      made.push([address, role]);
+      if (role) roles.set(address, role);
+      else roles.delete(address);
+    };
+    const adopt = (tab: Tab) => {
+      for (const parcel of left.splice(random(left.length), 1)) tab.adopt(parcel);
+    };
+    const changeSomeone = (tab: Tab) =>
+      change(tab, pick([ANN, CAROL]), pick([undefined, "reader", "editor", "owner"] as const));
+    const upload = ({ link }: Tab) => {
+      link.favour(pick);
+      link.upload();
+    };
+    const steps: ((tab: Tab) => unknown)[] = [
+      changeSomeone,
+      changeSomeone,
+      upload,
+      upload,
+      adopt,
+      (tab) => tab.conversation.canEdit && tab.type("x"),
+      ({ link }) => [link.serve(), link.download()],
+      () => vi.advanceTimersByTimeAsync(pick([0, 30, 600])),
+      (tab) => random(3) === 0 && tab.cut(),
+      async (tab) => {
+        if (random(3) > 0) return;
+        tabs.splice(tabs.indexOf(tab), 1);
+        const stored = tab.close();
+        for (const id of new Set(stored.map(({ writer }) => writer)))
+          left.push(stored.filter(({ writer }) => writer === id));
+        await open();
+      },
+    ];
+    await open();
+    await open();
+    for (let i = 0; i < 80; i++) await pick(steps)(pick(tabs));
+    change(pick(tabs), BOB, undefined);
+    for (let i = 0; i < 200 && (await shared.unanswered()).length > 0; i++) {
+      adopt(pick(tabs));
+      await settle(pick(tabs));
+      await vi.advanceTimersByTimeAsync(600);
+    }
+
+    expect(await shared.unanswered()).toEqual([]);
+    for (const person of [ANN, CAROL]) {
+      const bears = ([address]: [string, unknown]) => address === person || address === BOB;
+      expect(changesOfPeople().filter(bears)).toEqual(made.filter(bears));
+    }
+  },
+);
 
 test("a role change goes behind the unsaved invitation of that person", () => {
   bob.conversation.edit((edits) => edits.setParticipant("dave@d.example", "editor"));

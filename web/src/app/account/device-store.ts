@@ -19,6 +19,8 @@ import { listUndone } from "./undone";
 const UNSAVED_FOR_LONG_MS = 3000;
 const RETRY_MS = 1000;
 const HUNG_MS = 2000;
+const HUNG_READ_MS = 10_000;
+const TURN_KEY = "lattice.1.turn";
 
 /**
  * One account's unsaved deltas and refused text on this device. Each delta belongs to the tab that
@@ -36,6 +38,7 @@ export class DeviceStore implements SubmissionStore {
   readonly refusals = signal<readonly KeptRefusal[]>([]);
   /** Fires when a write has ended. */
   readonly writes = new Listeners();
+  readonly shared = { nextTurn, unanswered: (id: string) => this.unanswered(id) };
   /** Whether the last write of text failed, as when the disk is full. */
   failed = false;
   /** This tab's deltas, by writer and number. */
@@ -194,6 +197,17 @@ export class DeviceStore implements SubmissionStore {
     }
   }
 
+  /** Of all tabs, living or gone. It gives up on a disk that hangs. */
+  private async unanswered(conversation: string): Promise<Submission[]> {
+    const stored = await Promise.race([
+      this.db.getAll("unsaved"),
+      new Promise<[]>((resolve) => setTimeout(resolve, HUNG_READ_MS, [])),
+    ]);
+    return stored.filter(
+      (it) => it.conversation === conversation && it.number > (this.answered.get(it.writer) ?? 0),
+    );
+  }
+
   private refusalsBut(writer: number): KeptRefusal[] {
     return this.refusals.value.filter((kept) => kept.writer !== writer);
   }
@@ -293,6 +307,17 @@ export class DeviceStore implements SubmissionStore {
   private setStranded(stranded: boolean): void {
     const others = [...DeviceStore.stranded.value].filter(([, store]) => store !== this);
     DeviceStore.stranded.value = new Map(stranded ? [...others, [this.address, this]] : others);
+  }
+}
+
+/** The time, unless the clock has been put back. */
+function nextTurn(): number {
+  try {
+    const turn = Math.max(Date.now(), Number(localStorage.getItem(TURN_KEY)) + 1 || 0);
+    localStorage.setItem(TURN_KEY, String(turn));
+    return turn;
+  } catch {
+    return Date.now();
   }
 }
 

@@ -111,7 +111,7 @@ export class Client {
   /** Sends an earlier writer's stored deltas, unchanged. Give them in order. */
   resend(submissions: readonly Submission[]): void {
     this.announcer.during(() => {
-      for (const submission of submissions) this.outbox.resume(submission);
+      this.outbox.adopt(submissions);
       for (const id of new Set(submissions.map(({ conversation }) => conversation)))
         this.conversations.get(id)?.receiveBacklog();
     });

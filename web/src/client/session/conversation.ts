@@ -9,9 +9,10 @@ import { EarlierWriters } from "./earlier-writers";
 import { type Announcer, Listeners } from "./listeners";
 import type { Backlog, Outbox, Refusal, SaveState } from "./outbox";
 import { type Place, placeIn, Presence, samePlace } from "./presence";
-import { RoleChanges } from "./role-changes";
+import { roleChange, waitingRolesIn } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
+import { changesPeople } from "./turns";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
 import { firstHead, type Head, isCreation, type Submission, Writer } from "./writer";
 
@@ -59,7 +60,6 @@ export class Conversation {
   /** Whether the server's last answer was a removal. It lasts while `reopen` asks again. */
   isRemoved = false;
   private writer: Writer;
-  private readonly roleChanges: RoleChanges;
   /** Set while it waits for the changes that it needs. */
   private takeover: Takeover | undefined;
   private readonly earlierWriters = new EarlierWriters();
@@ -85,7 +85,6 @@ export class Conversation {
     create: boolean,
   ) {
     this.writer = new Writer(id, parts.address);
-    this.roleChanges = new RoleChanges(id, parts.address, parts.outbox);
     if (create) {
       this.document = new LocalDocument();
       this.head = firstHead(id);
@@ -150,8 +149,8 @@ export class Conversation {
         const deltas = outbox.isGathering(writer.id)
           ? writer.extend(edits.ops, head, edits.document)
           : writer.edit(edits.ops, head, edits.document);
-        for (const delta of deltas) outbox.submit(delta);
-        this.roleChanges.repeat(edits.ops, head);
+        if (edits.ops.some(changesPeople)) outbox.submitInTurn(deltas);
+        else for (const delta of deltas) outbox.submit(delta);
       }
     });
   }
@@ -165,16 +164,16 @@ export class Conversation {
     this.edit((edits) => {
       const { document } = edits;
       if (!document.lists(address)) throw new RangeError(`${address} is not a participant.`);
-      // It must not overtake the edit that adds them, or that gives this account its role.
-      const dependsOnEdit = document.awaits(address) || document.awaits(this.parts.address);
-      if (dependsOnEdit && !this.waitingRoles.has(address)) edits.setParticipant(address, role);
-      else this.roleChanges.send(address, role, this.head);
+      const { address: me, outbox } = this.parts;
+      // Behind the edit that adds them, or that gives this account its role, it need not wait.
+      if (document.awaits(address) || document.awaits(me)) edits.setParticipant(address, role);
+      else outbox.submitInTurn(roleChange(new Writer(this.id, me), address, role, this.head));
     });
   }
 
   /** By address: what `changeRole` has asked for, in this client or an earlier one. */
   get waitingRoles(): ReadonlyMap<string, Role> {
-    return this.roleChanges.waiting;
+    return waitingRolesIn(this.unsavedDeltas);
   }
 
   /** Shows others where this writer is. They infer moves that come with an edit. */

@@ -3,8 +3,12 @@ import type * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
 import { guarded } from "./listeners";
 import { Pacing } from "./pacing";
+import { mustFollow, withTurn } from "./turns";
 import { isDeparture, type Typing, typingInDeltas } from "./typed-text";
 import type { Submission } from "./writer";
+
+/** How often to look whether another client's earlier change of participants has its answer. */
+const TURN_CHECK_MS = 500;
 
 /**
  * Where the least advanced edit is: on this device, held by the user's server, or saved. Once all
@@ -43,6 +47,13 @@ export interface SubmissionStore {
    * client can type after unsaved text. It is also given deltas again, to replace them.
    */
   written?(): Promise<void>;
+  /** For a store that several clients share. It keeps their changes of participants in order. */
+  readonly shared?: {
+    /** Higher than any that it has given to any client. */
+    nextTurn(): number;
+    /** Every client's deltas of a conversation, and those that nobody has been given yet. */
+    unanswered(conversation: string): Promise<readonly Submission[]>;
+  };
 }
 
 export interface OutboxParts {
@@ -65,6 +76,10 @@ export interface Backlog {
   isComplete: boolean;
   /** Deltas from the first of these numbers on are not sent yet: they are gathering, or being stored. */
   awaited: number[];
+  /** Changes of participants whose turn may not have come. Nothing is sent from the first on. */
+  outOfTurn: Submission[];
+  /** Set while the store is asked whether it has come, and until it is asked again. */
+  turnCheck?: { timer?: ReturnType<typeof setTimeout> };
   /** Set while the newest delta is gathering. */
   gatherTimer?: ReturnType<typeof setTimeout>;
   /** Set while the server has asked for a pause. */
@@ -153,6 +168,17 @@ export class Outbox {
     if (mustWait && !backlog.gatherTimer) this.sendOnceStored(backlog);
   }
 
+  /** As `submit`, for deltas that change participants. */
+  submitInTurn(submissions: readonly Submission[]): void {
+    const known = [...this.backlogs.values()].flatMap((it) => it.submissions);
+    const turn = known.reduce(
+      (least, it) => Math.max(least, (it.turn ?? 0) + 1),
+      guarded(() => this.parts.store?.shared?.nextTurn()) ?? Date.now(),
+    );
+    for (const submission of submissions) this.submit({ ...submission, turn });
+    this.takeTurns();
+  }
+
   /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
   claim(writer: number): void {
     const submissions = this.backlogs.get(writer)?.submissions ?? [];
@@ -161,19 +187,17 @@ export class Outbox {
     if (this.parts.store?.written) for (const it of submissions) this.keep(it);
   }
 
-  /** Takes over a delta that is already in the store. */
-  resume(submission: Submission): void {
-    const backlog = this.backlogOf(submission);
-    const { submissions } = backlog;
-    if (submission.number < (submissions.at(-1)?.number ?? 0)) return;
-    const replaced =
-      submissions.at(-1)?.number === submission.number ? submissions.pop() : undefined;
-    submissions.push(submission);
-    this.sinceMs.set(submission, (replaced && this.sinceMs.get(replaced)) ?? performance.now());
-    backlog.isComplete = submission.last === true;
-    if (this.search) this.tryNext();
-    else if (!backlog.deferral && backlog.awaited.length === 0) this.send(submission);
-    this.parts.changed(backlog.conversation);
+  /** Takes over deltas that are already in the store. */
+  adopt(submissions: readonly Submission[]): void {
+    for (const submission of submissions.map(withTurn)) {
+      // Earlier releases could store one writer's role changes apart, so that they come in any order.
+      const backlog = submission.roleOf ? this.backlogs.get(submission.writer) : undefined;
+      const index =
+        backlog?.submissions.findIndex(({ number }) => number > submission.number) ?? -1;
+      const later = index < 0 ? [] : (backlog?.submissions.splice(index) ?? []);
+      for (const next of [submission, ...later]) this.resume(next);
+    }
+    this.takeTurns();
   }
 
   /** Forgets a conversation's deltas, and returns them as they are stored. */
@@ -186,10 +210,7 @@ export class Outbox {
 
   resendAll(): void {
     if (this.search) this.search = {};
-    // A role change depends on no unsaved edit, but a later removal or departure would undo it.
-    const rank = ({ submissions }: Backlog) => (submissions[0]?.roleOf ? 0 : 1);
-    const backlogs = [...this.backlogs.values()].sort((a, b) => rank(a) - rank(b));
-    for (const backlog of backlogs) this.resend(backlog, 0);
+    for (const backlog of this.backlogs.values()) this.resend(backlog, 0);
   }
 
   held({ writer, number }: wire.Held): void {
@@ -211,9 +232,11 @@ export class Outbox {
     const backlog = this.backlogs.get(writer);
     const first = backlog?.submissions[0];
     if (!backlog || !first || number < first.number) return;
-    backlog.submissions.splice(0, number - first.number + 1);
+    const rest = backlog.submissions.findIndex((it) => it.number > number);
+    backlog.submissions.splice(0, rest < 0 ? Infinity : rest);
     if (backlog.submissions.length === 0) this.forget(backlog);
     guarded(() => this.parts.store?.saved(writer, number));
+    this.takeTurns();
     this.tryNext();
     this.parts.changed(backlog.conversation);
   }
@@ -257,6 +280,67 @@ export class Outbox {
     }
   }
 
+  private resume(submission: Submission): void {
+    const backlog = this.backlogOf(submission);
+    const { submissions } = backlog;
+    if (submission.number < (submissions.at(-1)?.number ?? 0)) return;
+    const replaced =
+      submissions.at(-1)?.number === submission.number ? submissions.pop() : undefined;
+    submissions.push(submission);
+    this.sinceMs.set(submission, (replaced && this.sinceMs.get(replaced)) ?? performance.now());
+    backlog.isComplete = submission.last === true;
+    if (submission.turn !== undefined) {
+      const earlier = backlog.outOfTurn.filter(({ number }) => number < submission.number);
+      backlog.outOfTurn = [...earlier, submission];
+    }
+    if (this.search) this.tryNext();
+    else if (!backlog.deferral && firstWaiting(backlog) === Infinity) this.send(submission);
+    this.parts.changed(backlog.conversation);
+  }
+
+  private takeTurns(): void {
+    const shared = this.parts.store?.shared;
+    for (const backlog of this.backlogs.values()) {
+      if (backlog.outOfTurn.length === 0 || backlog.turnCheck) continue;
+      const due = this.dueOf(backlog.outOfTurn, []);
+      if (due.length === 0) continue;
+      if (shared) void this.checkTurns(backlog, due, shared);
+      else this.sendInTurn(backlog, due);
+    }
+  }
+
+  private async checkTurns(
+    backlog: Backlog,
+    changes: readonly Submission[],
+    shared: NonNullable<SubmissionStore["shared"]>,
+  ): Promise<void> {
+    const check: Backlog["turnCheck"] = (backlog.turnCheck = {});
+    // A store that fails must not keep them from the server.
+    const stored = await guarded(() => shared.unanswered(backlog.conversation))?.catch(() => []);
+    if (backlog.turnCheck !== check) return;
+    const due = this.dueOf(changes, (stored ?? []).map(withTurn));
+    this.sendInTurn(backlog, due);
+    const again = () => {
+      backlog.turnCheck = undefined;
+      this.takeTurns();
+    };
+    if (due.length < changes.length) check.timer = setTimeout(again, TURN_CHECK_MS);
+    else again();
+  }
+
+  /** One writer's changes of participants, as far as they follow nothing that is unanswered. */
+  private dueOf(changes: readonly Submission[], stored: readonly Submission[]): Submission[] {
+    const own = this.of(changes[0]?.conversation ?? "").flatMap((it) => it.submissions);
+    const others = [...own, ...stored].filter(({ turn }) => turn !== undefined);
+    const end = changes.findIndex((change) => others.some((it) => mustFollow(change, it)));
+    return changes.slice(0, end < 0 ? undefined : end);
+  }
+
+  private sendInTurn(backlog: Backlog, due: readonly Submission[]): void {
+    backlog.outOfTurn = backlog.outOfTurn.filter((it) => !due.includes(it));
+    if (due[0] && !backlog.deferral) this.resend(backlog, due[0].number);
+  }
+
   private giveUp(backlog: Backlog, lost: readonly Submission[], reason: string): void {
     const { conversation, writer } = backlog;
     const { text, others } = (lost[0] && this.parts.typingFrom(lost[0])) ?? typingInDeltas(lost);
@@ -264,6 +348,7 @@ export class Outbox {
     this.forget(backlog);
     this.refusals.set(conversation, refusal);
     guarded(() => this.parts.store?.refused(refusal));
+    this.takeTurns();
     this.parts.refused(refusal, lost[0]?.number ?? Infinity);
     this.parts.changed(conversation);
   }
@@ -276,6 +361,7 @@ export class Outbox {
       heldNumber: 0,
       isComplete: false,
       awaited: [],
+      outOfTurn: [],
     };
     this.backlogs.set(writer, backlog);
     return backlog;
@@ -311,7 +397,7 @@ export class Outbox {
     clearTimeout(backlog.deferral?.timer);
     backlog.deferral = undefined;
     for (const submission of backlog.submissions) {
-      if (submission.number >= (backlog.awaited[0] ?? Infinity)) break;
+      if (submission.number >= firstWaiting(backlog)) break;
       if (this.search && submission.number > backlog.heldNumber) break;
       if (submission.number >= fromNumber) this.send(submission);
     }
@@ -323,7 +409,7 @@ export class Outbox {
     if (!this.search) return;
     const due = (backlog: Backlog | undefined) => {
       const next = backlog && !backlog.deferral ? firstNotHeld(backlog) : undefined;
-      return next && next.number < (backlog?.awaited[0] ?? Infinity) ? next : undefined;
+      return backlog && next && next.number < firstWaiting(backlog) ? next : undefined;
     };
     const { trial } = this.search;
     if (trial && due(this.backlogs.get(trial.writer))?.number === trial.number) return;
@@ -343,7 +429,14 @@ function firstNotHeld({ submissions, heldNumber }: Backlog): Submission | undefi
   return submissions[Math.max(0, heldNumber + 1 - (submissions[0]?.number ?? 0))];
 }
 
-function stopTimers({ deferral, gatherTimer }: Backlog): void {
-  clearTimeout(deferral?.timer);
-  clearTimeout(gatherTimer);
+/** The number from which deltas may not be sent yet. */
+function firstWaiting({ awaited, outOfTurn }: Backlog): number {
+  return Math.min(awaited[0] ?? Infinity, outOfTurn[0]?.number ?? Infinity);
+}
+
+function stopTimers(backlog: Backlog): void {
+  clearTimeout(backlog.deferral?.timer);
+  clearTimeout(backlog.gatherTimer);
+  clearTimeout(backlog.turnCheck?.timer);
+  backlog.turnCheck = undefined;
 }

@@ -7,6 +7,7 @@ import type { LocalDocument, LocalOp } from "../document/local-document";
 import { isRoleChangeMark, randomId } from "../document/ops";
 import { type Arrivals, type Shift, shiftsBefore, takeArrivals } from "../document/shifts";
 import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
+import { changesPeople } from "./turns";
 
 const LINK_BYTES = 16;
 /** Each keystroke encodes and stores a gathered delta again, so it stays small. */
@@ -32,6 +33,8 @@ export interface Submission {
   readonly shifts?: readonly Shift[];
   /** Set if its writer does nothing but change this address's role. */
   readonly roleOf?: string;
+  /** Set if it changes participants. Such deltas take effect in this order, whoever writes them. */
+  readonly turn?: number;
 }
 
 export function firstHead(conversation: string): Head {
@@ -97,10 +100,12 @@ export class Writer {
 
   /** As `edit`, but makes the newest delta again with these ops too. It must not have been sent. */
   extend(ops: readonly LocalOp[], base: Head, document: LocalDocument): Submission[] {
-    const all = [...(this.unconfirmed.get(this.lastNumber) ?? []), ...ops];
+    const newest = this.unconfirmed.get(this.lastNumber) ?? [];
+    const all = [...newest, ...ops];
     const items = all.reduce((sum, { marked }) => sum + (marked?.length ?? 1), 0);
-    if (ops.length === 0 || items > MOST_GATHERED_ITEMS || !this.beforeNewest)
-      return this.edit(ops, base, document);
+    // A change of participants keeps the turn that it was given.
+    const isFull = items > MOST_GATHERED_ITEMS || newest.some(changesPeople);
+    if (ops.length === 0 || isFull || !this.beforeNewest) return this.edit(ops, base, document);
     this.lastNumber--;
     this.previous = this.beforeNewest;
     return this.writeWithShifts(currentOps(document, all), base, document);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.lattice.document.Delta;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Role;
@@ -45,6 +46,10 @@ public final class Client {
 
   private final Subscriptions subscriptions = new Subscriptions(this);
   private final List<Writer> due = new ArrayList<>(0);
+
+  /** Those that wait for their {@link Turns turn}, and try again after the next answer. */
+  private final List<Writer> heldBack = new ArrayList<>(0);
+
   private Credentials credentials;
   private boolean flushQueued;
   private boolean watchingInbox;
@@ -133,6 +138,8 @@ public final class Client {
   /**
    * Sends an earlier client's deltas unchanged, which is safe even if they were saved after all.
    * The conversation need not be open. If it is, they show as another writer's once they are saved.
+   * Changes of participants keep their order if this is called in the order of {@link #unsaved},
+   * before any new edit.
    */
   public void resend(Unsaved unsaved, WriterListener listener) {
     WriterId id = unsaved.deltas().getFirst().writer();
@@ -178,6 +185,24 @@ public final class Client {
   boolean isCreating(String conversation) {
     return writers.values().stream()
         .anyMatch(writer -> writer.conversation().equals(conversation) && writer.creates());
+  }
+
+  /** Whether a change of participants must wait for an earlier writer's. */
+  boolean holdsBack(Writer writer, Delta delta) {
+    for (Writer earlier : writers.values()) {
+      if (earlier == writer) {
+        break;
+      }
+      if (earlier.conversation().equals(writer.conversation())
+          && Turns.changesPeople(delta)
+          && earlier.precedes(delta)) {
+        if (!heldBack.contains(writer)) {
+          heldBack.add(writer);
+        }
+        return true;
+      }
+    }
+    return false;
   }
 
   void forget(OpenConversation conversation) {
@@ -301,6 +326,8 @@ public final class Client {
     if (writer != null) {
       boolean wasCreating = writer.creates();
       writer.receive(message);
+      heldBack.forEach(this::flushSoon);
+      heldBack.clear();
       if (wasCreating && !writer.creates()) {
         askAgainIfLoading(writer.conversation());
       }

@@ -138,6 +138,9 @@ final class Writer {
     boolean seals = urgent || gatheringNanos() == 0;
     for (Pending next; connection.takesDeltas() && (next = nextInWindow(seals)) != null; ) {
       if (!next.sent) {
+        if (client.holdsBack(this, next.delta)) {
+          return;
+        }
         next.sent = true;
         next.sentNanos = throttle.sent();
       }
@@ -148,6 +151,12 @@ final class Writer {
                   Submit.newBuilder().setConversation(conversation).setDelta(next.delta.bytes()))
               .build());
     }
+  }
+
+  /** Whether a later writer's delta must wait for an answer to this one's. */
+  boolean precedes(Delta later) {
+    draft.seal();
+    return pending.values().stream().anyMatch(it -> !it.saved && Turns.mustFollow(later, it.delta));
   }
 
   /** For how much longer the draft gathers, or 0. */

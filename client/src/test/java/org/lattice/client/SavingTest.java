@@ -185,6 +185,25 @@ class SavingTest {
   }
 
   @Test
+  void aChangeOfAParticipantWaitsForAnEarlierWritersChangeOfThatPerson() {
+    String carol = "carol@c.test";
+    world.server.hostReachable = false;
+    bob.conversation.edit(e -> e.setParticipant(carol, Role.EDITOR));
+    bob.conversation.close();
+    bob.open().conversation.edit(e -> e.setParticipant("dave@d.test", Role.READER));
+    world.settle();
+    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.HELD);
+    bob.conversation.edit(e -> e.setParticipant(carol, Role.READER));
+    world.settle();
+    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.ON_DEVICE);
+
+    world.server.healHost();
+    world.settle();
+    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.SAVED);
+    assertThat(ann.conversation.document().participants()).containsEntry(carol, Role.READER);
+  }
+
+  @Test
   void anEditThatIsDeferredIsNoLongerHeld() {
     world.server.hostReachable = false;
     bob.append("a");
