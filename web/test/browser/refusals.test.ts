@@ -59,6 +59,9 @@ test("a conversation returns to the list when its own domain refuses the departu
 
   await alice.reads("Your change was not saved");
   await entry.waitFor();
+  await entry.getByRole("link").click();
+  await alice.hasStatus("Not all saved");
+  await alice.reads(`Removing ${ALICE}`);
 });
 
 test("a refusal leaves the caret where it was", async () => {

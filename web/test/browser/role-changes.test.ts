@@ -17,7 +17,8 @@ test("changing a role on an old list does not bring back someone who has been re
   await expect.poll(() => alice.document?.messages[0]?.text).toBe("Text!");
   expect(alice.document?.participants.has(CAROL)).toBe(false);
   await bob.reads("they have been removed");
-  await bob.hasStatus("Saved");
+  await bob.reads(`Making ${CAROL} a reader`);
+  await bob.hasStatus("Not all saved");
   expect(alice.document?.participants.has(CAROL)).toBe(false);
 });
 
@@ -47,4 +48,25 @@ test("a role change that is on this device outlasts a reload", async () => {
   bob.linked = true;
   await expect.poll(() => alice.document?.participants.get(CAROL)).toBe("reader");
   await bob.hasStatus("Saved");
+});
+
+test("a role change waits for an earlier one that another tab has not sent", async () => {
+  const { alice, bob } = await neighbours("Text");
+  alice.edit((edits) => edits.setParticipant(CAROL, "editor"));
+  await bob.button("People: 3").click();
+  const [first, second] = [bob.page, await bob.context.newPage()];
+  await second.routeWebSocket(/./, (socket) => void socket.connectToServer());
+  await second.goto(`/#/${alice.id}`);
+  await second.getByRole("button", { name: "People: 3" }).click();
+  await saved(alice);
+  const before = alice.version;
+  bob.linked = false;
+  await first.getByLabel(`Role of ${CAROL}`).selectOption("reader");
+  await bob.hasStatus("On this device");
+  bob.page = second;
+  await bob.button(`Remove ${CAROL}`).click();
+  await first.close();
+  await expect.poll(() => alice.version).toBe(before + 2);
+  await bob.hasStatus("Saved");
+  expect(alice.document?.participants.has(CAROL)).toBe(false);
 });

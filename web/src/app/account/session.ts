@@ -68,7 +68,7 @@ export class Session {
       // A departure takes its conversation off the list before it has an answer.
       this.inbox.refresh();
       if (refusal.text) void this.refused.loadFromServer();
-      else if (listUndone(refusal).length === 0)
+      else if (listUndone(refusal).length < 2)
         toast(`Your change was not saved. ${explainRefusal(refusal.reason)}`);
     });
     const { signal } = this.closing;

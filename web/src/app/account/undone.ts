@@ -2,14 +2,10 @@ import type { Op, Refusal } from "../../client";
 
 const MOST_LISTED = 200;
 
-/**
- * What a refusal undid besides typing, for a list that stays until it is discarded. It is empty for
- * a lone change: the reason says all about that.
- */
-export function listUndone({ text, undone }: Refusal): string[] {
+/** What a refusal undid besides typing, for a list that stays until it is discarded. */
+export function listUndone({ undone }: Refusal): string[] {
   const deleted = new Set(undone.map((op) => op.kind === "deleteMessage" && op.id));
   const changes = undone.filter((op) => op.kind !== "edit" || !deleted.has(op.message));
-  if (!text && changes.length < 2) return [];
   const messages = changes.filter((op) => op.kind === "deleteMessage").length;
   const all = [...new Set(changes.map((op) => describe(op, messages)))];
   const more = all.splice(MOST_LISTED).length;
