@@ -199,3 +199,19 @@ test("refused text does not hide where later typing is", async () => {
   await bob.button("Discard for good").click();
   await bob.hasStatus("Saved");
 });
+
+test("a new tab counts the stored typing of a tab that does not answer", async () => {
+  const conversation = await startWith(BOB);
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  await typeOffline(bob, " Unsent.");
+  await bob.hasStatus("On this device");
+  await bob.page.evaluate(() => (BroadcastChannel.prototype.postMessage = () => undefined));
+  const silent = bob.page;
+  bob.page = await bob.context.newPage();
+  await bob.page.routeWebSocket(/./, (socket) => void socket.connectToServer());
+  await bob.page.goto(`/#/${conversation.id}`);
+  await bob.hasStatus("On this device");
+  await silent.close();
+  await bob.hasStatus("Saved");
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("Start. Unsent.");
+});

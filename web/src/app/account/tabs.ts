@@ -3,13 +3,17 @@ import { Listeners } from "../../client";
 import { SAVED, type TypingState } from "./typing-state";
 
 type Post =
-  | { readonly kind: "hello" | "refusals" | "adopted"; readonly tab: string }
+  | { readonly kind: "hello" | "refusals" | "adopted" | "taken"; readonly tab: string }
   | { readonly kind: "state"; readonly tab: string; readonly state: TypingState }
   | { readonly kind: "showing"; readonly tab: string; readonly conversation: string }
   | { readonly kind: "offer"; readonly tab: string; readonly to: string };
 
 /** A tab that has gone may be reloading, and should get its own typing back, to show it in place. */
 const RELOAD_MS = 2000;
+
+/** For a tab that has stored typing and has not said where it is, as when it hangs or is suspended. */
+const ASKED: TypingState = { place: "saving", unsent: true, moving: false };
+const SILENT: TypingState = { ...ASKED, place: "device" };
 
 /** Takes over what a tab left behind. Returns whether there was anything. */
 type Adopt = (tab: string) => Promise<boolean>;
@@ -30,6 +34,8 @@ export class Tabs {
   private readonly shown = new Set<string>();
   private readonly channel: BroadcastChannel;
   private readonly watched = new Set<string>();
+  /** The names whose typing this tab has taken over, and so answers for. */
+  private readonly adopted = new Set<string>();
   private readonly closing = new AbortController();
   private state = SAVED;
 
@@ -55,6 +61,8 @@ export class Tabs {
       });
     });
     this.channel.onmessage = ({ data }) => this.hear(data as Post);
+    this.states.value = new Map(earlier.map((tab) => [tab, ASKED]));
+    setTimeout(() => this.noteSilence(), RELOAD_MS);
     this.greet();
     for (const tab of await Tabs.living(this.group)) this.watch(tab);
     for (const tab of earlier) this.watch(tab, 0);
@@ -105,14 +113,17 @@ export class Tabs {
 
   private hear(post: Post): void {
     this.watch(post.tab, post.kind === "offer" && post.to === this.own ? 0 : RELOAD_MS);
-    if (post.kind === "hello") this.report(this.state);
+    if (post.kind === "hello") {
+      this.report(this.state);
+      for (const tab of this.adopted) this.post({ kind: "taken", tab });
+    }
     if (post.kind === "hello" || post.kind === "adopted")
       for (const id of this.shown) this.show(id);
     if (post.kind === "showing") this.wants.notify(post);
     if (post.kind === "state")
       this.states.value = new Map(this.states.value).set(post.tab, post.state);
     if (post.kind === "refusals") this.refusalChanges.notify();
-    if (post.kind === "adopted") this.forget(post.tab);
+    if (post.kind === "adopted" || post.kind === "taken") this.forget(post.tab);
   }
 
   private watch(tab: string, delayMs = RELOAD_MS): void {
@@ -124,6 +135,7 @@ export class Tabs {
       this.watched.delete(tab);
       if (!adopted) return;
       this.watched.add(tab);
+      this.adopted.add(tab);
       this.post({ kind: "adopted", tab });
       await this.closed();
     };
@@ -134,6 +146,11 @@ export class Tabs {
       .then(() => new Promise((resolve) => setTimeout(resolve, delayMs)))
       .then(() => navigator.locks.request(tab, { signal }, takeOver))
       .catch(() => undefined);
+  }
+
+  private noteSilence(): void {
+    const states = [...this.states.value];
+    this.states.value = new Map(states.map(([tab, it]) => [tab, it === ASKED ? SILENT : it]));
   }
 
   private forget(tab: string): void {
