@@ -165,6 +165,19 @@ export class HttpApi {
     return { conversations: [...entries.values()], next: after };
   }
 
+  /** A conversation's entry, however far down the inbox it is, unless all of it has been read. */
+  async unreadEntry(conversation: string): Promise<InboxEntry | undefined> {
+    let after: string | undefined;
+    do {
+      const query = { unread: true, after, limit: INBOX_PAGE_ENTRIES };
+      const page = await this.json<InboxPage>("conversations", { query });
+      const entry = page.conversations.find(({ id }) => id === conversation);
+      if (entry) return entry;
+      after = page.next ?? undefined;
+    } while (after);
+    return undefined;
+  }
+
   async markRead(conversation: string, version: number): Promise<void> {
     await this.call(`conversations/${conversation}/read`, { method: "PUT", body: { version } });
   }

@@ -1,7 +1,8 @@
 import { expect, test } from "vitest";
 import { HttpApi } from "../../src/client";
-import { BOB, credentialsOf, homeOf } from "../support/federation";
+import { BOB, credentialsOf, homeOf, saved, startConversation } from "../support/federation";
 import { neighbours } from "../support/neighbours";
+import { Person } from "../support/person";
 
 test("a read mark that could not be sent is sent again, even once its conversation is left", async () => {
   const { alice, bob, aliceTypes } = await neighbours("Text");
@@ -22,4 +23,22 @@ test("a read mark that could not be sent is sent again, even once its conversati
   await expect.poll(() => failures).toBeGreaterThan(before + 1);
   await bob.page.unroute("**/read");
   await expect.poll(readVersion).toBe(3);
+});
+
+test("what is new is marked in a conversation that the list does not show", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Old"));
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  const entry = async () =>
+    (await api.inbox({ limit: 20 })).conversations.find(({ id }) => id === alice.id);
+  await expect.poll(async () => (await entry())?.version).toBe(2);
+  await api.markRead(alice.id, 2);
+  alice.edit((edits) => edits.post("Fresh"));
+  await saved(alice);
+  await expect.poll(entry).toMatchObject({ readVersion: 2, unread: 1 });
+  const bob = await Person.arrive(BOB);
+  await bob.page.getByLabel("Search").fill("nothinghasthisword");
+  await bob.reads("Nothing matches");
+  await bob.page.evaluate((id) => (location.hash = `#/${id}`), alice.id);
+  await bob.message(1).locator(".tag", { hasText: "New" }).waitFor();
+  await expect.poll(entry).toMatchObject({ readVersion: 3 });
 });

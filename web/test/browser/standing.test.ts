@@ -1,8 +1,9 @@
 // The page against what the server says of people, and of the conversation itself.
 import { expect, test } from "vitest";
 import { Closed_Cause } from "../../src/client/generated/lattice/client_pb";
-import { saved } from "../support/federation";
+import { BOB, join, saved, startConversation } from "../support/federation";
 import { neighbours } from "../support/neighbours";
+import { Person } from "../support/person";
 
 const NOBODY = "nobody@gamma.test";
 
@@ -27,12 +28,19 @@ test("someone who is invited again gets the role that was chosen", async () => {
 });
 
 test("a conversation that the server closes for being one too many says so, and opens again", async () => {
-  const { alice, bob, aliceTypes } = await neighbours("Text");
+  const alice = await startConversation([BOB], (edits) => edits.post("Text"));
+  await join(BOB, alice.id);
+  const bob = await Person.arrive(BOB, "", { cuttable: true });
+  // A read mark changes the inbox, and then the page opens the conversation again by itself.
+  await bob.page.route("**/read", (route) => route.fulfill({ status: 204 }));
+  await bob.page.locator(`a[href="#/${alice.id}"]`).click();
+  await bob.sees("Text");
   bob.hear({ case: "closed", value: { conversation: alice.id, cause: Closed_Cause.TOO_MANY } });
   await bob.reads("Your server has closed this conversation");
   await bob.button("Open again").click();
-  await aliceTypes(4, "!");
-  await bob.sees("Text!");
+  await bob.button("Open again").waitFor({ state: "detached" });
+  alice.edit((edits) => edits.post("More"));
+  await bob.sees("Text", "More");
 });
 
 test("reading is marked again in a history that replaces the one on the screen", async () => {

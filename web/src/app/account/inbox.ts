@@ -35,7 +35,9 @@ export class Inbox {
   });
   /** Less fresh than the view. It is asked for only while the view does not show everything. */
   private readonly allUnread = signal<readonly string[]>([]);
-  private readonly unlisted = new Throttle(UNLISTED_GAP_MS, () => this.loadUnread());
+  /** The list as it is without a search. During one it is less fresh than the view. */
+  private latest: readonly InboxEntry[] = [];
+  private readonly unlisted = new Throttle(UNLISTED_GAP_MS, () => this.loadUnlisted());
   private pages = 1;
   private readonly throttle = new Throttle(REFRESH_GAP_MS, () => this.load());
 
@@ -67,6 +69,18 @@ export class Inbox {
     return this.view.peek()?.entries.find((entry) => entry.id === id);
   }
 
+  /** Those whom the list, searched or not, has in a conversation. They may not be everyone. */
+  participantsOf(id: string): string[] | undefined {
+    const entry = this.entry(id) ?? this.latest.find((it) => it.id === id);
+    return entry?.participants.map(({ address }) => address);
+  }
+
+  /** The version that was read last, if the conversation has unread messages, listed or not. */
+  async unreadAfter(id: string): Promise<number | undefined> {
+    const entry = this.entry(id) ?? (await this.api.unreadEntry(id));
+    return entry && entry.unread > 0 ? entry.readVersion : undefined;
+  }
+
   /** The people in the conversations that are listed, the latest first. */
   people(): string[] {
     const entries = this.view.peek()?.entries ?? [];
@@ -76,6 +90,15 @@ export class Inbox {
   close(): void {
     this.throttle.cancel();
     this.unlisted.cancel();
+  }
+
+  private async loadUnlisted(): Promise<void> {
+    await Promise.all([this.loadUnread(), this.view.peek()?.query && this.loadLatest()]);
+  }
+
+  private async loadLatest(): Promise<void> {
+    const page = await this.api.inbox({ limit: PAGE_SIZE }).catch(() => undefined);
+    if (page) this.latest = page.conversations;
   }
 
   private async loadUnread(): Promise<void> {
@@ -94,6 +117,7 @@ export class Inbox {
       if (!wanted()) return;
       this.view.value = { query, entries: page.conversations, more: Boolean(page.next) };
       this.error.value = undefined;
+      if (!query) this.latest = page.conversations;
       if (query || page.next) this.unlisted.request();
       else this.allUnread.value = page.conversations.filter(isUnread).map(({ id }) => id);
     } catch (error) {

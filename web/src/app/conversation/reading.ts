@@ -11,6 +11,10 @@ import { editedByOthers } from "./unread";
 
 const MARK_READ_GAP_MS = 1500;
 const PRIVATE_REPLIES_GAP_MS = 1000;
+const ASK_AGAIN_MS = 1500;
+const MOST_ASKS = 5;
+
+const lastVisits = new WeakMap<Stage, Promise<number | undefined>>();
 
 /** Starts at the message that was linked to or searched for, or else at the first new one. */
 export function useStartingPoint(
@@ -56,12 +60,27 @@ export function useStartingPoint(
   }, [stage, message, query]);
 }
 
-async function findUnread(stage: Stage, { id }: Conversation): Promise<void> {
-  const { inbox, api, address } = stage.session;
-  const entry = inbox.entry(id);
+/** Looks once for each stage, since the read mark then moves. */
+async function findUnread(stage: Stage, { id, version }: Conversation): Promise<void> {
+  if (lastVisits.has(stage) || version === 0) return;
+  const { api, address } = stage.session;
+  const lastVisit = askForLastVisit(stage, id);
+  lastVisits.set(stage, lastVisit);
+  const readVersion = await lastVisit;
   // On a first visit everything is new, which is not worth marking.
-  if (!entry || entry.unread === 0 || entry.readVersion === 0) return;
-  stage.unread.value = await editedByOthers(api, id, entry.readVersion, address);
+  if (readVersion) stage.unread.value = await editedByOthers(api, id, readVersion, address);
+}
+
+async function askForLastVisit({ session }: Stage, id: string): Promise<number | undefined> {
+  for (let asks = 0; asks < MOST_ASKS; asks++) {
+    try {
+      return await session.inbox.unreadAfter(id);
+    } catch (error) {
+      if (!isPassing(error)) break;
+      await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS));
+    }
+  }
+  return undefined;
 }
 
 /** Tells the signposts of others' edits, and of what is in the search box. */
@@ -81,6 +100,8 @@ export function useMarkRead(stage: Stage, conversation: Conversation): void {
     let marked = 0;
     let seen = 0;
     const throttle = new Throttle(MARK_READ_GAP_MS, async () => {
+      // Once the mark has moved, nobody can tell what was new.
+      await lastVisits.get(stage);
       if (conversation.document !== stage.document) return;
       const version = seen;
       try {
