@@ -157,3 +157,53 @@ test("a search marks whole terms, through styles and inline replies, and opens a
   await expect.poll(marked).toEqual(["C++", "10.0.0.7", "service", "Café"]);
   await bob.hasInView("Which?");
 });
+
+test("an invitation that the server has not checked is made when its dialog closes", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Start."));
+  const bob = await Person.arrive(BOB, conversation.id);
+  const guest = "carol@beta.test";
+  await bob.page.route(/\/v1\/addresses\//, () => undefined);
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(guest);
+  await bob.press("Enter", "Escape");
+  await bob.page.evaluate(() => (location.hash = "#/"));
+  await expect.poll(() => conversation.document?.participants.get(guest)).toBe("editor");
+});
+
+test("a private reply that is listed without its parent takes no outsiders", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Question"));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.page.route(/\/v1\/conversations\?/, async (route) => {
+    const page = (await (await route.fetch()).json()) as { conversations: InboxEntry[] };
+    const conversations = page.conversations.map((it) => ({ ...it, version: 2, parent: null }));
+    await route.fulfill({ json: { ...page, conversations } });
+  });
+  await bob.choose(0, "Reply privately");
+  await bob.button("Start private reply").click();
+  await expect.poll(() => bob.conversation).not.toBe(conversation.id);
+  await entryOf(bob, bob.conversation).waitFor();
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter");
+  await bob.reads(`${CAROL} is not in the conversation that this replies to`);
+  await bob.page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a private reply that a search found takes the parent's people offline", async () => {
+  const parent = await startConversation([BOB, CAROL], (edits) => edits.post("Question"));
+  const word = `aside${Date.now()}`;
+  const reply = await startConversation([BOB], (edits) => {
+    edits.setAttribute("parent", `${parent.id}#${parent.document?.messages[0]?.id}`);
+    edits.post(word);
+  });
+  const bob = await Person.arrive(BOB);
+  await entryOf(bob, parent.id).waitFor();
+  await bob.page.getByLabel("Search").fill(word);
+  await bob.page.locator(`a[href^="#/${reply.id}?"]`).click();
+  await bob.reads("Only the people here can see it");
+  await bob.page.route(/\/participants$/, (route) => route.abort());
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter");
+  await expect.poll(() => reply.document?.participants.get(CAROL)).toBe("editor");
+});

@@ -1,7 +1,7 @@
 import { domainOf, isAddress, userOf } from "../../client";
 import type { Session } from "../account/session";
 
-const LOOK_UP_MS = 2000;
+export const LOOK_UP_MS = 2000;
 
 export const HISTORY_WARNING =
   "Anyone you add will see the whole history, including deleted text. So will their server.";

@@ -1,14 +1,13 @@
 import { X } from "lucide-preact";
 import { useState } from "preact/hooks";
 import { type Absence, type Conversation, type Edits, hostOf, type Role } from "../../client";
-import { type Session, useSession } from "../account/session";
+import { useSession } from "../account/session";
 import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
-import { describe, isUnanswered } from "../ui/explanations";
 import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
-import { findMistake, HISTORY_WARNING, parseAddresses } from "./addresses";
+import { HISTORY_WARNING, parseAddresses } from "./addresses";
+import { useInvitation } from "./invitation";
 import { PeopleField } from "./people-field";
-import { parentOf } from "./private-replies";
 import { useLive } from "./use-changes";
 
 const ROLE_NAMES: Readonly<Record<Role, string>> = {
@@ -33,7 +32,11 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   const roles: Role[] =
     participants.get(me) === "owner" ? ["editor", "reader", "owner"] : ["editor", "reader"];
   const roleFrom = (value: string) => roles.find((role) => role === value) ?? "reader";
-  const change = (edit: (edits: Edits) => void) => conversation.canEdit && conversation.edit(edit);
+  const invitation = useInvitation(session, conversation);
+  const change = (edit: (edits: Edits) => void) => {
+    invitation.hurry();
+    if (conversation.canEdit) conversation.edit(edit);
+  };
   const listed = [...participants]
     .filter(([address]) => address.includes(filter))
     .sort(([a], [b]) => a.localeCompare(b));
@@ -46,33 +49,28 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     participantListOf(conversation).value?.orphaned &&
     participants.get(me) === (hasEditor ? "editor" : "reader");
 
-  const invite = async (addresses: string[], role: Role): Promise<string | undefined> => {
+  const findRepeat = (addresses: string[], role: Role): string | undefined => {
     // Someone whose account was made after their invitation needs another.
     const known = addresses.find((address) => participants.has(address) && !absences.has(address));
     if (known) return `${known} is in this conversation already.`;
     const owner = addresses.find((address) => !roles.includes(participants.get(address) ?? role));
-    if (owner) return `${owner} was invited as an owner, so only an owner can invite them again.`;
-    const mistake =
-      (await findMistake(session, addresses)) ??
-      (await findOutsider(session, conversation, addresses));
-    if (!mistake)
-      change((edits) => addresses.forEach((address) => edits.setParticipant(address, role)));
-    return mistake;
+    return owner && `${owner} was invited as an owner, so only an owner can invite them again.`;
   };
   const setRole = (address: string, role: Role) => {
+    invitation.hurry();
     if (conversation.canEdit && conversation.document?.lists(address))
       conversation.changeRole(address, role);
   };
   const add = submitted((field, form) => {
     const { addresses, error } = parseAddresses(field("people"), me);
-    setError(error);
-    if (error) return;
-    void invite(addresses, roleFrom(field("role")))
-      .catch(describe)
-      .then((mistake) => {
-        setError(mistake);
-        if (!mistake) form.reset();
-      });
+    const [typed, role] = [field("people"), roleFrom(field("role"))];
+    const mistake = error ?? findRepeat(addresses, role);
+    setError(mistake);
+    if (mistake) return;
+    invitation.start(addresses, role, (mistake) => {
+      setError(mistake);
+      if (!mistake && new FormData(form).get("people") === typed) form.reset();
+    });
   });
   const options = roles.map((role) => (
     <option key={role} value={role}>
@@ -94,7 +92,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
             <select name="role" aria-label="Role">
               {options}
             </select>
-            <button class="button primary">Add</button>
+            <button class="button primary">{invitation.isChecking ? "Adding…" : "Add"}</button>
           </div>
           <FormError error={error} />
           <p class="note">{HISTORY_WARNING}</p>
@@ -159,26 +157,4 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
 
 function AbsenceNote({ address, absence }: { address: string; absence: Absence | undefined }) {
   return absence ? <small class="error absence">{describeAbsence(address, absence)}</small> : null;
-}
-
-/** A private reply is only for people who are in the conversation that it answers. */
-async function findOutsider(
-  session: Session,
-  reply: Conversation,
-  addresses: readonly string[],
-): Promise<string | undefined> {
-  const parent = parentOf(session, reply)?.conversation;
-  if (!parent) return undefined;
-  const findUnlisted = (participants: readonly { address: string }[]) =>
-    addresses.find((address) => !participants.some((it) => it.address === address));
-  const outsider = await session.api.participants(parent).then(
-    ({ participants }) => findUnlisted(participants),
-    (error: unknown) => {
-      // Offline, the inbox can vouch for those whom it lists, which may not be everyone.
-      const listed = session.inbox.entry(parent)?.participants ?? [];
-      if (!isUnanswered(error) || findUnlisted(listed)) throw error;
-      return undefined;
-    },
-  );
-  return outsider && `${outsider} is not in the conversation that this replies to.`;
 }

@@ -1,5 +1,6 @@
 import type { Conversation } from "../../client";
 import type { Session } from "../account/session";
+import { isPassing, isUnanswered } from "../ui/explanations";
 import { parseParent, type Route } from "../shell/route";
 
 /**
@@ -12,4 +13,44 @@ export function parentOf({ inbox }: Session, conversation: Conversation): Route 
   // A reply names its parent in its second version, and may have been listed before that.
   const isEarly = entry?.version === 1 && (version > 1 || saveState !== "saved");
   return parseParent(entry && !isEarly ? entry.parent : document?.attributes.get("parent"));
+}
+
+/**
+ * The first of these people who is not in the conversation that a private reply answers. The
+ * attribute counts here even where the server lists no parent, as it does while someone's invitation
+ * to the parent is on its way.
+ */
+export async function findOutsider(
+  session: Session,
+  reply: Conversation,
+  addresses: readonly string[],
+): Promise<string | undefined> {
+  const parent = namedParent(reply);
+  if (!parent) return undefined;
+  try {
+    const { participants } = await session.api.participants(parent);
+    return addresses.find((address) => !participants.some((it) => it.address === address));
+  } catch (error) {
+    const isOrdinary = !isPassing(error) && !parentOf(session, reply);
+    if (isOrdinary || (isUnanswered(error) && knowsNoOutsider(session, reply, addresses)))
+      return undefined;
+    throw error;
+  }
+}
+
+/** Without the server, the inbox can vouch for those whom it lists, which may not be everyone. */
+export function knowsNoOutsider(
+  session: Session,
+  reply: Conversation,
+  addresses: readonly string[],
+): boolean {
+  const parent = namedParent(reply);
+  if (!parent) return true;
+  const listed = session.inbox.participantsOf(parent);
+  if (!listed) return !parentOf(session, reply);
+  return addresses.every((address) => listed.includes(address));
+}
+
+function namedParent({ document }: Conversation): string | undefined {
+  return parseParent(document?.attributes.get("parent"))?.conversation;
 }

@@ -1,0 +1,82 @@
+// An invitation is checked with the server first, and is no edit until then. So it waits only while
+// its dialog says so: whatever else the person does ends the wait.
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Conversation, Role } from "../../client";
+import type { Session } from "../account/session";
+import { describe } from "../ui/explanations";
+import { toast } from "../ui/toasts";
+import { findMistake, LOOK_UP_MS } from "./addresses";
+import { findOutsider, knowsNoOutsider } from "./private-replies";
+
+const UNCHECKED = "Your server has not said who is in the conversation that this replies to.";
+const CLOSED = "You cannot change this conversation just now.";
+
+interface Invitation {
+  readonly addresses: readonly string[];
+  readonly role: Role;
+  readonly ended: (mistake: string | undefined) => void;
+  /** Whether the server has said that none of them is an outsider. */
+  isVouched?: boolean;
+}
+
+export function useInvitation(session: Session, conversation: Conversation) {
+  const waiting = useRef<Invitation>(undefined);
+  const [isChecking, setChecking] = useState(false);
+
+  /** Adds the people, unless there is a mistake or they cannot be added. Returns why not. */
+  const end = (invitation: Invitation, found?: string): string | undefined => {
+    if (waiting.current !== invitation) return undefined;
+    waiting.current = undefined;
+    setChecking(false);
+    const { addresses, role, ended } = invitation;
+    const mistake = found ?? (conversation.canEdit ? undefined : CLOSED);
+    if (!mistake)
+      conversation.edit((edits) => addresses.forEach((it) => edits.setParticipant(it, role)));
+    ended(mistake);
+    return mistake;
+  };
+  const needsNoAnswer = ({ addresses, isVouched }: Invitation) =>
+    isVouched === true || knowsNoOutsider(session, conversation, addresses);
+
+  /** Decides as if offline. The host checks the addresses again. */
+  const hurry = () => {
+    const invitation = waiting.current;
+    const mistake =
+      invitation && end(invitation, needsNoAnswer(invitation) ? undefined : UNCHECKED);
+    if (mistake) toast(`Not added: ${invitation.addresses.join(", ")}. ${mistake}`);
+  };
+
+  const check = async (invitation: Invitation) => {
+    const { addresses } = invitation;
+    const mistake = findMistake(session, addresses);
+    const outsider = findOutsider(session, conversation, addresses).then((address) => {
+      invitation.isVouched = !address;
+      return address && `${address} is not in the conversation that this replies to.`;
+    }, describe);
+    const tooLong = new Promise<undefined>((resolve) =>
+      setTimeout(() => needsNoAnswer(invitation) && resolve(undefined), LOOK_UP_MS),
+    );
+    end(invitation, (await mistake) ?? (await Promise.race([outsider, tooLong])));
+  };
+
+  const start = (addresses: readonly string[], role: Role, ended: Invitation["ended"]) => {
+    // A second press only repeats the first.
+    if (waiting.current?.addresses.join() !== addresses.join()) hurry();
+    waiting.current = { addresses, role, ended };
+    setChecking(true);
+    void check(waiting.current);
+  };
+
+  useLayoutEffect(() => {
+    const closing = new AbortController();
+    // Ahead of the listeners that release the conversation, and that ask whether all is stored.
+    for (const type of ["hashchange", "beforeunload", "pagehide"])
+      addEventListener(type, hurry, { capture: true, signal: closing.signal });
+    return () => {
+      closing.abort();
+      hurry();
+    };
+  }, [conversation]);
+
+  return { isChecking, start, hurry };
+}
