@@ -12,7 +12,10 @@ public interface Keyring extends Trust {
   /** Every key held, retired and waiting ones too: peers may seal to any of them. */
   List<OwnKey> keys();
 
-  /** Whether the operator refuses traffic with the domain. What it signed still verifies. */
+  /**
+   * Whether the operator refuses traffic with the domain. What it signed still verifies. When that
+   * changes, so does the instance of {@link #roots}.
+   */
   boolean blocked(String domain);
 
   default Signer own() {

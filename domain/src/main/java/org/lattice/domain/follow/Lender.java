@@ -26,7 +26,8 @@ import org.lattice.trust.proto.TrustProto.Vouching;
 
 /**
  * Gives another follower's {@link Borrower} what it may read of a host that this domain cannot
- * reach either. A stopped copy may be a branch that its host gave up, and is never lent.
+ * reach either. A stopped copy may be a branch that its host gave up, and is never lent. Nor is a
+ * borrowed one, which may be newer than the audience that we know.
  */
 public final class Lender {
   static final int HEADS_PER_PAGE = 128;
@@ -35,15 +36,15 @@ public final class Lender {
   private final Histories histories;
   private final BackgroundWork background;
   private final Links links;
-  private final Shunning shunning;
+  private final Audiences audiences;
   private final Map<String, Lending> lendings = new HashMap<>();
 
-  public Lender(Ledger ledger, BackgroundWork background, Links links, Shunning shunning) {
+  public Lender(Ledger ledger, BackgroundWork background, Links links, Audiences audiences) {
     this.ledger = ledger;
     this.histories = ledger.histories();
     this.background = background;
     this.links = links;
-    this.shunning = shunning;
+    this.audiences = audiences;
   }
 
   public void receive(Link link, LoanRequest request) {
@@ -60,6 +61,10 @@ public final class Lender {
     if (lending != null) {
       lending.closed = true;
     }
+  }
+
+  private static boolean isLendable(ConversationCopy copy) {
+    return copy.stop() == null && !copy.isBorrowed();
   }
 
   /** One connection's requests. */
@@ -114,7 +119,7 @@ public final class Lender {
         return true;
       }
       ConversationCopy copy = ledger.cache().glance(after);
-      if (copy.stop() != null) {
+      if (!isLendable(copy)) {
         reading = null;
       } else if (readable.isOutdated(copy, histories)) {
         reading = new ReadableEnd(after, link.peer());
@@ -133,7 +138,7 @@ public final class Lender {
     }
 
     private boolean mayLend(String host) {
-      return (!ledger.trusts(host) || links.to(host).isLost()) && !shunning.isShunned(link, host);
+      return (!ledger.trusts(host) || links.to(host).isLost()) && audiences.includes(host, link);
     }
 
     private ByteString segment(Head from) {
@@ -142,7 +147,7 @@ public final class Lender {
         return ByteString.EMPTY;
       }
       ConversationCopy copy = ledger.cache().glance(end.getConversation());
-      if (copy.stop() != null
+      if (!isLendable(copy)
           || copy.version() < end.getVersion()
           || !histories.hashAt(copy, end.getVersion()).equals(end.getHash())) {
         return ByteString.EMPTY;

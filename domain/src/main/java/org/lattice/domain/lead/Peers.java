@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.follow.Audiences;
 import org.lattice.domain.follow.Borrower;
 import org.lattice.domain.follow.Comparisons;
 import org.lattice.domain.follow.FetchParts;
@@ -22,7 +23,6 @@ import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.Lender;
 import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Recovery;
-import org.lattice.domain.follow.Shunning;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.follow.WaitingHistory;
 import org.lattice.domain.host.EndedRoles;
@@ -64,7 +64,7 @@ final class Peers implements Links.Handler {
   private final Links links;
   private final FetchParts fetching;
   private final Recovery recovery;
-  private final Shunning shunning;
+  private final Audiences audiences;
   private final Borrower borrower;
   private final Lender lender;
   private final EndedRoles endedRoles;
@@ -120,11 +120,11 @@ final class Peers implements Links.Handler {
 
     this.links = new Links(term.loop(), relay, keyring, background, spareCores, this);
     this.recovery = new Recovery(term, fetching, links);
-    this.shunning = new Shunning(term, keyring, links);
+    this.audiences = new Audiences(term, keyring, links);
     this.borrower =
         new Borrower(
             term, fetching, keyring, links, peer -> host(peer).subscription().isCaughtUp());
-    this.lender = new Lender(ledger, background, links, shunning);
+    this.lender = new Lender(ledger, background, links, audiences);
     this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
     this.endedRoles = new EndedRoles(term, time);
     this.reception =
@@ -154,7 +154,7 @@ final class Peers implements Links.Handler {
   void start() {
     ledger.signers().inMemory().forEach(links::learn);
     sweep();
-    shunning.start();
+    audiences.start();
     borrower.start();
   }
 
@@ -196,7 +196,7 @@ final class Peers implements Links.Handler {
     link.out().setProvenTimeMs(ledger.keyClock().provenMillis());
     corrected.remove(link.peer());
     sendCorrections(link);
-    shunning.connected(link);
+    audiences.connected(link);
     publisher.connected(link);
     host.subscription().connected();
     host.submitter().connected();
@@ -212,6 +212,11 @@ final class Peers implements Links.Handler {
     recovery.disconnected(link);
     borrower.disconnected(link);
     lender.disconnected(link);
+  }
+
+  @Override
+  public void sending(Packet.Builder packet) {
+    audiences.sending(packet);
   }
 
   @Override
@@ -267,6 +272,7 @@ final class Peers implements Links.Handler {
       List<ReceivedSegment> segments,
       boolean bulk) {
     Host host = host(link.peer());
+    audiences.receive(link, packet);
     if (packet.getProvenTimeMs() != 0) {
       ledger.keyClock().prove(packet.getProvenTimeMs());
     }
@@ -305,9 +311,6 @@ final class Peers implements Links.Handler {
           .add(Stored.write(List.of()), link.whileConnected(() -> publisher.report(link, after)));
     }
     recovery.receive(link, packet);
-    if (packet.hasShunned()) {
-      shunning.receive(link, packet.getShunned());
-    }
     if (packet.hasLoanRequest()) {
       lender.receive(link, packet.getLoanRequest());
     }

@@ -113,8 +113,8 @@ public enum Keys {
    * given all that it holds of that host's: nothing.
    */
   BORROWING('Y'),
-  /** Host: whom it has Shunned. */
-  SHUNNED('X'),
+  /** Host: its Audience. */
+  AUDIENCE('X'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

@@ -219,6 +219,7 @@ public final class Link {
     if (builder == null || connection == null) {
       return;
     }
+    links.handler().sending(builder);
     Packet packet = builder.build();
     if (Packets.holdsOnlyCursors(packet)) {
       connection.sendUnnumbered(packet.toByteString());
@@ -245,6 +246,7 @@ public final class Link {
     if (connection == null) {
       return;
     }
+    links.handler().sending(builder);
     ByteString packet = builder.build().toByteString();
     long now = loop.nanos();
     int copies = last && traffic != Traffic.BULK ? connection.copies(packet.size()) : 0;

@@ -89,6 +89,9 @@ public final class Links implements RelayPort.Receiver {
     /** The peer's wall clock, before any packet that came with it. */
     void clock(Link link, long wallMillis);
 
+    /** The packet is about to leave. */
+    default void sending(Packet.Builder packet) {}
+
     /** A link that had no credit may have some. */
     void granted(Link link);
 

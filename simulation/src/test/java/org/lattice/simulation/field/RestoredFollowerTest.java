@@ -1,5 +1,6 @@
 package org.lattice.simulation.field;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -117,12 +118,16 @@ class RestoredFollowerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void itGetsNothingIfTheHostHadCutItOff(boolean removed) {
-    if (removed) {
-      federation.trust().removeRoot(A, B);
-    } else {
-      federation.trust().block(A, B);
+  @ValueSource(strings = {"blocked", "removed", "blocked under another root", "without a root"})
+  void itGetsNothingIfTheHostHadCutItOff(String how) {
+    switch (how) {
+      case "removed" -> federation.trust().removeRoot(A, B);
+      case "without a root" -> federation.trust().lackRoot(A, B);
+      case "blocked" -> federation.trust().block(A, B);
+      default -> {
+        federation.trust().addOtherRoot(A, B);
+        federation.trust().block(A, B);
+      }
     }
     federation.runFor(ofSeconds(5));
     type(alice, "secret");
@@ -132,6 +137,67 @@ class RestoredFollowerTest {
 
     assertThat(version(C)).isEqualTo(3);
     assertThat(version(B)).isEqualTo(1);
+  }
+
+  @Test
+  void itGetsItOnceTheHostHasLetItInAgain() {
+    federation.trust().block(A, B);
+    federation.runFor(ofSeconds(5));
+    type(alice, "y");
+    awaitSaved(alice);
+    federation.trust().unblock(A, B);
+    loseTheHost();
+
+    restore();
+
+    assertThat(version(B)).isEqualTo(3);
+  }
+
+  @Test
+  void aLenderWhoseBackupPredatesTheBlockLendsNothingThatItBorrowed() {
+    SimulatedDomain lender = federation.domain(C);
+    ByteString lendersBackup = lender.call(_ -> lender.backUp(lender.leader()));
+    federation.trust().block(A, B);
+    federation.runFor(ofSeconds(5));
+    type(alice, "secret");
+    loseTheHost();
+    lender.restore(lendersBackup, 3);
+    federation.await("c.test has borrowed it", ofMinutes(2), () -> version(C) == 3);
+
+    restore();
+
+    assertThat(version(B)).isLessThan(3);
+  }
+
+  /** The relay loses every frame of the host's that is too short to hold the secret. */
+  @Test
+  void norDoesOneThatGotAVersionAheadOfTheWordOfTheBlock() {
+    String secret = "secret".repeat(100);
+    federation.linkDown(D);
+    federation
+        .relay()
+        .intercept(parcel -> !parcel.from().equals(A) || parcel.frame().length > secret.length());
+    federation.trust().block(A, B);
+    federation.runFor(ofMillis(1100));
+    type(alice, secret);
+    federation.await("c.test has it", () -> version(C) == 3);
+    federation.linkDown(A);
+
+    restore();
+
+    assertThat(version(B)).isLessThan(3);
+  }
+
+  @Test
+  void norOneWhoseHostWentRightAfterTheBlock() {
+    federation.trust().block(A, B);
+    type(alice, "secret");
+    federation.await("c.test has it", () -> version(C) == 3);
+    federation.linkDown(A);
+
+    restore();
+
+    assertThat(version(B)).isLessThan(3);
   }
 
   @Test

@@ -107,10 +107,12 @@ public final class TestFederation {
 
   public void block(String by, String domain) {
     member(by).blocked.add(domain);
+    member(by).setBlocking();
   }
 
   public void unblock(String by, String domain) {
     member(by).blocked.remove(domain);
+    member(by).setBlocking();
   }
 
   /** From now on {@code by} is without a root for the domain, as if it never had one. */
@@ -182,6 +184,7 @@ public final class TestFederation {
     private final Map<String, List<X509Certificate>> exceptions = new TreeMap<>();
     private final Map<Roots.Issued, Long> imported = new HashMap<>();
     private final Set<PublicKey> removed = new HashSet<>();
+    private boolean blocking;
     private @Nullable RootTrust derivedFrom;
     private RootTrust derived = trust;
 
@@ -197,9 +200,15 @@ public final class TestFederation {
       derivedFrom = null;
     }
 
+    /** As in a keys folder, a change of blocks gives another instance of the roots. */
+    void setBlocking() {
+      blocking = true;
+      derivedFrom = null;
+    }
+
     /** Members without exceptions share one instance, and so its verdicts. */
     private RootTrust trust() {
-      if (exceptions.isEmpty() && imported.isEmpty()) {
+      if (exceptions.isEmpty() && imported.isEmpty() && !blocking) {
         return trust;
       }
       if (!trust.equals(derivedFrom)) {
