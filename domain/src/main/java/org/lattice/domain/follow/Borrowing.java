@@ -1,8 +1,11 @@
 package org.lattice.domain.follow;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +19,17 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.Signatures;
+import org.lattice.protocol.Signatures.Claim;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
 import org.lattice.protocol.proto.FederationProto.Loan;
 import org.lattice.protocol.proto.FederationProto.LoanRequest;
 import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.trust.Signer;
+import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * One pass of a {@link Borrower} through what one follower holds of one host's, a segment at a
@@ -29,6 +37,8 @@ import org.lattice.protocol.proto.FederationProto.Packet;
  * no conversation.
  */
 final class Borrowing {
+  private static final int MOST_READ_AHEAD = 1 << 18;
+
   private final LeaderTerm term;
   private final FetchParts fetching;
   private final Screening screening;
@@ -46,6 +56,17 @@ final class Borrowing {
 
   /** Takes the answer to the open request. */
   private @Nullable Consumer<Loan> awaiting;
+
+  /** By version, hashes that a head whose key counts has been seen to cover. */
+  private Map<Long, ByteString> covered = Map.of();
+
+  private interface Step {
+    void run() throws BadHistoryException;
+  }
+
+  private interface SegmentTaker {
+    void take(ReceivedSegment received) throws BadHistoryException;
+  }
 
   /** {@code ended} hears whether nothing was left out. It never does if the connection ends. */
   Borrowing(
@@ -83,9 +104,7 @@ final class Borrowing {
       page.removeFirst();
     }
     if (!page.isEmpty()) {
-      String id = page.getFirst().getConversation();
-      Head.Builder held = Head.newBuilder().setConversation(id).setVersion(copy().version());
-      ask(LoanRequest.newBuilder().setAfter(held), this::segment);
+      askSegment(copy().version(), received -> take(received, Integer.MAX_VALUE));
     } else if (more) {
       ask(LoanRequest.newBuilder().setListAfter(listedThrough), this::listed);
     } else {
@@ -125,67 +144,143 @@ final class Borrowing {
     return Names.isConversation(id) && Names.isHostedBy(id, host);
   }
 
-  private void segment(Loan loan) {
-    if (loan.getSegment().isEmpty()) {
-      skip();
-      return;
-    }
-    try {
-      take(ReceivedSegment.parse(loan.getSegment(), null), Integer.MAX_VALUE);
-    } catch (BadHistoryException e) {
-      turnDown(e);
-    }
+  private void askSegment(long after, SegmentTaker taker) {
+    String id = page.getFirst().getConversation();
+    ask(
+        LoanRequest.newBuilder().setAfter(Head.newBuilder().setConversation(id).setVersion(after)),
+        loan -> {
+          if (loan.getSegment().isEmpty()) {
+            skip();
+            return;
+          }
+          attempt(
+              () -> {
+                ReceivedSegment received = ReceivedSegment.parse(loan.getSegment(), null);
+                Segment segment = received.segment();
+                if (!segment.conversation().equals(id) || segment.after() > after) {
+                  throw new BadHistoryException("it sent another segment than was asked for");
+                }
+                taker.take(received);
+              });
+        });
   }
 
   /** {@code unknownBefore} signers were missing when the lender was last asked for them. */
   private void take(ReceivedSegment received, int unknownBefore) throws BadHistoryException {
     Segment segment = received.segment();
     ConversationCopy copy = copy();
-    if (!segment.conversation().equals(copy.id()) || segment.after() > copy.version()) {
-      throw new BadHistoryException("it sent another segment than was asked for");
-    }
-    if (segment.end() <= copy.version() || copy.stop() != null) {
-      skip(); // Another lender may have been quicker.
+    if (segment.after() > copy.version()
+        || segment.end() <= copy.version()
+        || copy.stop() != null) {
+      skip(); // Another lender may have been quicker, or the copy cut.
       return;
     }
     if (!segment.hashAt(copy.version()).equals(copy.hash())) {
       throw new BadHistoryException("it holds another history up to version " + copy.version());
     }
-    List<ByteString> unknown =
-        screening.keys(copy, received, false).stream()
-            .map(claim -> claim.proof().getSigner())
-            .distinct()
-            .toList();
+    boolean isCovered = segment.endHash().equals(covered.get(segment.end()));
+    if (!isCovered && hasEndedKey(segment)) {
+      readAhead(segment, new HashMap<>());
+      return;
+    }
+    Map<ByteString, Long> unknown = new LinkedHashMap<>();
+    for (Claim claim : screening.keys(copy, received, false, isCovered)) {
+      long at = screening.judged(copy, claim).atMillis() - Signatures.GRACE_MILLIS;
+      unknown.merge(claim.proof().getSigner(), at, Math::max);
+    }
     if (unknown.isEmpty()) {
       term.ledger().signers().signatures().verify(segment);
       log(segment);
     } else if (unknown.size() < unknownBefore) {
-      List<ByteString> asked = unknown.stream().limit(SignerGate.MOST_PER_PACKET).toList();
-      ask(
-          LoanRequest.newBuilder().addAllSigners(asked),
-          loan -> signers(loan, received, unknown.size()));
+      askSigners(unknown, () -> take(received, unknown.size()));
     } else {
-      throw new BadHistoryException(
-          "version " + segment.end() + " needs a key that is not trusted here, or not supplied");
+      throw unsupplied(segment);
     }
   }
 
-  private void signers(Loan loan, ReceivedSegment received, int unknown) {
-    // A vouching counts only if the host signed it. Corrections could be old ones.
-    Packet.Builder ofHost = Packet.newBuilder().addAllSignerInfos(loan.getSignerInfosList());
-    loan.getVouchingsList().stream()
-        .filter(vouching -> vouching.getCorrectionsCount() == 0)
-        .forEach(ofHost::addVouchings);
-    int offered = Math.max(ofHost.getSignerInfosCount(), ofHost.getVouchingsCount());
-    if (!link.grants(Math.min(offered, SignerGate.MOST_PER_PACKET))) {
-      skip();
-      return;
+  /** Whether the head's key is known, and does not count for it. */
+  private boolean hasEndedKey(Segment segment) throws BadHistoryException {
+    Claim head = Signatures.claims(segment).getFirst();
+    Signer signer = fetching.signerGate().find(head.proof().getSigner());
+    if (signer == null || !signer.domain().equals(host)) {
+      return false;
     }
-    fetching.signerGate().receive(host, ofHost.build());
     try {
-      take(received, unknown);
+      head.checkKey(signer, fetching.signerGate().trust(), screening.judged(copy(), head));
+      return false;
+    } catch (BadHistoryException _) {
+      return true;
+    }
+  }
+
+  /**
+   * Followers have only their last head signed again when the host revokes a key. So this follows
+   * the hashes to a head that counts, which covers the {@code ends} of the segments on the way.
+   */
+  private void readAhead(Segment last, Map<Long, ByteString> ends) throws BadHistoryException {
+    if (last.end() >= page.getFirst().getVersion() || ends.size() == MOST_READ_AHEAD) {
+      throw new BadHistoryException(
+          "version " + last.end() + " is signed with an expired or revoked key of " + host);
+    }
+    ends.put(last.end(), last.endHash());
+    askSegment(
+        last.end(),
+        received -> {
+          Segment next = received.segment();
+          if (next.end() <= last.end() || !next.hashAt(last.end()).equals(last.endHash())) {
+            throw new BadHistoryException("version " + next.end() + " does not continue it");
+          }
+          ByteString key = Signatures.claims(next).getFirst().proof().getSigner();
+          if (fetching.signerGate().find(key) == null) {
+            askSigners(Map.of(key, Long.MAX_VALUE), () -> cover(next, ends));
+          } else {
+            cover(next, ends);
+          }
+        });
+  }
+
+  private void cover(Segment later, Map<Long, ByteString> ends) throws BadHistoryException {
+    Proof head = Signatures.claims(later).getFirst().proof();
+    if (hasEndedKey(later)) {
+      readAhead(later, ends);
+    } else if (fetching.signerGate().find(head.getSigner()) != null
+        && term.ledger().signers().signatures().signed(host, Leaves.head(later), head)) {
+      covered = ends;
+      next();
+    } else {
+      throw unsupplied(later);
+    }
+  }
+
+  private static BadHistoryException unsupplied(Segment segment) {
+    return new BadHistoryException(
+        "version " + segment.end() + " needs a key that is not trusted here, or not supplied");
+  }
+
+  /** By signer, the time at which the host's word for it must hold, if that is needed. */
+  private void askSigners(Map<ByteString, Long> unknown, Step then) {
+    ask(
+        LoanRequest.newBuilder()
+            .addAllSigners(Iterables.limit(unknown.keySet(), SignerGate.MOST_PER_PACKET)),
+        loan -> {
+          int offered = Math.max(loan.getSignerInfosCount(), loan.getVouchingsCount());
+          if (!link.grants(Math.min(offered, SignerGate.MOST_PER_PACKET))) {
+            skip();
+            return;
+          }
+          Packet infos = Packet.newBuilder().addAllSignerInfos(loan.getSignerInfosList()).build();
+          fetching.signerGate().receive(host, infos);
+          fetching.signerGate().receiveLent(host, loan.getVouchingsList(), unknown);
+          attempt(then);
+        });
+  }
+
+  private void attempt(Step step) {
+    try {
+      step.run();
     } catch (BadHistoryException e) {
-      turnDown(e);
+      link.blame(copy().id() + ": " + e.getMessage());
+      skip();
     }
   }
 
@@ -199,11 +294,6 @@ final class Borrowing {
     byte[] note = Keys.LACKING.of(segment.conversation());
     term.rounds().add(Stored.write(Stored.put(note, ByteString.EMPTY)));
     term.rounds().add(append.build(), link.whileConnected(this::next));
-  }
-
-  private void turnDown(BadHistoryException problem) {
-    link.blame(copy().id() + ": " + problem.getMessage());
-    skip();
   }
 
   /** Leaves the conversation to a later pass. */

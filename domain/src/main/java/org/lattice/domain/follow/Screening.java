@@ -66,6 +66,13 @@ final class Screening {
    */
   List<Signatures.Claim> keys(ConversationCopy copy, ReceivedSegment received, boolean inStep)
       throws BadHistoryException {
+    return keys(copy, received, inStep, false);
+  }
+
+  /** {@code covered} says that a later head, whose key counts, stands in for this one's key. */
+  List<Signatures.Claim> keys(
+      ConversationCopy copy, ReceivedSegment received, boolean inStep, boolean covered)
+      throws BadHistoryException {
     long now = loop.wallMillis();
     long steady = ledger.keyClock().steadyMillis();
     long until = received.keysCountUntilMillis();
@@ -87,7 +94,9 @@ final class Screening {
         if (signer == null) {
           unknown.add(claim);
         } else if (claim.head() || !copy.hosted()) {
-          claim.checkKey(signer, trust, at);
+          if (!(claim.head() && covered)) {
+            claim.checkKey(signer, trust, at);
+          }
         } else if (isImpostor(signer, trust)) {
           throw new BadHistoryException(
               ("version %d is signed under a root that is not known here."
@@ -108,6 +117,12 @@ final class Screening {
       vouched.forEach(signer -> signerGate.rely(copy.id(), signer));
     }
     return unknown;
+  }
+
+  /** The times at which a claim is judged, in history that does not come in step. */
+  Times judged(ConversationCopy copy, Signatures.Claim claim) {
+    long steady = ledger.keyClock().steadyMillis();
+    return judged(copy, claim.version().entry(), false, loop.wallMillis(), steady);
   }
 
   /**

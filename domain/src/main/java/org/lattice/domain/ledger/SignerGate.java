@@ -88,17 +88,32 @@ public final class SignerGate {
     }
     for (Vouching vouching : Iterables.limit(packet.getVouchingsList(), MOST_PER_PACKET)) {
       try {
-        if (vouching.getRoot().size() > Signer.MAX_INFO_BYTES) {
-          throw new UntrustedException("the root that is vouched for is too large");
-        }
-        VouchedKey key = VouchedKey.parse(vouching, peer, signers.verifier);
+        VouchedKey key = parse(peer, vouching);
         if (vouching.getCorrectionsCount() > 0) {
           takeCorrections(peer, key);
         } else {
-          take(peer, key);
+          take(peer, key, loop.wallMillis());
         }
       } catch (UntrustedException e) {
         turnDown(peer, vouching.getSignerInfo(), e);
+      }
+    }
+  }
+
+  /**
+   * Takes a host's vouchings from another follower. The host's key may have ended since, so each
+   * must hold only at the time that is given for its signer. Corrections could be old ones.
+   */
+  public void receiveLent(String host, List<Vouching> vouchings, Map<ByteString, Long> atMillis) {
+    for (Vouching vouching : Iterables.limit(vouchings, MOST_PER_PACKET)) {
+      try {
+        VouchedKey key = parse(host, vouching);
+        Long at = atMillis.get(key.signer().id());
+        if (at != null && vouching.getCorrectionsCount() == 0) {
+          take(host, key, at);
+        }
+      } catch (UntrustedException _) {
+        // The lender's fault says nothing of the host.
       }
     }
   }
@@ -192,22 +207,28 @@ public final class SignerGate {
     }
   }
 
-  private void take(String host, VouchedKey key) throws UntrustedException {
+  private VouchedKey parse(String host, Vouching vouching) throws UntrustedException {
+    if (vouching.getRoot().size() > Signer.MAX_INFO_BYTES) {
+      throw new UntrustedException("the root that is vouched for is too large");
+    }
+    return VouchedKey.parse(vouching, host, signers.verifier);
+  }
+
+  private void take(String host, VouchedKey key, long atMillis) throws UntrustedException {
     Signer signer = key.signer();
     if (keyring.domains().contains(signer.domain())) {
       return;
     }
-    long now = loop.wallMillis();
-    if (!key.holdsAt(keyring, now)) {
+    if (!key.holdsAt(keyring, atMillis)) {
       throw new UntrustedException("no valid key of " + host + " vouches for it");
     }
     var _ = key.validity(keyring);
     Offer offer = new Offer(host, signer.id());
     distrusted.remove(offer);
     VouchedKey held = findVouched(host, signer.id());
-    // A key that counts now also counts for every earlier time, so the new one loses nothing.
+    // A key that counts then also counts for every earlier time, so the new one loses nothing.
     if (held == null
-        || !held.holdsAt(keyring, now)
+        || !held.holdsAt(keyring, atMillis)
         || keyring.replaces(key.hostKey(), held.hostKey())) {
       log(signer);
       vouched.put(offer, key);

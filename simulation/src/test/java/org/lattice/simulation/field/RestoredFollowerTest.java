@@ -24,6 +24,7 @@ import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
 import org.lattice.simulation.User;
+import org.lattice.trust.Signer;
 
 /** b.test is restored from a backup that lacks versions which a.test hosts and c.test follows. */
 class RestoredFollowerTest {
@@ -200,20 +201,44 @@ class RestoredFollowerTest {
     assertThat(version(B)).isLessThan(3);
   }
 
-  @Test
-  void theHostsWordForARootComesWithIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theHostsWordForARootComesWithIt(boolean keyHasEnded) {
     federation.trust().lackRoot(B, D);
     federation.trust().lackRoot(C, D);
     OpenConversation dan = federation.user("dan@d.test").open(PAD);
     type(dan, "d");
     awaitSaved(dan);
     loseTheHost();
+    if (keyHasEnded) {
+      federation.trust().revoke(federation.trust().keyring(A).own(), copy(C, PAD).timeMillis() + 1);
+    }
 
     restore();
 
     OpenConversation bob = federation.user(BOB).open(PAD);
     assertThat(text(bob)).isEqualTo(text(dan));
     assertThat(bob.status().getVouchedList()).containsExactly(D);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headsOfARevokedKeyAreTakenOnlyUnderALaterOneThatCounts(boolean signedAgain) {
+    federation.runFor(ofMinutes(1));
+    type(alice, "y");
+    federation.runFor(ofMinutes(1));
+    Signer old = federation.trust().keyring(A).own();
+    if (signedAgain) {
+      federation.trust().rotate(A);
+      federation.runFor(ofMinutes(1));
+      type(alice, "z");
+    }
+    loseTheHost();
+    federation.trust().revoke(old, 0);
+
+    restore();
+
+    assertThat(version(B)).isEqualTo(signedAgain ? 4 : 1);
   }
 
   @ParameterizedTest
