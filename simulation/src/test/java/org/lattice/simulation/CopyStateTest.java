@@ -6,22 +6,27 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Conversation;
+import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.program.Freshness;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.service.Services;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
@@ -222,6 +227,140 @@ class CopyStateTest extends CallStory {
     assertThat(statuses(bob)).endsWith(Status.State.LIVE);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 2, 50})
+  void aSocketIsToldLiveOnlyAfterAllThatAnOutageHeldUp(double mbitS) {
+    federation.account(BOB);
+    List<RawClient> sockets =
+        federation.domain(B).nodes().stream()
+            .map(node -> new RawClient(federation, BOB, node))
+            .toList();
+    sockets.forEach(socket -> socket.request(ClientMessage.newBuilder().setOpen(pad())));
+    federation.runFor(ofSeconds(3));
+    missPosts();
+    setRelay(20, mbitS);
+    federation.heal(B);
+
+    for (RawClient socket : sockets) {
+      federation.await("it is live", () -> statuses(socket).contains(Status.State.LIVE));
+      assertThat(versionWhenFirstLive(socket)).isEqualTo(21);
+    }
+  }
+
+  @Test
+  void aSlowReaderIsToldLiveOnlyAfterAllThatAnOutageHeldUp() {
+    ByteString first = alice.hash();
+    typeUpTo(2);
+    federation.runFor(ofSeconds(5));
+    missPosts();
+    RawClient bob = open(BOB, pad().setVersion(1).setHash(first));
+    bob.leaveUnread(2 << 20);
+    federation.runFor(ofSeconds(1));
+    federation.heal(B);
+    federation.await("the copy is live", () -> state() == Status.State.LIVE);
+    federation.runFor(ofSeconds(2));
+    bob.leaveUnread(0);
+
+    federation.await("it is live", () -> statuses(bob).contains(Status.State.LIVE));
+    assertThat(versionWhenFirstLive(bob)).isEqualTo(22);
+  }
+
+  @Test
+  void aReadThatOutlastsACatchUpIsNotLive() {
+    returnOverAThinLink();
+    Freshness freshness = await(reads(BOB).confirm(PAD));
+    assertThat(await(reads(BOB).document(PAD, Conversation::version))).isLessThan(21);
+    setRelay(20, Double.POSITIVE_INFINITY);
+    federation.await("it is live", () -> state() == Status.State.LIVE);
+
+    assertThat(freshness.status(PAD).getState()).isEqualTo(Status.State.CATCHING_UP);
+    assertThat(await(reads(BOB).confirm(PAD)).status(PAD).getState()).isEqualTo(Status.State.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 50})
+  void anInboxEntryIsLiveOnlyWithAllThatAnOutageHeldUp(double mbitS) {
+    openUntilSnapshot();
+    missPosts();
+    setRelay(20, mbitS);
+    federation.heal(B);
+    // The pages overlap, so that one is under way at every moment.
+    List<CompletableFuture<InboxPage>> pages = new ArrayList<>();
+    while (pages.stream()
+        .filter(CompletableFuture::isDone)
+        .noneMatch(page -> isLive(page.join()))) {
+      pages.add(page());
+      federation.runFor(ofMillis(2));
+    }
+    assertThat(pages.stream().map(this::await).filter(CopyStateTest::isLive))
+        .allMatch(page -> page.conversations().getFirst().version() == 21);
+  }
+
+  @Test
+  void anInboxEntryThatCaughtUpWhileItsPageWaitedForAnotherHostIsMadeAgain() {
+    Federation three = Federation.of(1, A, B, "c.test");
+    OpenConversation pad = three.user(ALICE).create("pad", ">", List.of(BOB));
+    three.user("carol@c.test").create("pad", ">", List.of(BOB));
+    three.runFor(ofSeconds(3));
+    three.linkDown(A);
+    User.type(pad, "x");
+    three.runFor(ofSeconds(40));
+    three.heal(A);
+    SimulatedNode leader = three.domain(B).leader();
+    Services services = requireNonNull(leader.domain().services());
+    List<CompletableFuture<InboxPage>> pages = new ArrayList<>();
+    three.linkDown("c.test");
+    while (services.ledger().conversation(PAD).version() < 2) {
+      pages.add(new Inbox(leader.domain(), BOB).list(new InboxQuery("", null, "", 2)));
+      three.runFor(ofMillis(20));
+    }
+    three.await("they are answered", () -> pages.stream().allMatch(CompletableFuture::isDone));
+    assertThat(pages.getLast().join().conversations())
+        .filteredOn(summary -> summary.id().equals(PAD))
+        .extracting(Summary::version)
+        .containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConversationInWhichPeopleAreTypingIsLive(boolean watched) {
+    if (watched) {
+      openUntilSnapshot();
+    }
+    federation.runFor(ofSeconds(60));
+    List<CompletableFuture<InboxPage>> pages = new ArrayList<>();
+    List<CompletableFuture<Status>> reads = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      User.type(alice, "x");
+      pages.add(page());
+      reads.add(statusOfRead(BOB));
+      federation.runFor(ofMillis(2));
+    }
+    assertThat(pages.stream().map(this::await)).allMatch(CopyStateTest::isLive);
+    assertThat(reads.stream().map(read -> await(read).getState())).containsOnly(Status.State.LIVE);
+  }
+
+  private CompletableFuture<Status> statusOfRead(String address) {
+    Reads reads = reads(address);
+    return reads.confirm(PAD).thenCompose(seen -> reads.document(PAD, _ -> seen.status(PAD)));
+  }
+
+  private CompletableFuture<InboxPage> page() {
+    return new Inbox(nodeOf(BOB).domain(), BOB).list(new InboxQuery("", null, "", 1));
+  }
+
+  private static boolean isLive(InboxPage page) {
+    return page.copies().stream().anyMatch(copy -> copy.getState() == Status.State.LIVE);
+  }
+
+  private static long versionWhenFirstLive(RawClient socket) {
+    return socket.received(_ -> true).stream()
+        .takeWhile(one -> !one.hasStatus() || one.getStatus().getState() != Status.State.LIVE)
+        .mapToLong(one -> one.getUpdate().getVersion())
+        .max()
+        .orElse(0);
+  }
+
   /** The host is then holding version 3 back. */
   private void typeUnwatched() {
     federation.runFor(ofSeconds(60));
@@ -231,8 +370,7 @@ class CopyStateTest extends CallStory {
   }
 
   private Summary inbox() {
-    Inbox inbox = new Inbox(nodeOf(BOB).domain(), BOB);
-    return await(inbox.list(new InboxQuery("", null, "", 1))).conversations().getFirst();
+    return await(page()).conversations().getFirst();
   }
 
   private RawClient openUntilSnapshot() {
@@ -249,17 +387,22 @@ class CopyStateTest extends CallStory {
 
   /** Returns once a read says that the copy is catching up. */
   private void returnOverAThinLink() {
+    missPosts();
+    setRelay(20, 0.1);
+    federation.heal(B);
+    while (stateOfRead() != Status.State.CATCHING_UP) {
+      federation.runFor(ofMillis(100));
+    }
+  }
+
+  /** The link goes down, and the host saves twenty large versions. */
+  private void missPosts() {
     federation.linkDown(B);
     federation.await("it is noticed", () -> state() == Status.State.HOST_UNREACHABLE);
     for (int i = 0; i < 20; i++) {
       await(post(ALICE, "post " + i, noise()));
     }
     federation.runFor(ofSeconds(5));
-    setRelay(20, 0.1);
-    federation.heal(B);
-    while (stateOfRead() != Status.State.CATCHING_UP) {
-      federation.runFor(ofMillis(100));
-    }
   }
 
   /** Text that does not compress. */

@@ -3,6 +3,7 @@ package org.lattice.domain.follow;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ final class Fetcher {
 
   /** Oldest first. */
   private final Map<String, Fetch> fetches = new LinkedHashMap<>();
+
+  /** Those that lack nothing but the commit of what has been proposed. */
+  private final Map<String, Fetch> landing = new HashMap<>();
 
   /** How often the log has dropped a conversation's history, which is asked for ever less often. */
   private final Map<String, Integer> drops = new LruMap<>(MOST_REMEMBERED);
@@ -98,6 +102,11 @@ final class Fetcher {
 
   @Nullable Fetch find(String conversation) {
     return fetches.get(conversation);
+  }
+
+  /** By conversation, the ended fetches whose history readers cannot see yet. */
+  Map<String, Fetch> landing() {
+    return landing;
   }
 
   boolean isFetching(String conversation) {
@@ -168,6 +177,11 @@ final class Fetcher {
         fetch.listed = true;
         wants.ask(fetch);
       }
+    } else if (!coming && head.getVersion() > copy.version()) {
+      Fetch proposed = new Fetch(copy.id(), 0, term.loop().nanos());
+      proposed.target = head.getVersion();
+      proposed.listed = true;
+      awaitCommit(proposed, copy);
     }
     return true;
   }
@@ -229,6 +243,10 @@ final class Fetcher {
 
   void appended(ConversationCopy copy) {
     appender.appended(copy);
+    if (!landing.isEmpty()) {
+      landing.computeIfPresent(
+          copy.id(), (_, ended) -> ended.target > copy.version() ? ended : null);
+    }
     Fetch fetch = fetches.isEmpty() ? null : fetches.get(copy.id());
     if (fetch != null) {
       drain(fetch);
@@ -238,6 +256,7 @@ final class Fetcher {
   /** The log dropped history of this conversation, or stopped it. Returns its fetch. */
   @Nullable Fetch dropped(ConversationCopy copy, @Nullable String problem, boolean again) {
     appender.forget(copy);
+    landing.remove(copy.id());
     Fetch fetch = copy.forked() ? fetches.get(copy.id()) : fetchOf(copy);
     if (fetch != null && copy.forked()) {
       end(fetch);
@@ -387,9 +406,19 @@ final class Fetcher {
         && fetch.arrived.isEmpty()
         && appender.proposed(copy) >= fetch.target) {
       end(fetch);
+      awaitCommit(fetch, copy);
       if (fetch.noted) {
         owner.completed(fetch.conversation);
       }
+    }
+  }
+
+  private void awaitCommit(Fetch ended, ConversationCopy copy) {
+    if (!copy.hosted()
+        && ended.target > copy.version()
+        && ended.target <= appender.proposed(copy)) {
+      landing.merge(
+          copy.id(), ended, (earlier, later) -> earlier.listed && !later.listed ? earlier : later);
     }
   }
 

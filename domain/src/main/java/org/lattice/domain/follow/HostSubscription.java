@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -305,12 +306,17 @@ public final class HostSubscription {
     return isListing()
         || missed
         || fetcher.fetches().size() - stopped.size() > MOST_FETCHES_LOOKED_AT
-        || fetcher.fetches().stream().anyMatch(this::isBehind);
+        || fetcher.fetches().stream().anyMatch(this::isBehind)
+        || fetcher.landing().values().stream().anyMatch(this::isBehind);
   }
 
   /** The version that the host is known to have, if the copy counts as behind, and otherwise 0. */
   public long target(String conversation) {
-    Fetch fetch = fetcher.find(conversation);
+    return Math.max(
+        target(fetcher.find(conversation)), target(fetcher.landing().get(conversation)));
+  }
+
+  private long target(@Nullable Fetch fetch) {
     return fetch != null && isBehind(fetch) ? fetch.target : 0;
   }
 

@@ -74,7 +74,13 @@ public final class Inboxes implements Ledger.Listener {
   }
 
   public CompletableFuture<InboxPage> list(String address, InboxQuery query) {
-    return new Listing(listingParts, this, address, query).start();
+    return list(address, query, _ -> {});
+  }
+
+  /** {@code reading} is told each conversation at the moment when its document is at its head. */
+  public CompletableFuture<InboxPage> list(
+      String address, InboxQuery query, Consumer<String> reading) {
+    return new Listing(listingParts, this, address, query, reading).start();
   }
 
   public void watch(String address, Watcher watcher) {

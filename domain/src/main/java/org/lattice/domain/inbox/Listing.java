@@ -44,6 +44,7 @@ final class Listing {
   private final @Nullable String parent;
   private final long startNanos;
   private final Walk walk;
+  private final Consumer<String> reading;
   private final SortedMap<Place, Summary> found = new TreeMap<>();
 
   private @Nullable Order order;
@@ -68,8 +69,10 @@ final class Listing {
       Ledger ledger,
       Consumer<Command> leader) {}
 
-  Listing(Parts parts, Inboxes inboxes, String address, InboxQuery query) {
+  Listing(
+      Parts parts, Inboxes inboxes, String address, InboxQuery query, Consumer<String> reading) {
     this.parts = parts;
+    this.reading = reading;
     this.inboxes = inboxes;
     this.ledger = parts.ledger();
     this.address = address;
@@ -191,6 +194,7 @@ final class Listing {
       }
       repliesTo = isReply ? document.attributes().get(PrivateReplies.PARENT) : null;
       search = new Search(words, document);
+      reading.accept(copy.id());
     }
     if (search.step(document)) {
       return true;

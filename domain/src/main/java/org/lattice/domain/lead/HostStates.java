@@ -33,6 +33,12 @@ public final class HostStates {
   /** When each of the others last was. */
   private final Map<String, Long> stalledNanos = new HashMap<>();
 
+  /**
+   * When each host last became confirmed with nothing lacking, unless it has been unreachable or
+   * unknown since.
+   */
+  private final Map<String, Long> steadyNanos = new HashMap<>();
+
   private Set<String> confirmed = Set.of();
   private Set<String> lacking = Set.of();
 
@@ -44,6 +50,14 @@ public final class HostStates {
 
   public void take(Health health) {
     Set<String> now = Set.copyOf(health.getConfirmedList());
+    Set<String> lackingNow = Set.copyOf(health.getLackingList());
+    steadyNanos.keySet().removeIf(this::isUnknown);
+    for (String host : now) {
+      if (!lackingNow.contains(host)
+          && (lacking.contains(host) || !steadyNanos.containsKey(host))) {
+        steadyNanos.put(host, loop.nanos());
+      }
+    }
     for (String host : confirmed) {
       if (!now.contains(host) && !lacking.contains(host)) {
         lapsedNanos.put(host, loop.nanos());
@@ -52,11 +66,18 @@ public final class HostStates {
       }
     }
     confirmed = now;
-    lacking = Set.copyOf(health.getLackingList());
+    lacking = lackingNow;
     unreachable.removeAll(confirmed);
     stalledNanos.keySet().removeAll(confirmed);
     unreachable.addAll(health.getUnreachableList());
     lapsedNanos.keySet().removeIf(host -> confirmed.contains(host) || unreachable.contains(host));
+    steadyNanos.keySet().removeAll(unreachable);
+  }
+
+  /** Whether nothing of the host's has been known or suspected to be missing since then. */
+  public boolean isSteadySince(String host, long nanos) {
+    Long steady = steadyNanos.get(host);
+    return steady != null && steady - nanos <= 0 && !isInDoubt(host);
   }
 
   public boolean isUnreachable(String host) {
@@ -74,8 +95,13 @@ public final class HostStates {
     return lacking.contains(host) || isUnknown(host);
   }
 
+  /** Whether each of the host's copies may lack anything, until the leader says otherwise. */
+  boolean isUnproven(String host) {
+    return isUnknown(host) || (lacking.contains(host) && !steadyNanos.containsKey(host));
+  }
+
   /** Whether nothing has been heard lately, either way. */
-  boolean isUnknown(String host) {
+  private boolean isUnknown(String host) {
     if (host.equals(ledger.domain()) || isUnreachable(host)) {
       return false;
     }

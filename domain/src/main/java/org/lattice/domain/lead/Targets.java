@@ -38,9 +38,14 @@ public final class Targets {
     this.hosts = hosts;
   }
 
-  /** Drops what was learnt about hosts that are no longer in doubt. */
+  /** Drops what was learnt about hosts that are no longer in doubt, and good news of lost ones. */
   public void forgetSettled() {
-    known.keySet().removeIf(conversation -> !mayBeBehind(conversation));
+    known
+        .entrySet()
+        .removeIf(
+            one ->
+                !mayBeBehind(one.getKey())
+                    || (one.getValue() == 0 && hosts.isUnreachable(Names.hostOf(one.getKey()))));
   }
 
   public boolean mayBeBehind(String conversation) {
@@ -56,7 +61,7 @@ public final class Targets {
   public boolean isUnconfirmed(String conversation) {
     Long target = known.get(conversation);
     return target == null
-        ? hosts.isUnknown(Names.hostOf(conversation))
+        ? hosts.isUnproven(Names.hostOf(conversation))
         : target == UNCONFIRMED && mayBeBehind(conversation);
   }
 

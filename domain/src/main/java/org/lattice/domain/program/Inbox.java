@@ -27,30 +27,36 @@ public final class Inbox {
     this.address = address;
   }
 
-  /** The most recently changed first. The status of each copy is then known. */
+  /** The most recently changed first, with the status of each copy. */
   public CompletableFuture<InboxPage> list(InboxQuery query) {
-    return domain.call(services -> list(services, query, MOST_LISTINGS));
+    return domain.call(
+        services -> list(services, query, new Freshness(domain, services, address), MOST_LISTINGS));
   }
 
-  /** Only a page says which hosts to ask, so it is made again if they had held something back. */
-  private CompletableFuture<InboxPage> list(Services services, InboxQuery query, int tries) {
+  /**
+   * Only a page says which hosts to ask, so it is made again if their answers have overtaken it.
+   */
+  private CompletableFuture<InboxPage> list(
+      Services services, InboxQuery query, Freshness freshness, int tries) {
     return services
         .inboxes()
-        .list(address, query)
+        .list(address, query, freshness::notice)
         .thenCompose(
             page ->
-                Confirmation.of(
-                        services, address, page.conversations().stream().map(Summary::id).toList())
+                freshness
+                    .confirm(page.conversations().stream().map(Summary::id).toList())
                     .thenCompose(
                         _ ->
-                            tries > 1 && isOvertaken(services, page)
-                                ? list(services, query, tries - 1)
-                                : completedFuture(page)));
+                            tries > 1 && isOvertaken(freshness, page)
+                                ? list(services, query, freshness, tries - 1)
+                                : completedFuture(
+                                    page.withCopies(
+                                        one -> freshness.status(one.id(), one.version())))));
   }
 
-  private static boolean isOvertaken(Services services, InboxPage page) {
+  private static boolean isOvertaken(Freshness freshness, InboxPage page) {
     return page.conversations().stream()
-        .anyMatch(summary -> services.views().wasHeldBack(summary.id(), summary.version()));
+        .anyMatch(summary -> freshness.isOvertaken(summary.id(), summary.version()));
   }
 
   public CompletableFuture<Unread> unread() {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.service.DomainAccess;
@@ -35,6 +36,27 @@ public final class Reads {
   /** Completes once the copy is as fresh as a short wait can make it, and its status is known. */
   public CompletableFuture<Void> prepare(String conversation) {
     return domain.call(services -> Confirmation.of(services, address, List.of(conversation)));
+  }
+
+  /** As {@link #prepare}, for a read that follows and says how the copy stands. */
+  public CompletableFuture<Freshness> confirm(String conversation) {
+    return domain.call(
+        services -> {
+          Freshness freshness = new Freshness(domain, services, address);
+          ConversationCopy copy = services.ledger().conversation(conversation);
+          // The host is asked only for a participant, whose invitation may be on its way.
+          CompletableFuture<Boolean> admitted =
+              copy.hosted() || services.ledger().access().lists(copy, address)
+                  ? completedFuture(true)
+                  : document(conversation, _ -> true);
+          return admitted
+              .thenCompose(
+                  _ -> {
+                    freshness.notice(conversation);
+                    return freshness.confirm(List.of(conversation));
+                  })
+              .thenApply(_ -> freshness);
+        });
   }
 
   /** The reader must not keep or change the document. What it throws fails the result. */

@@ -309,9 +309,12 @@ final class Admission {
     viewer.position = next.getLast().number();
     if (removal >= 0) {
       viewer.close(Closed.Cause.REMOVED);
-    } else if (viewer.position == view.shown()) {
+      return false;
+    }
+    if (viewer.position == view.shown()) {
       viewer.state = State.LIVE;
     }
+    view.showStatus(viewer);
     return viewer.state == State.RESUMING;
   }
 

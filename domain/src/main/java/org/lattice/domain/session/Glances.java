@@ -98,14 +98,16 @@ final class Glances {
     await(conversations, done);
   }
 
-  /** Whether the host has been asked, and may have had more than this version. */
-  boolean mayLack(String conversation, long version) {
+  /** Whether the host has been asked, and may have had more than the copy has. */
+  boolean mayLack(String conversation) {
     Glance glance = glances.get(conversation);
-    return glance != null
-        && (glance.isOpen()
-            || (glance.isRecent()
-                && version < glance.version()
-                && !glance.question.endsBy(version)));
+    return glance != null && glance.isOpen();
+  }
+
+  /** Whether a read would not need to ask the host anew. */
+  boolean isAsked(String conversation) {
+    Glance glance = glances.get(conversation);
+    return (glance != null && glance.isRecent()) || watched.test(conversation);
   }
 
   /**

@@ -68,6 +68,13 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   private boolean working;
   private Documents.@Nullable FailedCheck failure;
   private Status status;
+
+  /** The copy's version when it last became live. */
+  private long liveFrom;
+
+  /** Some viewer has yet to be brought that far, and told. */
+  private boolean owesLive;
+
   private @Nullable Room room;
 
   /** The node's limits, which all its views share. */
@@ -284,8 +291,25 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   void showStatus() {
+    updateStatus(false);
+  }
+
+  /** Good news is the leader's, so it waits until this node is {@code synced} with the leader. */
+  private void updateStatus(boolean synced) {
     boolean lagging = status.getState() != Status.State.LIVE && shown >= 0 && working;
     Status now = owner.status(copy, lagging ? shown : copy.version());
+    if (now.getState() == Status.State.LIVE && status.getState() != Status.State.LIVE) {
+      if (!synced && !copy.hosted()) {
+        parts.barrier(
+            () -> {
+              if (equals(copy.reader())) {
+                updateStatus(true);
+              }
+            });
+        return;
+      }
+      liveFrom = copy.version();
+    }
     if (!now.equals(status)) {
       status = now;
       viewers.forEach(this::showStatus);
@@ -305,10 +329,26 @@ final class View implements Room.Audience, ConversationCopy.Reader {
         viewer.status == null
             ? now.getState() == Status.State.LIVE && now.getVouchedCount() == 0
             : now.equals(viewer.status);
-    if (!known) {
+    if (!known && entitled && isTooSoonForLive(viewer)) {
+      owesLive = true;
+    } else if (!known) {
       viewer.status = now;
       viewer.session.send(ServerMessage.newBuilder().setStatus(now));
     }
+  }
+
+  /** One who was told of trouble hears that it is over only after all that it held up. */
+  private boolean isTooSoonForLive(Viewer viewer) {
+    long reached =
+        switch (viewer.state) {
+          case RESUMING -> viewer.position;
+          case WAITING -> viewer.resumes() ? viewer.open.getVersion() : Math.max(0, shown);
+          default -> shown;
+        };
+    return status.getState() == Status.State.LIVE
+        && viewer.status != null
+        && viewer.status.getState() != Status.State.LIVE
+        && reached < Math.min(liveFrom, copy.version());
   }
 
   /** Whether what the host has can be expected to arrive. */
@@ -417,6 +457,10 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     }
     submissions.shown(first);
     admission.admitAll();
+    if (owesLive) {
+      owesLive = false;
+      viewers.forEach(this::showStatus);
+    }
   }
 
   /** Only the last of the versions may remove anyone. */

@@ -118,18 +118,14 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   public boolean isAnswerDue(String conversation, String account) {
     ConversationCopy copy = ledger.conversation(conversation);
     return isFollowed(copy, account)
-        && (isBehind(copy)
-            || isUnconfirmed(copy, copy.version())
-            || hosts.isUnreachable(copy.host()))
+        && (isBehind(copy) || isUnconfirmed(copy) || hosts.isUnreachable(copy.host()))
         && glances.isAnswerDue(conversation, isBehind(copy));
   }
 
-  /**
-   * Whether the copy now has more than was shown, which its host may have had when it was asked.
-   */
-  public boolean wasHeldBack(String conversation, long shown) {
-    return ledger.conversation(conversation).version() > shown
-        && glances.mayLack(conversation, shown);
+  /** Whether a call that began then can go by the copy's status without asking anyone. */
+  public boolean isKeptCurrent(ConversationCopy copy, long sinceNanos) {
+    return copy.hosted()
+        || (hosts.isSteadySince(copy.host(), sinceNanos) && glances.isAsked(copy.id()));
   }
 
   private boolean isBehind(ConversationCopy copy) {
@@ -143,8 +139,8 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
         && ledger.access().lists(copy, account);
   }
 
-  private boolean isUnconfirmed(ConversationCopy copy, long shown) {
-    return targets.isUnconfirmed(copy.id()) || glances.mayLack(copy.id(), shown);
+  private boolean isUnconfirmed(ConversationCopy copy) {
+    return targets.isUnconfirmed(copy.id()) || glances.mayLack(copy.id());
   }
 
   private boolean isWatched(String conversation) {
@@ -299,13 +295,13 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
         });
   }
 
-  /** What every read of the conversation's head says about this domain's copy. */
+  /** How this domain's copy stands at this moment, for all that this node has learnt. */
   public Status status(ConversationCopy copy) {
     return status(copy, copy.version());
   }
 
   /** As {@link #status(ConversationCopy)}, for a reader who has been brought only so far. */
-  public Status status(ConversationCopy copy, long shown) {
+  private Status status(ConversationCopy copy, long shown) {
     Status.Builder status = hostStatus(copy).addAllVouched(ledger.vouchings().domains(copy));
     var stop = copy.stop();
     if (stop != null) {
@@ -315,7 +311,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
         && (status.getState() == Status.State.LIVE
             || (isBehind(copy) && hosts.mayBeSending(copy.host())))) {
       long target = Math.max(copy.version(), targets.of(copy.id()));
-      if (target > shown || copy.isBorrowed() || isUnconfirmed(copy, shown)) {
+      if (target > shown || copy.isBorrowed() || isUnconfirmed(copy)) {
         status.setState(Status.State.CATCHING_UP).setVersion(shown).setTarget(target);
       }
     }

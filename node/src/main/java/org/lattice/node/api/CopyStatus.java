@@ -1,12 +1,10 @@
 package org.lattice.node.api;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
-import org.lattice.domain.Domain;
-import org.lattice.domain.call.UnavailableException;
-import org.lattice.domain.ledger.ConversationCopy;
-import org.lattice.domain.service.Services;
 import org.lattice.node.http.Response;
 import org.lattice.protocol.proto.ClientProto.Status;
 
@@ -17,9 +15,6 @@ import org.lattice.protocol.proto.ClientProto.Status;
  */
 record CopyStatus(
     String state, @Nullable String reason, @Nullable Long target, @Nullable List<Vouched> vouched) {
-  /** Typing that goes on while an answer is made does not put it behind. */
-  private static final int FEW_VERSIONS = 200;
-
   /** A domain for whose root this server takes a host's word. */
   record Vouched(String domain, String by) {}
 
@@ -33,25 +28,6 @@ record CopyStatus(
         status.getReason().isEmpty() ? null : status.getReason(),
         status.getTarget() == 0 ? null : status.getTarget(),
         vouched.isEmpty() ? null : vouched);
-  }
-
-  /** Call it on the loop, after a read that has checked the caller's access. */
-  static CopyStatus of(Domain domain, String conversation) {
-    return of(domain, conversation, Long.MAX_VALUE);
-  }
-
-  /**
-   * As {@link #of(Domain, String)}, for an answer that was made some time ago, at the head then.
-   */
-  static CopyStatus of(Domain domain, String conversation, long shown) {
-    Services services = domain.services();
-    if (services == null) {
-      throw new UnavailableException("the node is repairing itself");
-    }
-    ConversationCopy copy = services.ledger().conversation(conversation);
-    boolean overtaken =
-        copy.version() - shown >= FEW_VERSIONS || services.views().wasHeldBack(conversation, shown);
-    return of(services.views().status(copy, overtaken ? shown : copy.version()));
   }
 
   /** For a reader of a transcript, if the copy is stopped or known to be behind. */
@@ -69,8 +45,18 @@ record CopyStatus(
     return response.header("Lattice-Status", state);
   }
 
+  /** A read's handler. It may ask for the status on the loop, once it has checked access. */
+  interface Read {
+    CompletableFuture<Response> handle(Call call, Supplier<CopyStatus> copy);
+  }
+
   /** The handler, run once the state of its conversation is known. */
-  static UserApi.Handler learnedFirst(UserApi.Handler read) {
-    return call -> call.reads().prepare(call.conversation()).thenCompose(_ -> read.handle(call));
+  static UserApi.Handler learnedFirst(Read read) {
+    return call -> {
+      String conversation = call.conversation();
+      return call.reads()
+          .confirm(conversation)
+          .thenCompose(freshness -> read.handle(call, () -> of(freshness.status(conversation))));
+    };
   }
 }

@@ -1,5 +1,6 @@
 package org.lattice.node.api;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +60,10 @@ final class InboxCalls {
             page ->
                 Bodies.json(
                     new Page(
-                        page.conversations().stream()
-                            .map(
-                                summary ->
-                                    entry(
-                                        summary,
-                                        CopyStatus.of(
-                                            call.domain(), summary.id(), summary.version())))
+                        Streams.zip(
+                                page.conversations().stream(),
+                                page.copies().stream().map(CopyStatus::of),
+                                InboxCalls::entry)
                             .toList(),
                         page.next())));
   }

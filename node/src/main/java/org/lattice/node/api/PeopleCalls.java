@@ -2,6 +2,7 @@ package org.lattice.node.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.lattice.document.Names;
 import org.lattice.domain.program.People;
 import org.lattice.domain.text.Spellings;
@@ -23,14 +24,11 @@ final class PeopleCalls {
         .thenApply(status -> Bodies.json(new Found(address, Bodies.name(status))));
   }
 
-  static CompletableFuture<Response> participants(Call call) {
-    String conversation = call.conversation();
-    return call.reads()
-        .prepare(conversation)
-        .thenCompose(_ -> People.roster(call.domain(), call.reads(), conversation))
+  static CompletableFuture<Response> participants(Call call, Supplier<CopyStatus> copy) {
+    return People.roster(call.domain(), call.reads(), call.conversation())
         .thenCompose(
             roster -> {
-              CopyStatus status = CopyStatus.of(call.domain(), conversation);
+              CopyStatus status = copy.get();
               return call.render(() -> status.inHeader(Bodies.json(body(roster, status))));
             });
   }

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.lattice.document.Conversation;
 import org.lattice.document.Document;
@@ -62,19 +63,21 @@ final class ReadCalls {
 
   private ReadCalls() {}
 
-  static CompletableFuture<Response> conversation(Call call) {
+  static CompletableFuture<Response> conversation(Call call, Supplier<CopyStatus> copy) {
     if (wantsProtobuf(call)) {
       return snapshot(call)
           .thenCompose(
               snapshot ->
                   render(
                       call,
+                      copy,
                       _ ->
                           Response.bytes(PROTOBUF, snapshot.document().content().toByteArray())
                               .header("Lattice-Version", Long.toString(snapshot.version()))));
     }
     return render(
         call,
+        copy,
         (snapshot, document, status) ->
             Rendering.json(
                 new Whole(
@@ -94,11 +97,14 @@ final class ReadCalls {
                     status)));
   }
 
-  static CompletableFuture<Response> message(Call call) {
+  static CompletableFuture<Response> message(Call call, Supplier<CopyStatus> copy) {
     long id = call.message();
     Function<FrozenConversation, CompletableFuture<Response>> aside =
         at ->
-            render(call, status -> Rendering.json(single(at.document(), at.version(), id, status)));
+            render(
+                call,
+                copy,
+                status -> Rendering.json(single(at.document(), at.version(), id, status)));
     if (call.version("version").isPresent()) {
       return snapshot(call).thenCompose(aside);
     }
@@ -108,7 +114,7 @@ final class ReadCalls {
             document ->
                 document.message(id) != null && !isShort(document, id)
                     ? aside.apply(document.freeze())
-                    : shortMessage(document, id, status(call)).now());
+                    : shortMessage(document, id, copy.get()).now());
   }
 
   private static boolean isShort(Document document, long id) {
@@ -120,7 +126,7 @@ final class ReadCalls {
     return status.inHeader(Bodies.json(single(document, document.version(), id, status)));
   }
 
-  static CompletableFuture<Response> changes(Call call) {
+  static CompletableFuture<Response> changes(Call call, Supplier<CopyStatus> copy) {
     String conversation = call.conversation();
     long after = call.version("after").orElse(0);
     int limit = (int) call.request().number("limit", 1, MOST_CHANGES, USUAL_CHANGES);
@@ -128,15 +134,17 @@ final class ReadCalls {
     return call.reads()
         .changes(conversation, after, limit)
         .thenCompose(
-            page -> render(call, status -> changes(conversation, after, page, protobuf, status)));
+            page ->
+                render(call, copy, status -> changes(conversation, after, page, protobuf, status)));
   }
 
-  static CompletableFuture<Response> export(Call call) {
+  static CompletableFuture<Response> export(Call call, Supplier<CopyStatus> copy) {
     String conversation = call.conversation();
     return switch (call.request().query("format", "markdown")) {
       case "markdown" ->
           render(
               call,
+              copy,
               (_, document, status) ->
                   file(
                       call,
@@ -146,18 +154,20 @@ final class ReadCalls {
       case "html" ->
           render(
               call,
+              copy,
               (_, document, status) ->
                   file(
                       call,
                       "text/html",
                       "html",
                       new Transcript(conversation, document, status.warning())::html));
-      case "history" -> history(call, conversation);
+      case "history" -> history(call, copy, conversation);
       default -> throw HttpException.badRequest("format must be markdown, html or history.");
     };
   }
 
-  private static CompletableFuture<Response> history(Call call, String conversation) {
+  private static CompletableFuture<Response> history(
+      Call call, Supplier<CopyStatus> copy, String conversation) {
     if (call.version("version").isPresent()) {
       throw HttpException.badRequest("A history is exported whole, so it takes no version.");
     }
@@ -169,7 +179,7 @@ final class ReadCalls {
                 .authenticate(call.request())
                 .thenCompose(_ -> call.reads().export(conversation, after));
     return HistoryExport.respond(conversation, pages)
-        .thenApply(response -> status(call).inHeader(attach(call, "lattice", response)));
+        .thenApply(response -> copy.get().inHeader(attach(call, "lattice", response)));
   }
 
   private static Response changes(
@@ -206,21 +216,19 @@ final class ReadCalls {
   }
 
   /** Renders a copy of the document off the loop, so that typing does not wait for it. */
-  private static CompletableFuture<Response> render(Call call, Renderer renderer) {
+  private static CompletableFuture<Response> render(
+      Call call, Supplier<CopyStatus> copy, Renderer renderer) {
     return snapshot(call)
         .thenCompose(
             snapshot ->
-                render(call, status -> renderer.render(snapshot, renderable(snapshot), status)));
+                render(
+                    call, copy, status -> renderer.render(snapshot, renderable(snapshot), status)));
   }
 
   private static CompletableFuture<Response> render(
-      Call call, Function<CopyStatus, Response> work) {
-    CopyStatus status = status(call);
+      Call call, Supplier<CopyStatus> copy, Function<CopyStatus, Response> work) {
+    CopyStatus status = copy.get();
     return call.render(() -> status.inHeader(work.apply(status)));
-  }
-
-  private static CopyStatus status(Call call) {
-    return CopyStatus.of(call.domain(), call.conversation());
   }
 
   private static Document renderable(FrozenConversation snapshot) {

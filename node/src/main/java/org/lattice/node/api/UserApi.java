@@ -100,7 +100,10 @@ public final class UserApi {
             "format",
             "version"),
         new Route("PUT", CONVERSATION + "/read", InboxCalls::markRead),
-        new Route("GET", CONVERSATION + "/participants", PeopleCalls::participants),
+        new Route(
+            "GET",
+            CONVERSATION + "/participants",
+            CopyStatus.learnedFirst(PeopleCalls::participants)),
         new Route("GET", "/v1/addresses/{address}", PeopleCalls::lookUp),
         new Route("GET", "/v1/unread", InboxCalls::unread),
         new Route("GET", "/v1/events", EventStream::ofInbox),
