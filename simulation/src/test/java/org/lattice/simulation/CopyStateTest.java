@@ -266,6 +266,20 @@ class CopyStateTest extends CallStory {
   }
 
   @Test
+  void historyThatIsNotCommittedYetDoesNotMakeACopyLive() {
+    openUntilSnapshot();
+    missPosts();
+    setRelay(20, 2);
+    federation.heal(B);
+    SimulatedNode leader = federation.domain(B).leader();
+    while (state(leader) != Status.State.LIVE) {
+      federation.runFor(ofMillis(1).dividedBy(5));
+    }
+    Services services = requireNonNull(leader.domain().services());
+    assertThat(services.ledger().conversation(PAD).version()).isEqualTo(21);
+  }
+
+  @Test
   void aReadThatOutlastsACatchUpIsNotLive() {
     returnOverAThinLink();
     Freshness freshness = await(reads(BOB).confirm(PAD));
