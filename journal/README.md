@@ -386,6 +386,9 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 36.3 | [After a second restore, a repeated promotion undid a removal](bug-36.3-repeat-after-two-restores.md) |
 | 36.4 | [One node's lost store made a restore end valid tokens](bug-36.4-lost-store-ends-tokens.md) |
 | 36.5 | [A restore repeated a removal that was older than its backup](bug-36.5-removal-older-than-the-backup.md) |
+| 36.6 | [A restore took changes as made that had been refused for an unknown account](bug-36.6-refused-for-an-unknown-account.md) |
+| 36.8 | [The advice to empty one restored node lost an edit when two had been restored](bug-36.8-advice-while-a-node-is-down.md) |
+| 36.9 | [A mark that could not be written kept a node out](bug-36.9-unwritable-mark.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |

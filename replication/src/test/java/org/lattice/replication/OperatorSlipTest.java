@@ -57,7 +57,8 @@ class OperatorSlipTest {
     domain.kill(2);
     restore(0);
     assertThatThrownBy(() -> proceedWithout(2, 0)).hasMessageContaining("only node [0] was");
-    assertThat(domain.state(0)).contains("hear from node 2", "only node [0] was restored");
+    assertThat(domain.state(0))
+        .contains("hear from node 2", "only node [0] was restored; put the set-aside data back");
   }
 
   @Test
@@ -222,7 +223,7 @@ class OperatorSlipTest {
 
     assertThat(domain.leader()).isEmpty();
     assertThat(ALL)
-        .allMatch(node -> domain.state(node).contains("restored; put their set-aside data back"));
+        .allMatch(node -> domain.state(node).contains("restored; put the set-aside data back"));
   }
 
   @Test

@@ -168,7 +168,7 @@ class UnreadableLogTest {
   }
 
   @Test
-  void aMarkOnABadSectorIsWrittenElsewhere() {
+  void aMarkOnABadSectorIsWrittenElsewhereWhileItsNodeServesOn() {
     SimulatedDomain domain = new SimulatedDomain(1, 3);
     domain.commitEverywhere(20);
     MemoryDisk beside = domain.disks.getFirst().beside();
@@ -177,6 +177,7 @@ class UnreadableLogTest {
     domain.commitEverywhere(20);
     domain.runFor(10_000);
     domain.commitEverywhere(1);
+    assertThat(domain.node(0).machine().openings).isEqualTo(1);
     assertThat(beside.hasLostSector()).isFalse();
     assertThat(CommitMark.read(beside).orElseThrow().index()).isGreaterThan(40);
   }

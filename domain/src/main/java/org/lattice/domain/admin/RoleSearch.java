@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -30,7 +30,7 @@ final class RoleSearch {
   private final Store restored;
   private final Store later;
   private final boolean sameEpoch;
-  private final Predicate<String> hasAccount;
+  private final BiPredicate<String, Long> hadAccount;
 
   /** By conversation, the changes that only the log has. */
   private final Map<String, List<Logged>> logged = new HashMap<>();
@@ -39,22 +39,27 @@ final class RoleSearch {
    * @param decided it came back in a recovery, so the host had taken it
    */
   private record Logged(
-      Delta delta, long timeMillis, boolean lost, boolean decided, boolean anyAccount) {}
+      Delta delta, long timeMillis, long index, boolean decided, boolean anyAccount) {}
 
   /**
    * @param sameEpoch the old data went on from the backup with no restore in between
+   * @param hadAccount whether an address of ours had an account before that index of the old log
    */
   RoleSearch(
-      String domain, Store restored, Store later, boolean sameEpoch, Predicate<String> hasAccount) {
+      String domain,
+      Store restored,
+      Store later,
+      boolean sameEpoch,
+      BiPredicate<String, Long> hadAccount) {
     this.domain = domain;
     this.restored = restored;
     this.later = later;
     this.sameEpoch = sameEpoch;
-    this.hasAccount = hasAccount;
+    this.hadAccount = hadAccount;
   }
 
-  /** In the log's order, each command. It is {@code lost} if it came after the backup. */
-  void read(Command command, long index, boolean lost) {
+  /** In the log's order, each command that came after the backup. */
+  void read(Command command, long index) {
     String id = command.getConversation();
     if (!(command.hasOrder() || command.hasAppend()) || !Names.isHostedBy(id, domain)) {
       return;
@@ -63,11 +68,11 @@ final class RoleSearch {
     if (command.hasOrder()) {
       Order order = command.getOrder();
       Delta delta = Stored.delta(order.getDelta());
-      changes.add(new Logged(delta, order.getTimeMs(), lost, false, order.getRepeated()));
+      changes.add(new Logged(delta, order.getTimeMs(), index, false, order.getRepeated()));
     } else {
       for (Version version : Stored.segment(command.getAppend().getSegment()).versions()) {
         changes.add(
-            new Logged(version.entry().delta(), version.entry().timeMillis(), lost, true, true));
+            new Logged(version.entry().delta(), version.entry().timeMillis(), index, true, true));
       }
     }
     changes.removeIf(change -> !LostParticipants.areChangedBy(change.delta()));
@@ -93,16 +98,26 @@ final class RoleSearch {
     long shared = sharedVersion(id);
     // Another epoch may have begun from a backup, of another branch, that is older than this one.
     long backedUpMillis = sameEpoch ? Long.MIN_VALUE : row(restored, id).getTimeMs();
+    if (sameEpoch) {
+      // A killed node's store may end before the backup, and its log does not say what was refused.
+      forEachChange(
+          restored,
+          id,
+          0,
+          version ->
+              participants.saved(version.entry().delta(), version.entry().timeMillis(), false));
+    }
     forEachChange(
+        later,
         id,
-        0,
+        sameEpoch ? shared : 0,
         version -> {
           long millis = version.entry().timeMillis();
           boolean lost = version.number() > shared && millis > backedUpMillis;
           participants.saved(version.entry().delta(), millis, lost);
         });
     for (Logged change : logged.getOrDefault(id, List.of())) {
-      boolean lost = change.lost() && change.timeMillis() > backedUpMillis;
+      boolean lost = change.timeMillis() > backedUpMillis;
       if (change.decided()) {
         participants.saved(change.delta(), change.timeMillis(), lost);
       } else {
@@ -111,7 +126,9 @@ final class RoleSearch {
             change.timeMillis(),
             lost,
             address ->
-                change.anyAccount() || !Names.isAt(address, domain) || hasAccount.test(address));
+                change.anyAccount()
+                    || !Names.isAt(address, domain)
+                    || hadAccount.test(address, change.index()));
       }
     }
     return participants;
@@ -123,10 +140,8 @@ final class RoleSearch {
    */
   private boolean matters(String id) {
     List<Delta> lost = new ArrayList<>();
-    forEachChange(id, sharedVersion(id), version -> lost.add(version.entry().delta()));
-    logged.getOrDefault(id, List.of()).stream()
-        .filter(Logged::lost)
-        .forEach(change -> lost.add(change.delta()));
+    forEachChange(later, id, sharedVersion(id), version -> lost.add(version.entry().delta()));
+    logged.getOrDefault(id, List.of()).forEach(change -> lost.add(change.delta()));
     if (lost.isEmpty() || !sameEpoch) {
       return !lost.isEmpty();
     }
@@ -154,8 +169,8 @@ final class RoleSearch {
     return reordered == 0 ? backedUp : Math.min(backedUp, reordered - 1);
   }
 
-  private void forEachChange(String id, long after, Consumer<Version> visitor) {
-    later.scan(
+  private static void forEachChange(Store store, String id, long after, Consumer<Version> visitor) {
+    store.scan(
         Keys.BLOCK.of(id, after + 1),
         Keys.end(Keys.BLOCK.of(id)),
         (_, block) -> {

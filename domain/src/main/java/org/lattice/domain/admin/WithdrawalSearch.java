@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,9 @@ public final class WithdrawalSearch {
   /** The rows of accounts, tokens and the epoch that only the log has. */
   private final Map<byte[], Row> logged = new TreeMap<>(Arrays::compareUnsigned);
 
+  /** By name, the indexes at which the log created accounts. */
+  private final Map<String, Long> createdAt = new HashMap<>();
+
   private final List<Withdrawal> found = new ArrayList<>();
 
   /**
@@ -52,7 +56,7 @@ public final class WithdrawalSearch {
   public static List<Withdrawal> run(
       String domain, Store restored, Moment backup, Leftovers leftovers) {
     WithdrawalSearch search = new WithdrawalSearch(restored, leftovers.store());
-    leftovers.forEachEntry((entry, _) -> search.readRows(entry));
+    leftovers.forEachEntry(search::readRows);
     byte[] epoch = search.laterRow(Keys.EPOCH.of());
     boolean sameEpoch = epoch != null && Stored.wrap(epoch).equals(backup.epoch());
     if (epoch == null
@@ -62,12 +66,13 @@ public final class WithdrawalSearch {
       return List.of();
     }
     RoleSearch roles =
-        new RoleSearch(domain, restored, leftovers.store(), sameEpoch, search::hasAccount);
+        new RoleSearch(domain, restored, leftovers.store(), sameEpoch, search::hadAccount);
     leftovers.forEachEntry(
-        (entry, index) ->
-            commands(entry)
-                .forEach(
-                    command -> roles.read(command, index, !sameEpoch || index > backup.index())));
+        (entry, index) -> {
+          if (!sameEpoch || index > backup.index()) {
+            commands(entry).forEach(command -> roles.read(command, index));
+          }
+        });
     boolean continues = sameEpoch && leftovers.isWhole();
     search.findAccounts(continues, leftovers.lastIndex());
     search.findTokens(continues);
@@ -96,19 +101,24 @@ public final class WithdrawalSearch {
     return round.getCommandsList();
   }
 
-  private void readRows(ByteString entry) {
+  private void readRows(ByteString entry, long index) {
     for (Command command : commands(entry)) {
       for (Row row : command.getRows().getRowsList()) {
         byte table = row.getKey().byteAt(0);
         if (Tokens.dependOn(row) || table == Keys.EPOCH.of()[0] || table == Keys.BEGAN.of()[0]) {
           logged.put(row.getKey().toByteArray(), row);
+        } else if (table == Keys.CREATED.of()[0]) {
+          createdAt.put(Keys.name(row.getKey().toByteArray(), 1), index);
         }
       }
     }
   }
 
-  private boolean hasAccount(String address) {
-    return laterRow(Keys.ACCOUNT.of(address.substring(0, address.indexOf('@')))) != null;
+  private boolean hadAccount(String address, long index) {
+    String name = address.substring(0, address.indexOf('@'));
+    return createdAt.containsKey(name)
+        ? createdAt.get(name) < index
+        : Invitations.existedBefore(later, address, index);
   }
 
   /** If not, any account of that name in the old data was made apart from the restored one. */

@@ -78,7 +78,12 @@ public final class Invitations {
   }
 
   boolean existedBefore(String address, long index) {
-    return store.get(Keys.ACCOUNT.of(name(address))) != null && createdIndex(address) < index;
+    return existedBefore(store, address, index);
+  }
+
+  public static boolean existedBefore(Store store, String address, long index) {
+    return store.get(Keys.ACCOUNT.of(name(address))) != null
+        && new Invitations(store).createdIndex(address) < index;
   }
 
   /** Notes the invitation of one of this domain's addresses. */

@@ -242,6 +242,7 @@ class RestoredAccessTest {
     assertThat(alice.call(typo, "{'role':'owner'}").status()).isBetween(400, 499);
     assertThat(remove(alice, alice).status()).isEqualTo(409);
     give(alice, ann, "owner");
+    var _ = Program.signUp(domain, "nobody");
 
     restore(backup);
 
@@ -400,6 +401,21 @@ class RestoredAccessTest {
     restore(third);
 
     assertThat(roles()).contains("dave@a.test editor");
+  }
+
+  @Test
+  void aRefusedCreationHidesNoRemovalFromTheRealOne() throws Exception {
+    String other = "conversations/a.test/other";
+    String body = "{'name':'other','participants':[{'address':'erin@a.test','role':'editor'}]}";
+    assertThat(alice.call("POST conversations", body).status()).isBetween(400, 499);
+    Program erin = Program.signUp(domain, "erin");
+    alice.call("POST conversations", body).ok();
+    byte[] backup = backup();
+    alice.call("DELETE " + other + "/participants/erin@a.test").ok();
+
+    restore(backup);
+
+    assertThat(erin.call("GET " + other).status()).isEqualTo(404);
   }
 
   private static void give(Program by, Program to, String role) throws Exception {

@@ -42,21 +42,25 @@ public final class CommitMark implements AutoCloseable {
     }
   }
 
-  /** Only the first write is synced, since later ones would compete with the log's. */
+  /**
+   * Only the first write is synced, since later ones would compete with the log's. A mark that
+   * cannot be written is deleted, which lets go of a bad sector and leaves no old one behind.
+   */
   public void write(Position committed) {
     ByteBuffer mark = ByteBuffer.allocate(BYTES).putInt(FORMAT);
     Checksums.seal(mark.putLong(committed.index()).putInt(committed.term()), 0);
-    if (file != null) {
-      file.write(0, mark.flip());
-      return;
-    }
-    if (read(disk).isEmpty()) {
-      // Lets go of a sector that may have failed.
+    try {
+      if (file != null) {
+        file.write(0, mark.flip());
+      } else {
+        file = disk.open(FILE);
+        file.write(0, mark.flip());
+        file.sync();
+      }
+    } catch (StorageException _) {
+      close();
       disk.delete(FILE);
     }
-    file = disk.open(FILE);
-    file.write(0, mark.flip());
-    file.sync();
   }
 
   @Override

@@ -127,11 +127,10 @@ final class Lineages {
     return "nodes " + groups + " hold different restores or setups; empty those that are wrong";
   }
 
-  /** Two nodes may have been the only holders of a commit, so emptying them would lose it. */
+  /** Emptying them could lose a commit, since a node that is not yet heard may be restored too. */
   private static String only(List<Integer> fresh) {
-    return (fresh.size() == 1
-            ? "only node " + fresh + " was restored; empty it"
-            : "only nodes " + fresh + " were restored; put their set-aside data back")
-        + " to keep the domain's data, or restore all three to go back to the backup";
+    return (fresh.size() == 1 ? "only node " + fresh + " was" : "only nodes " + fresh + " were")
+        + " restored; put the set-aside data back to keep the domain's data, or restore all three"
+        + " to go back to the backup";
   }
 }
