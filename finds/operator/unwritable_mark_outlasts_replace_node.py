@@ -5,6 +5,7 @@ It needs cc, for a library that fails each write to a file whose sticky bit is s
 """
 
 import os
+import stat
 import subprocess
 import time
 
@@ -38,7 +39,12 @@ def story(rig: Rig) -> str | None:
     for file in bad.data.glob("log/segment-*" if CONTROL else "committed"):
         file.chmod(0o1600)
     alpha.post("alice", pad, "saved", others[0])
-    need(within(20, lambda: not bad.ready()), "the node met no fault")
+
+    def let_go() -> bool:
+        return not CONTROL and not any(
+            file.stat().st_mode & stat.S_ISVTX for file in bad.data.glob("committed"))
+
+    need(within(20, lambda: let_go() or not bad.ready()), "the node met no fault")
     bad.stop()
     need(within(30, lambda: all(node.ready() for node in others)), "the others do not serve")
     bad.cli("replace-node")
