@@ -358,7 +358,10 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 25.2 | [A tab adopted typing that another had taken, and overwrote that tab's keys](bug-25.2-tab-adopts-typing-that-another-has-taken.md) |
 | 26.1 | [A read just after a socket's resume is stale, but says `live`](bug-26.1-read-after-a-resume.md) |
 | 27.1 | [Messages after a paste were not marked as new](bug-27.1-new-messages-unmarked.md) |
+| 28.1 | [28.2, 28.3: As a link healed, stale answers said `live`](bug-28.1-live-as-a-link-heals.md) |
 | 29.1 | [A write that was answered 404 `no_message` was applied by its repeat](bug-29.1-no-message-applied-later.md) |
+| 29.3 | [32.3: An invitation was dropped under "Saved"](bug-29.3-invitation-dropped-under-saved.md) |
+| 29.4 | [One refused deletion or removal read as "Saved"](bug-29.4-lone-refusal-read-as-saved.md) |
 | 29.5 | [29.6: A key before a link, or an accent within it, removed the link](bug-29.5-links-read-back-as-text.md) |
 | 29.7 | [A cancelled composition deleted the inline reply's mark before it](bug-29.7-cancelled-composition-took-an-anchor.md) |
 | 29.8 | [A replacement over HTTP landed left of what someone had typed before the replaced words](bug-29.8-http-replacement-jumps-left.md) |
@@ -377,6 +380,12 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 31.6 | [A second restore repeated a lost conversation's invitations in its namesake](bug-31.6-namesake.md) |
 | 31.7 | [After a restore, a held invitation undid the removal that had followed it](bug-31.7-held-invitation-undoes-its-removal.md) |
 | 31.9 | [A restore that was killed between two renames, and repeated, found nothing](bug-31.9-split-old-data.md) |
+| 32.1 | [29.2, 29.10: Changes of participants took effect out of order, or never](bug-32.1-changes-of-participants-out-of-order.md) |
+| 32.4 | [32.4, 32.7: A refusal dropped keys, a reply's place, a confirmed dialog, and undo](bug-32.4-what-a-refusal-interrupted.md) |
+| 32.5 | [32.10: A private reply took an outsider, or nobody](bug-32.5-private-reply-with-a-newcomer.md) |
+| 32.6 | [29.9: A conversation that was opened by its link marked nothing as new](bug-32.6-link-marks-nothing-as-new.md) |
+| 32.8 | [A new tab said "Saved" beside a stopped one](bug-32.8-saved-beside-a-stopped-tab.md) |
+| 32.9 | [The left arrow to a message's start was undone just after a refusal](bug-32.9-arrow-undone-after-a-focus.md) |
 | 33.1 | [Followers did not notice a host whose disks were rolled back](bug-33.1-rolled-back-host-goes-unnoticed.md) |
 | 33.2 | [A recovery that lacked an author's earlier root named the wrong cause](bug-33.2-recovery-lacks-an-earlier-root.md) |
 | 34.1 | [An entry of 0.2.0 can bear the mark of a believed time by chance](bug-34.1-a-mark-by-chance.md) |
@@ -389,6 +398,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 36.6 | [A restore took changes as made that had been refused for an unknown account](bug-36.6-refused-for-an-unknown-account.md) |
 | 36.8 | [The advice to empty one restored node lost an edit when two had been restored](bug-36.8-advice-while-a-node-is-down.md) |
 | 36.9 | [A mark that could not be written kept a node out](bug-36.9-unwritable-mark.md) |
+| 37.1 | [A blocked domain borrowed what the host wrote after the block](bug-37.1-blocked-domain-borrows.md) |
+| 37.5 | [A loan stopped at what the host signed with a key that has ended](bug-37.5-loans-under-ended-keys.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
