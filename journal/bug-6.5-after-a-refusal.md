@@ -17,7 +17,7 @@ A store that fails could always have done that. So a carried-on writer's new del
 The writer's last saved deltas may have been ordered after those bases, though it counted them, so `OthersInserts` takes them back past the others. A base counts only with its hash, so someone who was removed cannot probe later versions. No log entry does anything new.
 
 Where the positions cannot be known, no letter is dropped, as before: if a base is not in this history, if some of the writer's deltas were discarded or never arrived, or past about 30,000 inserts by others while a saved delta was on its way.
-A discard leaves an empty row to say so, since a delta without text has no row either. Discards from before this fix left none.
+A discard leaves an empty row to say so, since a delta without text has no row either. Discards from before this fix left none. A test in `RefusedAcrossBasesTest` shows the letter that a discard leaves, and is expected to fail.
 
 **Tests.** `client.test.ts`: "takes keys" (two) and "refused text lacks a letter". `placement.test.ts`: "after a crash", "are all saved", "a failed store", "stored typing reads as it stood", and the seeded cases, which compare the stored text with the document's.
 `refusals.test.ts`: "leaves the caret". `RefusedAcrossBasesTest`, and `finds/clients/refused_text_regains_a_deleted_letter.mjs`.

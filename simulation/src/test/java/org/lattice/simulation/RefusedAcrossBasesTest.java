@@ -11,6 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Attributes;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
@@ -80,6 +81,23 @@ class RefusedAcrossBasesTest extends CallStory {
     federation.runFor(ofSeconds(3));
 
     assertThat(texts()).containsExactly("ab");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "6.5: positions cannot be followed past a delta that was discarded",
+      withExceptions = AssertionError.class)
+  void aLetterThatWasDeletedAfterADiscardIsGoneToo() {
+    make(insert(0, "discarded"));
+    refuseTheRest();
+    await(new RefusedTexts(nodeOf(BOB).domain(), BOB).discard("a.test:pad:7"));
+    make(insert(9, "wordz"));
+    alicesEdit(insert(1, "!"));
+    make(delete(13));
+    send(deltas.size());
+    federation.runFor(ofSeconds(3));
+
+    assertThat(texts()).containsExactly("word");
   }
 
   @ParameterizedTest
