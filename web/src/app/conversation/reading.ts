@@ -33,13 +33,8 @@ export function useStartingPoint(
     const isReplaced = shown.current !== stage;
     const interrupted = isReplaced ? shown.current.lastUsed : undefined;
     shown.current = stage;
-    if (interrupted && wasInMessage) {
-      const message = stage.document.message(interrupted.id);
-      const place = conversation.interruptedAt;
-      if (message) stage.focus(message.id, place?.message === message ? place : undefined);
-      else stage.actions.write(0);
-      return;
-    }
+    // The stage resumes that typing.
+    if (interrupted && wasInMessage) return;
     const target = message ?? bestMatches(stage.rows, query ?? "")[0];
     if (interrupted && stage.document.message(interrupted.id)) stage.list?.reveal(interrupted.id);
     else if (target) stage.reveal(target);
