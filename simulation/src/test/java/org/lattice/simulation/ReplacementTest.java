@@ -1,8 +1,10 @@
 package org.lattice.simulation;
 
+import static com.google.common.base.Verify.verify;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -10,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Attributes;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -17,6 +20,7 @@ import org.lattice.document.Span;
 import org.lattice.document.VisibleEdit;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.program.Write;
 
 /** A program replaces the words of message 7, as they were at version 2. */
@@ -71,6 +75,26 @@ class ReplacementTest extends CallStory {
     federation.heal(B);
     assertThat(await(apply(SPLICE))).isInstanceOf(Outcome.Saved.class);
     assertThat(text()).isEqualTo("fixed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "41.1: the two forms differ, so the held one is kept as displaced",
+      withExceptions = AssertionError.class)
+  void aRepeatThatIsHeldAfterARestoreIsNotListedAsRefused() {
+    SimulatedDomain own = federation.domain(B);
+    var _ = federation.account(BOB);
+    ByteString backup = await(own.backUp(own.leader()));
+    await(apply(OLD_SPLICE));
+    federation.linkDown(B);
+    own.restore(backup, 3);
+    federation.runFor(ofSeconds(10));
+    verify(await(applyWithoutWaiting(SPLICE)) instanceof Outcome.Held);
+    federation.heal(B);
+    federation.runFor(ofSeconds(30));
+    verify(text().equals("fixed"));
+
+    assertThat(await(new RefusedTexts(nodeOf(BOB).domain(), BOB).list()).texts()).isEmpty();
   }
 
   @Test
