@@ -3,6 +3,7 @@ package org.lattice.trust.folder;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.RangeSet;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
@@ -29,6 +30,7 @@ import org.lattice.trust.pki.Acknowledgements;
 import org.lattice.trust.pki.Authority;
 import org.lattice.trust.pki.Authority.Holder;
 import org.lattice.trust.pki.Authority.Terms;
+import org.lattice.trust.pki.Backdatings;
 import org.lattice.trust.pki.Credential;
 import org.lattice.trust.pki.KeyPairs;
 import org.lattice.trust.pki.Serials;
@@ -176,18 +178,19 @@ public final class Issuer {
       throws KeysException {
     try (var _ = new FolderLock(folder)) {
       Map<BigInteger, Instant> revoked = new TreeMap<>(Inventory.revoked(folder));
-      Map<BigInteger, Instant> backdated = new TreeMap<>();
+      Map<BigInteger, RangeSet<Instant>> backdated = new TreeMap<>();
       Instant now = clock.instant();
       for (X509Certificate certificate : certificates) {
         revoked.merge(certificate.getSerialNumber(), since, Comparators::min);
         if (since.isBefore(now.minus(ABOUT_NOW))) {
-          backdated.put(certificate.getSerialNumber(), now);
+          backdated.put(certificate.getSerialNumber(), Backdatings.span(since, now));
         }
       }
       Set<ByteString> acknowledged = new LinkedHashSet<>(leaves);
       for (RevocationList own : folder.revocationLists(List.of(root()))) {
         acknowledged.addAll(own.acknowledged());
-        own.backdated().forEach((serial, made) -> backdated.merge(serial, made, Comparators::max));
+        own.backdated()
+            .forEach((serial, spans) -> backdated.merge(serial, spans, Backdatings::union));
       }
       if (acknowledged.size() > Acknowledgements.MOST) {
         throw new KeysException(

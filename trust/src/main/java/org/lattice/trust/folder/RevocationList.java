@@ -1,5 +1,7 @@
 package org.lattice.trust.folder;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
@@ -80,17 +82,21 @@ public record RevocationList(X509Certificate root, X509CRL list) {
     return Acknowledgements.in(list);
   }
 
-  Map<BigInteger, Instant> backdated() {
+  Map<BigInteger, RangeSet<Instant>> backdated() {
     return Backdatings.in(list);
   }
 
   /** Whether this revokes all that the other does, as widely, and acknowledges as much. */
   boolean includes(RevocationList other) {
     Map<BigInteger, Instant> own = entries();
-    Map<BigInteger, Instant> made = backdated();
+    Map<BigInteger, RangeSet<Instant>> spans = backdated();
     return acknowledged().containsAll(other.acknowledged())
         && other.backdated().entrySet().stream()
-            .allMatch(e -> !made.getOrDefault(e.getKey(), Instant.MIN).isBefore(e.getValue()))
+            .allMatch(
+                e ->
+                    spans
+                        .getOrDefault(e.getKey(), ImmutableRangeSet.of())
+                        .enclosesAll(e.getValue()))
         && other.entries().entrySet().stream()
             .allMatch(e -> !own.getOrDefault(e.getKey(), Instant.MAX).isAfter(e.getValue()));
   }

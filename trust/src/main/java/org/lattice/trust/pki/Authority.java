@@ -1,6 +1,7 @@
 package org.lattice.trust.pki;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.RangeSet;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -110,7 +111,7 @@ public record Authority(Credential root) {
    */
   public X509CRL revocationList(
       Map<BigInteger, Instant> revoked,
-      Map<BigInteger, Instant> backdated,
+      Map<BigInteger, RangeSet<Instant>> backdated,
       Set<ByteString> acknowledged,
       Instant now) {
     try {
@@ -123,11 +124,11 @@ public record Authority(Credential root) {
         builder.addExtension(Acknowledgements.extension(acknowledged));
       }
       for (var entry : revoked.entrySet()) {
-        Instant made = backdated.get(entry.getKey());
+        RangeSet<Instant> spans = backdated.get(entry.getKey());
         builder.addCRLEntry(
             entry.getKey(),
             Date.from(entry.getValue()),
-            made == null ? null : new Extensions(Backdatings.extension(made)));
+            spans == null ? null : new Extensions(Backdatings.extension(spans)));
       }
       byte[] der = builder.build(signer(root.key())).getEncoded();
       return (X509CRL)

@@ -28,6 +28,7 @@ import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.pki.Authority;
 import org.lattice.trust.pki.Authority.Holder;
 import org.lattice.trust.pki.Authority.Terms;
+import org.lattice.trust.pki.Backdatings;
 import org.lattice.trust.pki.KeyPairs;
 import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Serials;
@@ -86,7 +87,8 @@ public final class TestFederation {
     Instant made = Instant.ofEpochMilli(madeMillis);
     Map<BigInteger, Instant> since = Map.of(serial, Instant.ofEpochMilli(fromMillis));
     Authority authority = member(signer.domain()).authority;
-    lists.add(authority.revocationList(since, Map.of(serial, made), Set.of(), made));
+    var spans = Map.of(serial, Backdatings.span(Instant.ofEpochMilli(fromMillis), made));
+    lists.add(authority.revocationList(since, spans, Set.of(), made));
     revoke(signer, fromMillis);
   }
 

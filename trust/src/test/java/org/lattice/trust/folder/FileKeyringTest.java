@@ -124,6 +124,24 @@ class FileKeyringTest {
   }
 
   @Test
+  void aLaterRevocationDisownsOnlyItsOwnSpan() throws Exception {
+    Signer key = a.own();
+    issuer().rotate(Duration.ZERO, YEAR);
+    long start = now.toEpochMilli();
+    long hour = HOUR.toMillis();
+    issuer().revoke(List.of(key.certificate()), now);
+    for (int i = 0; i < 2; i++) {
+      now = now.plus(HOUR.multipliedBy(4));
+      issuer().revoke(List.of(key.certificate()), now.minus(HOUR.multipliedBy(2)));
+    }
+    a.reload();
+
+    assertThat(List.of(1, 3, 5, 7, 9))
+        .filteredOn(hours -> a.disowns(key, start + hours * hour))
+        .containsExactly(3, 7);
+  }
+
+  @Test
   void aWaitingKeyStepsInEarlyForARevokedOne() throws Exception {
     Signer old = a.own();
     var waiting = issuer().rotate(HOUR, YEAR);
