@@ -111,6 +111,15 @@ public final class Inboxes implements Ledger.Listener {
     }
   }
 
+  @Override
+  public void cut(ConversationCopy copy, Set<String> localsBefore) {
+    if (!watchers.isEmpty() || !orders.isEmpty()) {
+      localsBefore.forEach(address -> update(address, copy));
+      changed.put(copy.id(), copy);
+      batcher.request();
+    }
+  }
+
   /** A departure takes the conversation off the list before the host has heard of it, */
   @Override
   public void held(ConversationCopy copy, WriterId writer) {

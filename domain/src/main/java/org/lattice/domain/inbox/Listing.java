@@ -200,7 +200,7 @@ final class Listing {
       return true;
     }
     if (search.matches()) {
-      long read = ReadMarks.version(ledger.store(), address, copy.id());
+      long read = ReadMarks.version(ledger, address, copy);
       Summary summary =
           Summary.of(
               document,
@@ -249,7 +249,7 @@ final class Listing {
   }
 
   private boolean isRead(Place place) {
-    return ReadMarks.version(ledger.store(), address, place.conversation()) >= place.version();
+    return ReadMarks.isAt(ledger.store(), address, place);
   }
 
   private boolean isReplyTo(ConversationCopy parentCopy, Conversation reply) {

@@ -1,30 +1,81 @@
 package org.lattice.domain.inbox;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
 
-/** How far each account has read each conversation. */
+/**
+ * How far each account has read each conversation.
+ *
+ * <p>A cut or a restore can give a version's number to another entry. So a mark is a version and
+ * the start of its hash, and counts only while the history has that. One in borrowed history is
+ * followed by a second, from before the loan. Earlier releases stored a bare version.
+ */
 public final class ReadMarks {
   private ReadMarks() {}
 
-  public static long version(Store store, String address, String conversation) {
-    byte[] row = store.get(Keys.READ.of(address, conversation));
-    return row == null ? 0 : Longs.fromByteArray(row);
+  /** The last version of the present history that the account has surely read. */
+  public static long version(Ledger ledger, String address, ConversationCopy copy) {
+    byte[] row = ledger.store().get(Keys.READ.of(address, copy.id()));
+    if (row == null) {
+      return 0;
+    }
+    long sure = ledger.cache().restores().firstAmbiguous(copy) - 1;
+    ByteBuffer marks = ByteBuffer.wrap(row);
+    while (marks.hasRemaining()) {
+      long version = marks.getLong();
+      if (version <= sure) {
+        return version;
+      }
+      Long stamp = marks.hasRemaining() ? marks.getLong() : null;
+      if (version <= copy.version() && (stamp == null || stamp == stamp(ledger, copy, version))) {
+        return version;
+      }
+    }
+    return sure;
   }
 
-  /** Has no effect unless the mark is still at {@code from}. */
-  public static Command raise(String address, String conversation, long from, long to) {
-    byte[] key = Keys.READ.of(address, conversation);
-    return Stored.write(row(key, to)).toBuilder()
-        .addExpected(from == 0 ? Stored.delete(key) : row(key, from))
+  /** Whether the account is known to have read it all. It needs no copy in memory. */
+  static boolean isAt(Store store, String address, Place place) {
+    byte[] row = store.get(Keys.READ.of(address, place.conversation()));
+    if (row == null) {
+      return place.version() == 0;
+    }
+    ByteBuffer mark = ByteBuffer.wrap(row);
+    return mark.getLong() == place.version()
+        && (!mark.hasRemaining() || mark.getLong() == place.stamp());
+  }
+
+  /** Null if there is nothing to raise. It has no effect if another mark gets in first. */
+  public static @Nullable Command raise(
+      Ledger ledger, String address, ConversationCopy copy, long version) {
+    if (version > copy.version() || version <= version(ledger, address, copy)) {
+      return null;
+    }
+    byte[] key = Keys.READ.of(address, copy.id());
+    byte[] old = ledger.store().get(key);
+    byte[] row = mark(ledger, copy, version);
+    if (copy.versionBeforeLoan() < version) {
+      row = Bytes.concat(row, mark(ledger, copy, copy.versionBeforeLoan()));
+    }
+    return Stored.write(Stored.put(key, Stored.wrap(row))).toBuilder()
+        .addExpected(old == null ? Stored.delete(key) : Stored.put(key, Stored.wrap(old)))
         .build();
   }
 
-  private static Row row(byte[] key, long version) {
-    return Stored.put(key, Stored.wrap(Longs.toByteArray(version)));
+  private static byte[] mark(Ledger ledger, ConversationCopy copy, long version) {
+    return Bytes.concat(
+        Longs.toByteArray(version), Longs.toByteArray(stamp(ledger, copy, version)));
+  }
+
+  private static long stamp(Ledger ledger, ConversationCopy copy, long version) {
+    return Place.stamp(ledger.histories().hashAt(copy, version));
   }
 }

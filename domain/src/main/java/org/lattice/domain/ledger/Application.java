@@ -98,6 +98,8 @@ final class Application {
 
   void finish() {
     closeSegment();
+    long version = copy.version;
+    Set<String> locals = copy.locals;
     if (cut != null && copy.hosted()) {
       if (copy.version == cut.getBadVersion()) {
         copy.changedIndex = index;
@@ -106,6 +108,10 @@ final class Application {
       }
     } else if (cut != null || disowned) {
       cutFollowed();
+    }
+    if (copy.version < version) {
+      copy.changedIndex = index;
+      announce(listener -> listener.cut(copy, locals));
     }
   }
 

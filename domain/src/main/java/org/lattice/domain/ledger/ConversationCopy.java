@@ -209,6 +209,11 @@ public final class ConversationCopy {
     return beforeLoan != null;
   }
 
+  /** The last version that is not borrowed. */
+  public long versionBeforeLoan() {
+    return beforeLoan == null ? version : beforeLoan.getVersion();
+  }
+
   /** The log entry that last took back history that was valid, and so may have been shown. */
   public long retreatIndex() {
     return retreatIndex;

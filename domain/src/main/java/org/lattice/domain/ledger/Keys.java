@@ -56,7 +56,7 @@ public enum Keys {
   KEPT('k'),
   /** Conversation, author, writer: the link of the last delta before those in the outbox. */
   LINK('l'),
-  /** Address, conversation: the version that they have read. */
+  /** Address, conversation: the version that they have read, and what tells it from another. */
   READ('m'),
   /** Conversation, author, writer, number: a delta. */
   OUTBOX('o'),

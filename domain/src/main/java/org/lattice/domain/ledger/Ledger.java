@@ -83,6 +83,9 @@ public final class Ledger {
     /** The conversation was stopped or resumed. Its history may have been cut. */
     default void stopChanged(ConversationCopy copy) {}
 
+    /** The history has lost its end, at which these addresses of this domain took part. */
+    default void cut(ConversationCopy copy, Set<String> localsBefore) {}
+
     /** A hosted history has been held against the leader's. */
     default void compared(ConversationCopy copy, LeadersHead head) {}
 

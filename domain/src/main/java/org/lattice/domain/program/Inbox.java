@@ -8,6 +8,8 @@ import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 
@@ -88,14 +90,15 @@ public final class Inbox {
   }
 
   private CompletableFuture<Void> raiseMark(Services services, String conversation, long version) {
-    long mark = ReadMarks.version(services.ledger().store(), address, conversation);
-    if (version <= mark) {
+    Ledger ledger = services.ledger();
+    Command raise = ReadMarks.raise(ledger, address, ledger.conversation(conversation), version);
+    if (raise == null) {
       return completedFuture(null);
     }
     // If another mark got in first, this node has applied it by the time that it hears so.
     return services
         .leadership()
-        .attempt(ReadMarks.raise(address, conversation, mark, version))
+        .attempt(raise)
         .thenCompose(
             written ->
                 written ? completedFuture(null) : raiseMark(services, conversation, version));

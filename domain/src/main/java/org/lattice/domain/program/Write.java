@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
@@ -23,6 +24,7 @@ import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.rewind.HeldVersions;
@@ -214,8 +216,38 @@ public final class Write {
           if (!admitted) {
             return repeatFromOutside(services, document, change);
           }
-          return submit(services, conversation, change, repeated(services, document, change));
+          Outcome lost = onLostBase(services, document, change);
+          return lost != null
+              ? completedFuture(lost)
+              : submit(services, conversation, change, repeated(services, document, change));
         });
+  }
+
+  /**
+   * What became of the key's first request, if a cut took the version that it was based on. Its
+   * delta cannot be made again, so any request that may have had that base passes for it.
+   */
+  private @Nullable Outcome onLostBase(Services services, Conversation document, Change change) {
+    Ledger ledger = services.ledger();
+    ConversationCopy copy = ledger.conversation(document.id());
+    long base = change.base();
+    if (isSaved(document)
+        || copy.retreatIndex() == 0
+        || base < ledger.cache().restores().firstAmbiguous(copy)) {
+      return null;
+    }
+    Delta held = copy.outbox().find(writer, 1);
+    if (held != null) {
+      boolean lost =
+          held.baseVersion() == base
+              && (base > copy.version()
+                  || !ledger.histories().hashAt(copy, base).equals(held.baseHash()));
+      return lost ? new Outcome.Held() : null;
+    }
+    var refusal = ledger.refusals().of(copy, writer);
+    return refusal != null && refusal.getCode().equals(Refusal.BAD_BASE)
+        ? new Outcome.Refused(refusal.getCode(), refusal.getReason())
+        : null;
   }
 
   /** The key's first request made a delta, so one that makes none is another request. */

@@ -15,10 +15,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
+import org.lattice.document.Op;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.program.Change;
+import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.Write;
 import org.lattice.protocol.proto.ClientProto.Status.State;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
@@ -301,6 +309,101 @@ class RestoredFollowerTest {
           return !shown;
         });
     awaitLive(federation.user(BOB).open(PAD), again);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void whatTakesThePlaceOfSuchABranchIsUnread(int kept) {
+    type(alice, "y");
+    loseTheHost();
+    OpenConversation again = giveUpTheBranch(kept);
+    restore();
+    restored.call(domain -> new Inbox(domain, BOB).markRead(PAD, 3));
+    assertThat(inbox(true)).isEmpty();
+
+    List.of(C, D).forEach(federation::linkDown);
+    federation.heal(A);
+    federation.await("it agrees", ofMinutes(2), () -> copy(B, PAD).hash().equals(again.hash()));
+    type(again, "new");
+    awaitLive(federation.user(BOB).open(PAD), again);
+    federation.await("b.test has it", () -> version(B) == kept + 2);
+    restored.nodes().forEach(SimulatedNode::restart);
+    restored.leader();
+
+    assertThat(inbox(true)).extracting(Summary::readVersion).containsExactly(1L);
+    restored.call(domain -> new Inbox(domain, BOB).markRead(PAD, kept + 2));
+    assertThat(inbox(true)).isEmpty();
+    assertThat(inbox(false)).extracting(Summary::readVersion).containsExactly(kept + 2L);
+  }
+
+  @Test
+  void aMarkInALoanThatTheHostConfirmsStays() {
+    loseTheHost();
+    restore();
+    restored.call(domain -> new Inbox(domain, BOB).markRead(PAD, 2));
+    type(alice, "y");
+
+    federation.heal(A);
+
+    awaitLive(federation.user(BOB).open(PAD), alice);
+    assertThat(inbox(true)).extracting(Summary::readVersion).containsExactly(2L);
+  }
+
+  @Test
+  void inboxesHearThatSuchABranchHasGone() {
+    alice.edit(edit -> edit.removeParticipant(BOB));
+    String invented = user.create("new", ">", List.of(BOB, CAROL)).id();
+    loseTheHost();
+    giveUpTheBranch(0);
+    restore();
+    List<String> heard = new ArrayList<>();
+    ClientListener listener =
+        new ClientListener() {
+          @Override
+          public void inboxChanged(String conversation) {
+            heard.add(conversation);
+          }
+        };
+    federation.user(BOB, 0, listener).client().watchInbox();
+    assertThat(inbox(false)).extracting(Summary::id).containsExactly(invented);
+
+    List.of(C, D).forEach(federation::linkDown);
+    federation.heal(A);
+
+    federation.await("bob hears", ofMinutes(2), () -> heard.containsAll(List.of(PAD, invented)));
+    assertThat(inbox(false)).extracting(Summary::id).containsExactly(PAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void theRepeatOfAWriteOnSuchABranchSaysThatItWasRefused(int kept) {
+    loseTheHost();
+    OpenConversation again = giveUpTheBranch(kept);
+    restore();
+    assertThat(writeOnVersionTwo()).isEqualTo(new Outcome.Held());
+
+    List.of(C, D).forEach(federation::linkDown);
+    federation.heal(A);
+    federation.await(
+        "it is answered",
+        ofMinutes(2),
+        () -> copy(B, PAD).hash().equals(again.hash()) && copy(B, PAD).outbox().isEmpty());
+
+    assertThat(writeOnVersionTwo())
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class, refused -> assertThat(refused.code()).isEqualTo("bad_base"));
+  }
+
+  private Outcome writeOnVersionTwo() {
+    var caller = new Write.Caller(BOB, federation.account(BOB).token(), "key", 0);
+    Change change = new Change.Plain(2, List.of(new Op.SetAttribute("title", "Mine")));
+    SimulatedNode node = restored.leader();
+    return restored.call(_ -> new Write(node.domain(), node.process(), caller).apply(PAD, change));
+  }
+
+  private List<Summary> inbox(boolean unread) {
+    InboxQuery query = new InboxQuery("", null, unread, "", 10);
+    return restored.call(domain -> new Inbox(domain, BOB).list(query)).conversations();
   }
 
   private OpenConversation giveUpTheBranch(int kept) {
