@@ -400,6 +400,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 36.9 | [A mark that could not be written kept a node out](bug-36.9-unwritable-mark.md) |
 | 37.1 | [A blocked domain borrowed what the host wrote after the block](bug-37.1-blocked-domain-borrows.md) |
 | 37.5 | [A loan stopped at what the host signed with a key that has ended](bug-37.5-loans-under-ended-keys.md) |
+| 39.1 | [A restore over 0.1.0's log took saved invitations as refused](bug-39.1-first-releases-log.md) |
 | 41.1 | [A replacement that 0.2.0 saved is listed as refused after a restore (open)](bug-41.1-saved-replacement-listed-as-refused.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |

@@ -59,7 +59,7 @@ final class RoleSearch {
   }
 
   /** In the log's order, each command that came after the backup. */
-  void read(Command command, long index) {
+  void read(Command command, long index, int format) {
     String id = command.getConversation();
     if (!(command.hasOrder() || command.hasAppend()) || !Names.isHostedBy(id, domain)) {
       return;
@@ -68,7 +68,8 @@ final class RoleSearch {
     if (command.hasOrder()) {
       Order order = command.getOrder();
       Delta delta = Stored.delta(order.getDelta());
-      changes.add(new Logged(delta, order.getTimeMs(), index, false, order.getRepeated()));
+      boolean anyAccount = format == 1 || order.getRepeated();
+      changes.add(new Logged(delta, order.getTimeMs(), index, false, anyAccount));
     } else {
       for (Version version : Stored.segment(command.getAppend().getSegment()).versions()) {
         changes.add(

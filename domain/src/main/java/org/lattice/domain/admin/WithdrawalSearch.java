@@ -70,7 +70,10 @@ public final class WithdrawalSearch {
     leftovers.forEachEntry(
         (entry, index) -> {
           if (!sameEpoch || index > backup.index()) {
-            commands(entry).forEach(command -> roles.read(command, index));
+            Round round = round(entry);
+            round
+                .getCommandsList()
+                .forEach(command -> roles.read(command, index, round.getFormat()));
           }
         });
     boolean continues = sameEpoch && leftovers.isWhole();
@@ -95,14 +98,14 @@ public final class WithdrawalSearch {
         : later > backup;
   }
 
-  private static List<Command> commands(ByteString entry) {
+  private static Round round(ByteString entry) {
     Round round = Stored.parse(Round.parser(), entry.toByteArray());
     Stored.checkFormat(round.getFormat());
-    return round.getCommandsList();
+    return round;
   }
 
   private void readRows(ByteString entry, long index) {
-    for (Command command : commands(entry)) {
+    for (Command command : round(entry).getCommandsList()) {
       for (Row row : command.getRows().getRowsList()) {
         byte table = row.getKey().byteAt(0);
         if (Tokens.dependOn(row) || table == Keys.EPOCH.of()[0] || table == Keys.BEGAN.of()[0]) {
@@ -116,8 +119,12 @@ public final class WithdrawalSearch {
 
   private boolean hadAccount(String address, long index) {
     String name = address.substring(0, address.indexOf('@'));
-    return createdAt.containsKey(name)
-        ? createdAt.get(name) < index
+    if (createdAt.containsKey(name)) {
+      return createdAt.get(name) < index;
+    }
+    // Release 0.1.0 logged an account without saying that it was new.
+    return later.get(Keys.ACCOUNT.of(name)) == null
+        ? logged.containsKey(Keys.ACCOUNT.of(name))
         : Invitations.existedBefore(later, address, index);
   }
 
