@@ -19,4 +19,4 @@ The Java library had the same fault after a reopening or a `resend`. There the o
 `SavingTest.aChangeOfAParticipantWaitsForAnEarlierWritersChangeOfThatPerson`.
 
 **Cost.** While the host is away, a second change of one person by another writer, or a departure after another writer's change, stays "On this device" and is not held by the server. So does what its writer types after it.
-A stopped tab holds up such changes in other tabs. Each change of participants reads the browser's database once. Two devices have no order between them, nor have two tabs whose storage fails.
+A stopped tab held up such changes in other tabs, until [38.2](bug-38.1-turn-never-ended.md). Each change of participants reads the browser's database once. Two devices have no order between them, nor have two tabs whose storage fails.

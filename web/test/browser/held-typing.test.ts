@@ -151,3 +151,24 @@ test("gathered keystrokes make fewer versions, and a closed tab loses none", asy
   await expect.poll(() => markup(conversation)).toBe(`Start. ${words}`);
   expect(conversation.version - version).toBeLessThan(words.length);
 });
+
+test("a stopped tab does not keep a closed tab's typing from the next one", async () => {
+  const conversation = await start();
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  const idle = await bob.newTab();
+  await idle.locator(`a[href="#/${conversation.id}"]`).waitFor();
+  const devtools = await bob.context.newCDPSession(idle);
+  await devtools.send("Debugger.enable");
+  const stopped = new Promise((resolve) => devtools.once("Debugger.paused", resolve));
+  await idle.evaluate("void setTimeout(() => { debugger; })");
+  await stopped;
+  bob.linked = false;
+  await bob.point(0, "Start.");
+  await bob.type(" first");
+  await bob.hasStatus("On this device");
+  await bob.page.close();
+  bob.linked = true;
+  bob.page = await bob.newTab(conversation.id);
+  await bob.sees("Start. first");
+  await expect.poll(() => markup(conversation)).toBe("Start. first");
+});

@@ -42,3 +42,26 @@ test("what is new is marked in a conversation that the list does not show", asyn
   await bob.message(1).locator(".tag", { hasText: "New" }).waitFor();
   await expect.poll(entry).toMatchObject({ readVersion: 3 });
 });
+
+test("what is new is marked in a conversation whose entry in the list is out of date", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Old"));
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  const entry = async () =>
+    (await api.inbox({ limit: 20 })).conversations.find(({ id }) => id === alice.id);
+  await expect.poll(async () => (await entry())?.version).toBe(2);
+  await api.markRead(alice.id, 2);
+  await expect.poll(entry).toMatchObject({ readVersion: 2, unread: 0 });
+  const bob = await Person.arrive(BOB);
+  const link = bob.page.locator(`a[href="#/${alice.id}"]`);
+  await link.waitFor();
+  await bob.page.route(
+    ({ pathname, searchParams }) =>
+      pathname.endsWith("/conversations") && !searchParams.has("unread"),
+    (route) => route.abort(),
+  );
+  alice.edit((edits) => edits.post("Fresh"));
+  await expect.poll(entry).toMatchObject({ readVersion: 2, unread: 1 });
+  await link.click();
+  await bob.message(1).locator(".tag", { hasText: "New" }).waitFor();
+  await expect.poll(entry).toMatchObject({ readVersion: 3 });
+});

@@ -149,6 +149,64 @@ test("role changes that were stored without turns, and apart, are sent in order"
   ]);
 });
 
+/** Two tabs with one store. Nothing moves on the first one's socket unless a test says so. */
+async function twoTabs(): Promise<[Tab, Tab]> {
+  let turn = 1;
+  const shared = {
+    nextTurn: () => ++turn,
+    unanswered: () => Promise.resolve(tabs.flatMap((it) => it.stored)),
+  };
+  const tabs: [Tab, Tab] = [new Tab(host, BOB, shared), new Tab(host, BOB, shared)];
+  await settle(...tabs);
+  return tabs;
+}
+
+async function runAlone(tab: Tab): Promise<void> {
+  for (let i = 0; i < 30; i++) {
+    await vi.advanceTimersByTimeAsync(500);
+    await settle(tab);
+  }
+}
+
+test.each(["saved", "unsent", "refused"])(
+  "a stopped tab's %s role change holds nothing up, and stays its own",
+  async (fate) => {
+    const [stopped, next] = await twoTabs();
+    if (fate === "refused") await removeCarolUnseen();
+    stopped.mayBeRefused = fate === "refused";
+    stopped.conversation.changeRole(CAROL, "reader");
+    await vi.advanceTimersByTimeAsync(0);
+    if (fate === "saved") while (stopped.link.upload());
+    next.conversation.edit((edits) => edits.removeParticipant(CAROL));
+    next.type("!");
+    await runAlone(next);
+    expect([host.text, host.document.lists(CAROL)]).toEqual(["Start!", false]);
+    expect([next.conversation.saveState, next.stored]).toEqual(["saved", []]);
+    const { version } = host;
+    await settle(stopped);
+    expect([host.version, stopped.stored]).toEqual([version, []]);
+    expect(stopped.conversation.saveState).toBe(fate === "refused" ? "refused" : "saved");
+  },
+);
+
+test("a stopped tab's changes are repeated in turn, with the typing before them, across a lost socket", async () => {
+  const [stopped, next] = await twoTabs();
+  stopped.conversation.changeRole(CAROL, "owner");
+  stopped.type("?");
+  stopped.conversation.edit((edits) => edits.removeParticipant(CAROL));
+  next.conversation.edit((edits) => edits.removeParticipant(BOB));
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect(next.link.deltas).toHaveLength(1);
+  next.cut();
+  await runAlone(next);
+  expect(host.text).toBe("Start?");
+  expect(changesOfPeople()).toEqual([
+    [CAROL, "owner"],
+    [CAROL, undefined],
+    [BOB, undefined],
+  ]);
+});
+
 test.each(Array.from({ length: 300 }, (_, seed) => seed))(
   "changes of participants take effect in order, across tabs and reloads (seed %i)",
   async (seed) => {

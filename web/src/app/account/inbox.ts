@@ -76,8 +76,11 @@ export class Inbox {
   }
 
   /** The version that was read last, if the conversation has unread messages, listed or not. */
-  async unreadAfter(id: string): Promise<number | undefined> {
-    const entry = this.entry(id) ?? (await this.api.unreadEntry(id));
+  async unreadAfter(id: string, shownVersion: number): Promise<number | undefined> {
+    const listed = this.entry(id);
+    // The list may be older than what is shown, as after an outage.
+    const isKnown = listed && (listed.unread > 0 || listed.version >= shownVersion);
+    const entry = isKnown ? listed : await this.api.unreadEntry(id);
     return entry && entry.unread > 0 ? entry.readVersion : undefined;
   }
 

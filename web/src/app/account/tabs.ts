@@ -10,6 +10,7 @@ type Post =
 
 /** A tab that has gone may be reloading, and should get its own typing back, to show it in place. */
 const RELOAD_MS = 2000;
+const LOOK_MS = 250;
 
 /** For a tab that has stored typing and has not said where it is, as when it hangs or is suspended. */
 const ASKED: TypingState = { place: "saving", unsent: true, moving: false };
@@ -20,8 +21,8 @@ type Adopt = (tab: string) => Promise<boolean>;
 
 /**
  * The tabs that one account has open in this browser. Each holds a Web Lock for as long as it
- * lives. The others wait on that lock, so exactly one of them takes over from a tab that was closed,
- * reloaded or crashed. A tab that has typing for a conversation which only another shows, hands it over.
+ * lives. The others take that lock once it is free, so exactly one of them takes over from a tab that
+ * was closed, reloaded or crashed. A tab that has typing for a conversation which only another shows, hands it over.
  */
 export class Tabs {
   readonly own: string;
@@ -38,6 +39,8 @@ export class Tabs {
   private readonly adopted = new Set<string>();
   private readonly closing = new AbortController();
   private state = SAVED;
+  /** The names whose locks will be held in a moment. One look serves all that are watched. */
+  private nextLook: Promise<string[]> | undefined;
 
   constructor(
     private readonly group: string,
@@ -140,12 +143,29 @@ export class Tabs {
       await this.closed();
     };
     // After a failure the deltas stay on the disk, for the next tab.
+    this.onceFree(tab, delayMs, takeOver).catch(() => undefined);
+  }
+
+  /** It never queues: a lock that is granted to a stopped tab is kept from all the others. */
+  private async onceFree(tab: string, delayMs: number, act: () => Promise<void>): Promise<void> {
     const { signal } = this.closing;
-    navigator.locks
-      .request(tab, { signal }, () => undefined)
-      .then(() => new Promise((resolve) => setTimeout(resolve, delayMs)))
-      .then(() => navigator.locks.request(tab, { signal }, takeOver))
-      .catch(() => undefined);
+    const actIfGranted = async (lock: Lock | null) => {
+      signal.throwIfAborted();
+      if (lock) await act();
+      return lock !== null;
+    };
+    for (let held = await Tabs.living(this.group); !signal.aborted; held = await this.lookSoon()) {
+      if (held.includes(tab)) continue;
+      await pause(delayMs);
+      if (await navigator.locks.request(tab, { ifAvailable: true }, actIfGranted)) return;
+    }
+  }
+
+  private lookSoon(): Promise<string[]> {
+    return (this.nextLook ??= pause(LOOK_MS).then(() => {
+      this.nextLook = undefined;
+      return Tabs.living(this.group);
+    }));
   }
 
   private noteSilence(): void {
@@ -163,4 +183,8 @@ export class Tabs {
       signal.aborted ? resolve(undefined) : signal.addEventListener("abort", resolve),
     );
   }
+}
+
+function pause(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
 }

@@ -59,17 +59,21 @@ export function useStartingPoint(
 async function findUnread(stage: Stage, { id, version }: Conversation): Promise<void> {
   if (lastVisits.has(stage) || version === 0) return;
   const { api, address } = stage.session;
-  const lastVisit = askForLastVisit(stage, id);
+  const lastVisit = askForLastVisit(stage, id, version);
   lastVisits.set(stage, lastVisit);
   const readVersion = await lastVisit;
   // On a first visit everything is new, which is not worth marking.
   if (readVersion) stage.unread.value = await editedByOthers(api, id, readVersion, address);
 }
 
-async function askForLastVisit({ session }: Stage, id: string): Promise<number | undefined> {
+async function askForLastVisit(
+  { session }: Stage,
+  id: string,
+  version: number,
+): Promise<number | undefined> {
   for (let asks = 0; asks < MOST_ASKS; asks++) {
     try {
-      return await session.inbox.unreadAfter(id);
+      return await session.inbox.unreadAfter(id, version);
     } catch (error) {
       if (!isPassing(error)) break;
       await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS));

@@ -3,7 +3,8 @@ import type * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
 import { guarded } from "./listeners";
 import { Pacing } from "./pacing";
-import { mustFollow, withTurn } from "./turns";
+import { Reminders } from "./reminders";
+import { mustFollow, peopleIn, withTurn } from "./turns";
 import { isDeparture, type Typing, typingInDeltas } from "./typed-text";
 import type { Submission } from "./writer";
 
@@ -95,6 +96,7 @@ export interface Backlog {
 export class Outbox {
   readonly pacing = new Pacing();
   private readonly backlogs = new Map<number, Backlog>();
+  private readonly reminders = new Reminders((submission) => this.send(submission));
   private readonly sinceMs = new WeakMap<Submission, number>();
   /**
    * By writer that is carried on here: its last stored number, until a later one is answered. If its
@@ -210,6 +212,7 @@ export class Outbox {
 
   resendAll(): void {
     if (this.search) this.search = {};
+    this.reminders.reconnected();
     for (const backlog of this.backlogs.values()) this.resend(backlog, 0);
   }
 
@@ -228,6 +231,7 @@ export class Outbox {
 
   /** The host takes a writer's deltas in order, so this answers the earlier ones too. */
   saved(writer: number, number: number): void {
+    this.reminders.answer(writer, number);
     if (number > (this.carriedOnFrom.get(writer) ?? Infinity)) this.carriedOnFrom.delete(writer);
     const backlog = this.backlogs.get(writer);
     const first = backlog?.submissions[0];
@@ -243,6 +247,7 @@ export class Outbox {
 
   refused({ writer, number, reason }: wire.Refused): void {
     this.saved(Number(writer), Number(number) - 1);
+    this.reminders.answer(Number(writer), Infinity);
     const backlog = this.backlogs.get(Number(writer));
     if (backlog) this.giveUp(backlog, backlog.submissions, reason);
     this.tryNext();
@@ -259,6 +264,7 @@ export class Outbox {
   }
 
   deferred({ writer, number, reason, retryMs }: wire.Deferred): void {
+    this.reminders.deferred(Number(writer), retryMs);
     const backlog = this.backlogs.get(Number(writer));
     if (!backlog) return;
     const deferral = (backlog.deferral ??= {
@@ -318,14 +324,32 @@ export class Outbox {
     // A store that fails must not keep them from the server.
     const stored = await guarded(() => shared.unanswered(backlog.conversation))?.catch(() => []);
     if (backlog.turnCheck !== check) return;
-    const due = this.dueOf(changes, (stored ?? []).map(withTurn));
+    const unanswered = (stored ?? []).filter((it) => !this.reminders.hasAnswer(it)).map(withTurn);
+    const due = this.dueOf(changes, unanswered);
     this.sendInTurn(backlog, due);
+    const next = changes[due.length];
+    // During a search, what the server calls malformed must be the delta on trial.
+    if (next && !this.search) this.remindBefore(next, unanswered);
     const again = () => {
       backlog.turnCheck = undefined;
       this.takeTurns();
     };
     if (due.length < changes.length) check.timer = setTimeout(again, TURN_CHECK_MS);
     else again();
+  }
+
+  /** Repeats other clients' earlier changes whose turn has come, each after its writer's earlier deltas. */
+  private remindBefore({ turn = 0 }: Submission, stored: readonly Submission[]): void {
+    for (const writer of new Set(stored.map((it) => it.writer))) {
+      if (this.backlogs.has(writer)) continue;
+      const deltas = stored
+        .filter((it) => it.writer === writer)
+        .sort((a, b) => a.number - b.number);
+      const earlier = deltas.filter((it) => (it.turn ?? Infinity) < turn);
+      // One that changes nobody may still be gathering, and be replaced.
+      const last = this.dueOf(earlier, stored).findLast((it) => peopleIn(it).roles.size > 0);
+      if (last) this.reminders.remind(deltas.filter(({ number }) => number <= last.number));
+    }
   }
 
   /** One writer's changes of participants, as far as they follow nothing that is unanswered. */

@@ -1,0 +1,49 @@
+import type { Submission } from "./writer";
+
+/** The client that owns a delta has this long to get its answer, and to note that in the store. */
+const PATIENCE_MS = 2000;
+
+/**
+ * Repeats other clients' stored deltas that hold up this one's, since those clients may be stopped.
+ * A repeat is harmless and gets its first answer. The deltas stay theirs: nothing is stored, shown
+ * or carried on here, and they deal with a refusal when they hear of it themselves.
+ */
+export class Reminders {
+  /** By writer: the last delta to repeat, and when, by `performance.now()`. */
+  private readonly planned = new Map<number, { number: number; atMs: number }>();
+  /** By writer: the deltas up to this number have their answers. */
+  private readonly answered = new Map<number, number>();
+
+  constructor(private readonly send: (submission: Submission) => void) {}
+
+  hasAnswer({ writer, number }: Submission): boolean {
+    return number <= (this.answered.get(writer) ?? 0);
+  }
+
+  /** Takes one writer's deltas from its oldest, for as long as they hold something up. */
+  remind(submissions: readonly Submission[]): void {
+    const last = submissions.at(-1);
+    if (!last) return;
+    const plan = this.planned.get(last.writer);
+    if (plan?.number !== last.number) {
+      this.planned.set(last.writer, { number: last.number, atMs: performance.now() + PATIENCE_MS });
+    } else if (plan.atMs <= performance.now()) {
+      plan.atMs = Infinity;
+      for (const submission of submissions) this.send(submission);
+    }
+  }
+
+  answer(writer: number, number: number): void {
+    if (this.planned.has(writer))
+      this.answered.set(writer, Math.max(number, this.answered.get(writer) ?? 0));
+  }
+
+  deferred(writer: number, retryMs: number): void {
+    const plan = this.planned.get(writer);
+    if (plan) plan.atMs = performance.now() + retryMs;
+  }
+
+  reconnected(): void {
+    for (const plan of this.planned.values()) if (plan.atMs === Infinity) plan.atMs = 0;
+  }
+}
