@@ -399,8 +399,15 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 36.8 | [The advice to empty one restored node lost an edit when two had been restored](bug-36.8-advice-while-a-node-is-down.md) |
 | 36.9 | [A mark that could not be written kept a node out](bug-36.9-unwritable-mark.md) |
 | 37.1 | [A blocked domain borrowed what the host wrote after the block](bug-37.1-blocked-domain-borrows.md) |
+| 37.3 | [After a disowned loan, new posts never counted as unread](bug-37.3-read-marks-after-a-cut.md) |
+| 37.4 | [After a disowned loan, a conversation was missing from the inbox](bug-37.4-inbox-after-a-cut.md) |
 | 37.5 | [A loan stopped at what the host signed with a key that has ended](bug-37.5-loans-under-ended-keys.md) |
+| 37.7 | [After a disowned loan, the repeat of a held edit answered `key_reused`](bug-37.7-repeat-after-a-disowned-loan.md) |
+| 37.8 | [A backdated revocation also backdated an earlier one](bug-37.8-later-revocation-widens-an-earlier-one.md) |
 | 39.1 | [A restore over 0.1.0's log took saved invitations as refused](bug-39.1-first-releases-log.md) |
+| 39.2 | [A restore ended a token that had outlasted two changes of password](bug-39.2-token-of-two-passwords.md) |
+| 39.3 | [A node that started late left a removed owner in place](bug-39.3-late-node-and-the-only-owner.md) |
+| 39.4 | [A clock that was ahead at the backup hid a removal from a second restore](bug-39.4-fast-clock-hides-a-removal.md) |
 | 41.1 | [A replacement that 0.2.0 saved is listed as refused after a restore (open)](bug-41.1-saved-replacement-listed-as-refused.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |

@@ -36,7 +36,8 @@ def story(rig: Rig) -> str | None:
     node.launcher = LATTICE
     node.cli("restore", backup, "--keep-tokens")
     beta.start()
-    need(beta.api("bob", "PATCH", path + "?wait=0", body, "key")[0] == 202, "it was not held")
+    need(within(10, lambda: beta.api("bob", "PATCH", path + "?wait=0", body, "key")[0] == 202),
+         "it was not held")
     rig.relay.start()
     for _ in range(10):
         answer = beta.api("bob", "PATCH", path + "?wait=10", body, "key")

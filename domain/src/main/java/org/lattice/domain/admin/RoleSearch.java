@@ -30,6 +30,7 @@ final class RoleSearch {
   private final Store restored;
   private final Store later;
   private final boolean sameEpoch;
+  private final long beganMillis;
   private final BiPredicate<String, Long> hadAccount;
 
   /** By conversation, the changes that only the log has. */
@@ -43,6 +44,7 @@ final class RoleSearch {
 
   /**
    * @param sameEpoch the old data went on from the backup with no restore in between
+   * @param beganMillis when its epoch began. Earlier releases kept no time, so theirs is 0
    * @param hadAccount whether an address of ours had an account before that index of the old log
    */
   RoleSearch(
@@ -50,11 +52,13 @@ final class RoleSearch {
       Store restored,
       Store later,
       boolean sameEpoch,
+      long beganMillis,
       BiPredicate<String, Long> hadAccount) {
     this.domain = domain;
     this.restored = restored;
     this.later = later;
     this.sameEpoch = sameEpoch;
+    this.beganMillis = beganMillis;
     this.hadAccount = hadAccount;
   }
 
@@ -98,7 +102,9 @@ final class RoleSearch {
     LostParticipants participants = new LostParticipants(id);
     long shared = sharedVersion(id);
     // Another epoch may have begun from a backup, of another branch, that is older than this one.
-    long backedUpMillis = sameEpoch ? Long.MIN_VALUE : row(restored, id).getTimeMs();
+    // What was done in that epoch is later all the same, even if the backup's clock was ahead.
+    long backedUpMillis =
+        sameEpoch ? Long.MIN_VALUE : Math.min(row(restored, id).getTimeMs(), beganMillis - 1);
     if (sameEpoch) {
       // A killed node's store may end before the backup, and its log does not say what was refused.
       forEachChange(

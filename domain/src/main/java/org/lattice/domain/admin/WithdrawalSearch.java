@@ -1,7 +1,6 @@
 package org.lattice.domain.admin;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -66,7 +65,13 @@ public final class WithdrawalSearch {
       return List.of();
     }
     RoleSearch roles =
-        new RoleSearch(domain, restored, leftovers.store(), sameEpoch, search::hadAccount);
+        new RoleSearch(
+            domain,
+            restored,
+            leftovers.store(),
+            sameEpoch,
+            Invitations.beganMillis(search::laterRow),
+            search::hadAccount);
     leftovers.forEachEntry(
         (entry, index) -> {
           if (!sameEpoch || index > backup.index()) {
@@ -210,8 +215,7 @@ public final class WithdrawalSearch {
     byte[] after = suspended ? Tokens.suspended(token) : token.toByteArray();
     if ((before != null || isInBoth(Keys.name(key, 1))) && !Arrays.equals(before, after)) {
       Row row = Stored.put(at, Stored.wrap(after));
-      ByteString onlyIf = Stored.wrap(requireNonNullElse(before, Keys.NOTHING));
-      found.add(Withdrawal.newBuilder().setRow(row).setOnlyIf(onlyIf).build());
+      found.add(Withdrawal.newBuilder().setKeptToken(row).build());
     }
   }
 

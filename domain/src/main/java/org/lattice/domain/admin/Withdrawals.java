@@ -6,7 +6,6 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -14,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.Withdrawal;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.setup.Settings;
@@ -155,11 +156,15 @@ public final class Withdrawals {
   private static void add(
       Services services, Withdrawal withdrawal, boolean awaited, AccountChange change) {
     if (withdrawal.hasRow()) {
-      byte[] key = withdrawal.getRow().getKey().toByteArray();
-      byte[] onlyIf =
-          withdrawal.getOnlyIf().isEmpty() ? null : withdrawal.getOnlyIf().toByteArray();
-      if (!withdrawal.hasOnlyIf() || Arrays.equals(change.read(services, key), onlyIf)) {
-        change.write(awaited ? withdrawal.getRow() : EndedRoles.late(withdrawal.getRow()));
+      change.write(awaited ? withdrawal.getRow() : EndedRoles.late(withdrawal.getRow()));
+      return;
+    }
+    if (withdrawal.hasKeptToken()) {
+      Row kept = withdrawal.getKeptToken();
+      byte[] now = change.read(services, kept.getKey().toByteArray());
+      // Once the domain has gone on, the same generation may stand for another password.
+      if ((awaited || now == null) && Tokens.renews(kept, now)) {
+        change.write(kept);
       }
       return;
     }

@@ -115,7 +115,7 @@ public final class Lowerings {
       state(standIn.get(), Standing.PRESENT);
       change(last);
       state(standIn.get(), truth.apply(standIn.get()));
-    } else if (localOwners.contains(address) && !last.getLate()) {
+    } else if (localOwners.contains(address)) {
       state(address, Standing.DISABLED);
       change(last);
       state(address, truth.apply(address));

@@ -74,6 +74,23 @@ public final class Tokens {
         && rows.get(Keys.CREATED.of(name)) == null;
   }
 
+  /**
+   * Whether a token's row, or its {@link #suspended} trace, gives it a later generation than the
+   * value that is there now. Nothing renews a token that was revoked.
+   */
+  public static boolean renews(Row row, byte @Nullable [] now) {
+    byte[] value = row.getValue().toByteArray();
+    if (row.getKey().byteAt(0) == TOKENS) {
+      return now != null
+          && Stored.parse(TokenRow.parser(), now).getGeneration()
+              < Stored.parse(TokenRow.parser(), value).getGeneration();
+    }
+    return now == null
+        || (now.length == Long.BYTES
+            ? Longs.fromByteArray(now) < Longs.fromByteArray(value)
+            : now.length > 0);
+  }
+
   /** Reads one row. */
   public interface Rows {
     byte @Nullable [] get(byte[] key);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.document.Conversation;
@@ -11,10 +12,13 @@ import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LastRoleProto.LastRole;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
 
 class RoleSearchTest {
@@ -30,7 +34,7 @@ class RoleSearchTest {
     MemoryStore store = new MemoryStore();
     store.open();
     RoleSearch search =
-        new RoleSearch("a.test", store, store, true, (address, _) -> address.equals(ALICE));
+        new RoleSearch("a.test", store, store, true, 0, (address, _) -> address.equals(ALICE));
     List<Command> log =
         List.of(
             order(ALICE, 0, new Op.SetParticipant(ALICE, Role.OWNER)),
@@ -45,6 +49,24 @@ class RoleSearchTest {
         .filteredOn(last -> last.getAddress().equals(BOB))
         .map(LastRole::getRole)
         .containsExactly(bobsRole);
+  }
+
+  @Test
+  void aRemovalOfALaterEpochCountsThoughTheBackupsClockWasAhead() {
+    MemoryStore restored = new MemoryStore();
+    MemoryStore later = new MemoryStore();
+    restored.open();
+    later.open();
+    byte[] row = ConversationRow.newBuilder().setTimeMs(5000).build().toByteArray();
+    restored.write(new Store.Batch().put(Keys.CONVERSATION.of(PAD), row));
+    RoleSearch search = new RoleSearch("a.test", restored, later, false, 900, (_, _) -> true);
+
+    search.read(order(ALICE, 0, new Op.SetParticipant(ALICE, Role.OWNER)), 1, 3);
+    search.read(order(ALICE, 1, new Op.RemoveParticipant(BOB)), 2, 3);
+
+    assertThat(search.rows())
+        .map(found -> Stored.parse(LastRole.parser(), found.getValue().toByteArray()).getAddress())
+        .contains(BOB);
   }
 
   private static Command order(String author, long base, Op op) {

@@ -58,6 +58,21 @@ class LoweringsTest {
     assertThat(lowered).isGreaterThan(1000);
   }
 
+  @Test
+  void aLateFindRemovesTheOnlyOwnerButNamesNoHeir() throws Refusal {
+    Conversation restored = Conversation.empty("a.test/pad");
+    order(restored, "al@a.test", List.of(new Op.SetParticipant("al@a.test", Role.OWNER)));
+    order(restored, "al@a.test", List.of(new Op.SetParticipant("amy@a.test", Role.EDITOR)));
+    LastRole left =
+        LastRole.newBuilder().setAddress("al@a.test").addHeirs("ann@a.test").setLate(true).build();
+
+    for (Lowerings.Change change : plan(restored, Map.of("al@a.test", left))) {
+      order(restored, change.author(), change.ops());
+    }
+
+    assertThat(restored.participants()).isEqualTo(Map.of("amy@a.test", Role.EDITOR));
+  }
+
   private static Map<String, LastRole> changeAtRandom(Conversation document, Random random) {
     Map<String, LastRole> lasts = new TreeMap<>();
     for (int i = 0; i < 40; i++) {

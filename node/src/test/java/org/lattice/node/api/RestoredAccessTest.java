@@ -418,6 +418,23 @@ class RestoredAccessTest {
     assertThat(erin.call("GET " + other).status()).isEqualTo(404);
   }
 
+  @Test
+  void aTokenThatOutlastedTwoPasswordsIsKeptWhicheverNodeLagged() throws Exception {
+    byte[] backup = backup();
+    for (LocalNode lagging : domain.nodes()) {
+      LocalNode other = domain.nodes().get((lagging.index() + 1) % 3);
+      domain.admin().putAccounts(List.of(new Admin.NewAccount("ann", "for a while", ann.token())));
+      lagging.process().stop();
+      other
+          .admin()
+          .putAccounts(List.of(new Admin.NewAccount("ann", "the latest one", ann.token())));
+
+      restore(backup);
+
+      ann.call("GET " + PAD).ok();
+    }
+  }
+
   private static void give(Program by, Program to, String role) throws Exception {
     by.call("PUT " + PAD + "/participants/" + to.address(), "{'role':'" + role + "'}").ok();
   }
