@@ -6,7 +6,7 @@
 
 **Cause.** One text served for one node and for two, though a commit needs only those two.
 
-**Fix.** For two nodes the state and the guide say to put their set-aside data back.
+**Fix.** For two nodes the state and the guide say to put their set-aside data back. Its tester saw that this left the data readable by all, so a set-aside folder is now private too (`NodeDataTest`).
 
 **Test.** `OperatorSlipTest.aRestoreThatLeavesANodeOutDoesNotEraseIt`.
 

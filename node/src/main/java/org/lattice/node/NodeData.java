@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.local.DataFolder;
@@ -28,6 +30,8 @@ public final class NodeData {
   private static final List<String> PARTS = List.of("log", "store");
 
   private static final String ASIDE = "set-aside-";
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rwx------");
 
   private NodeData() {}
 
@@ -80,7 +84,7 @@ public final class NodeData {
     OwnerFile.refuseAnothers(folder, config);
     if (!Files.isDirectory(folder)) {
       Files.createDirectories(folder);
-      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      Files.setPosixFilePermissions(folder, PRIVATE);
       Folders.sync(folder.toAbsolutePath().resolveSibling(""));
     }
     return DataFolder.open(folder, loop);
@@ -137,7 +141,9 @@ public final class NodeData {
       return Optional.empty();
     }
     String time = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "");
-    Path aside = Files.createDirectory(folder.resolve(ASIDE + time));
+    Path aside =
+        Files.createDirectory(
+            folder.resolve(ASIDE + time), PosixFilePermissions.asFileAttribute(PRIVATE));
     for (String part : PARTS) {
       Files.move(folder.resolve(part), aside.resolve(part));
     }

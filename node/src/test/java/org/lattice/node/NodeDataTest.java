@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,13 @@ class NodeDataTest {
     writeFolder(0, 1, 1);
     Files.writeString(owner, "lattice data 3: node 0 of example.org, one of 1\n");
     assertThat(NodeData.setAside(config(3))).isPresent();
+  }
+
+  @Test
+  void whatIsSetAsideStaysPrivateIfItIsMovedOutOfTheDataFolder() throws Exception {
+    writeFolder(0, 1, 1);
+    assertThat(Files.getPosixFilePermissions(NodeData.setAside(config(3)).orElseThrow()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   private NodeConfig config(int nodes) throws Exception {
