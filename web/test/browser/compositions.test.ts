@@ -94,6 +94,40 @@ test.each([
   keeps();
 });
 
+const MENU: Part = ["menu", LINK];
+
+test.each<[string, Part[]]>([
+  ["a link before an inline reply", ["Plan\n", MENU, ANCHOR_MARKER, " today"]],
+  ["a first link before an inline reply", [MENU, ANCHOR_MARKER, " today"]],
+  ["a line before an inline reply", ["Plan\nmenu", ANCHOR_MARKER]],
+  ["a link after an inline reply", ["Plan", ANCHOR_MARKER, MENU]],
+  ["a link between inline replies", ["Plan", ANCHOR_MARKER, MENU, ANCHOR_MARKER]],
+  ["a link within a line", ["A ", MENU, " today"]],
+])("keys and a composition take the place of %s", async (_what, parts) => {
+  for (const word of ["Lunch", "漢字"]) {
+    const { bob, compose, commit, becomes, message } = await alicesMessage(...parts);
+    const before = message.text;
+    await bob.point(0, "menu", "select");
+    if (word === "Lunch") {
+      await bob.type(word);
+    } else {
+      for (const text of ["k", "か", "かんじ"]) {
+        await compose(text);
+        await becomes(before.replace("menu", text));
+      }
+      await commit(word);
+    }
+    await becomes(before.replace("menu", word));
+  }
+});
+
+test("dictated lines over a selection of several lines keep their breaks", async () => {
+  const { bob, commit, becomes } = await alicesMessage("Hi one\ntwo!");
+  await bob.point(0, "onetwo", "select");
+  await commit("Regards\nBob");
+  await becomes("Hi Regards\nBob!");
+});
+
 test("only a safe link is read from the page", async () => {
   const { bob, becomes, message } = await alicesMessage("See");
   await bob.point(0, "See");

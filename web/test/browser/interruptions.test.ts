@@ -1,5 +1,6 @@
 // A refusal replaces the document under whatever the person is doing.
 import { expect, test } from "vitest";
+import { attributesOf } from "../../src/client";
 import { BOB, CAROL, saved, startConversation } from "../support/federation";
 import { markup } from "../support/markup";
 import { Person } from "../support/person";
@@ -81,6 +82,18 @@ test.each(["saved", "refused"])("a link that is applied afterwards to %s words",
   else await bob.reads("That text can no longer be edited");
 });
 
+test("typing goes on after a link dialog that is cancelled afterwards", async () => {
+  const { bob, doom, refuse, becomes } = await bobOpens("Pay rent");
+  await doom();
+  await bob.point(0, "Pay");
+  await bob.press("Control+k");
+  await bob.page.getByLabel("Address", { exact: true }).waitFor();
+  await refuse();
+  await bob.press("Escape");
+  await bob.type(" the");
+  await becomes("Pay the rent");
+});
+
 test("undo still takes back the edits that were saved", async () => {
   const { bob, doom, refuse, becomes } = await bobOpens("One two");
   await bob.point(0, "two", "select");
@@ -94,6 +107,34 @@ test("undo still takes back the edits that were saved", async () => {
   await bob.sees("One three");
   await bob.press("Control+z");
   await becomes("One two");
+});
+
+test("undo leaves someone else's style alone, though one's own like it was refused", async () => {
+  const { alice, bob, doom, refuse, becomes, message } = await bobOpens("Pay rent");
+  await bob.point(0, "rent");
+  await bob.paste({ "text/plain": "!" });
+  await becomes("Pay rent!");
+  await bob.hasStatus("Saved");
+  await doom();
+  await bob.point(0, "Pay", "select");
+  await bob.press("Control+b");
+  await refuse();
+  const bold = attributesOf({ bold: "1" });
+  alice.edit((edits) => edits.format(message(0), message(0).items.slice(0, 3), bold));
+  await bob.editor(0).locator("strong").waitFor();
+  await bob.press("Control+z");
+  await expect.poll(() => message(0).text).toBe("Pay rent");
+  expect(message(0).runs[0]?.attributes).toEqual(bold);
+});
+
+test("typing goes on after the word whose replacement was refused", async () => {
+  const { bob, doom, refuse, becomes } = await bobOpens("one two three");
+  await doom();
+  await bob.point(0, "two", "select");
+  await bob.type("se");
+  await refuse();
+  await bob.type("ven");
+  await becomes("one twoven three");
 });
 
 test("an arrow key to the start counts just after a message gets the focus", async () => {

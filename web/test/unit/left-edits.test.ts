@@ -113,3 +113,22 @@ describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => 
     }
   });
 });
+
+test("a tab that has handed its edits to another leaves the mending to that one", async () => {
+  const { host, ann, bob } = await start("Due in 5");
+  ann.at("5").run(...keys("7"));
+  bob.at("5", "end").run(...keys(" days"));
+  await settle(ann.tab);
+  const stored = bob.tab.close();
+  const tab = new Tab(host, BOB);
+  const left = new LeftEdits(BOB, { changes: (_id, after) => Promise.resolve(host.page(after)) });
+  tab.adopt(stored);
+  await settle(tab);
+  tab.reopen();
+  left.add(stored);
+  left.forget(stored);
+  left.show(tab.conversation);
+  await settle(tab);
+  await exchange(new ViewlessEditor(tab), ann);
+  expect(ann.lines).toEqual(["Due in  days7"]);
+});

@@ -2,9 +2,10 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { splitLine } from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
+import { REPLACEMENT_PAUSE_MS } from "../../src/client/document/mending";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
-import { exchange, keys, ViewlessEditor } from "../support/viewless-editor";
+import { backspace, exchange, keys, ViewlessEditor } from "../support/viewless-editor";
 
 const ANN = "ann@a.example";
 const BOB = "bob@b.example";
@@ -62,4 +63,24 @@ test.fails("a program's deletion that crosses the move of added words stands", a
   await exchange(bob);
   await settle(ann.tab);
   expect(host.text).toBe("Due in 7\nPlan");
+});
+
+test.fails("a deletion that crosses the move of a page that then closes stands", async () => {
+  ann.at("5").run(...keys("7"));
+  bob.at("5", "end").run(...keys(" days"));
+  await settle(ann.tab);
+  await settle(bob.tab, ann.tab);
+  ann.refresh();
+  ann.at(" days").run(backspace);
+  bob.refresh();
+  await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
+  bob.refresh();
+  await bobSendsAndCloses();
+  expect(host.text).toBe("Due in 7\nPlan");
+});
+
+test.fails("two undone deletions leave the words once, though one's page has closed", async () => {
+  for (const editor of [ann, bob]) editor.at(" in").run(backspace).perform("undo");
+  await bobSendsAndCloses();
+  expect(ann.lines[0]).toBe("Due in 5");
 });

@@ -55,6 +55,11 @@ export class LeftEdits {
     }
   }
 
+  /** Another tab has these now. If both moved the same words, there would be two copies. */
+  forget(submissions: readonly Submission[]): void {
+    for (const { writer } of submissions) this.left.delete(writer);
+  }
+
   show(conversation: Conversation): void {
     this.shown.set(conversation.id, conversation);
     for (const [writer, left] of this.left)

@@ -157,6 +157,7 @@ export class Session {
       this.client.release(left);
     }
     const submissions = this.client.withdraw(id);
+    this.leftEdits.forget(submissions);
     if (submissions.length > 0) void this.store.handOver(submissions, tab);
   }
 

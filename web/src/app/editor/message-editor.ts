@@ -33,6 +33,7 @@ import { Projection } from "./projection";
 import { RemoteCarets } from "./remote-carets";
 import { chooseCursors, selectionDecorations } from "./remote-cursors";
 import { schema } from "./schema";
+import { clearForComposition, typeOverSelection } from "./typing-over";
 
 /** Typing is undone in one piece unless it pauses this long. */
 const UNDO_PAUSE_MS = 1500;
@@ -143,12 +144,13 @@ export class MessageEditor {
             this.restoreCaret();
             host.focused(this);
           },
+          compositionstart: clearForComposition,
           compositionend: () => {
             host.used(this, true);
             setTimeout(() => host.refresh(), COMPOSITION_END_MS);
           },
           beforeinput: (view, event) => {
-            if (event.inputType === "insertText") typeAcrossLines(view, event);
+            if (event.inputType === "insertText") typeOverSelection(view, event);
             // The browser's own undo, from its menu or a shake, knows nothing of other people.
             // It has one stack for the page, so it also comes here from Ctrl+Z in other fields.
             if (!event.inputType.startsWith("history")) return;
@@ -393,19 +395,6 @@ export class MessageEditor {
     this.carets.show(this.shownCursors, projection, (address) => this.host.nameOf(address));
     view.updateState(tr.docChanged ? view.state.apply(tr.setStoredMarks(storedMarks)) : view.state);
   }
-}
-
-/**
- * Text that comes without a key, such as an emoji. Over several lines, Chromium would merge their
- * lists, and ProseMirror would read back only one of the items.
- */
-function typeAcrossLines(view: EditorView, event: InputEvent): void {
-  if (view.composing || !event.data || !event.cancelable || getSelection()?.isCollapsed) return;
-  document.dispatchEvent(new Event("selectionchange"));
-  const { selection, tr } = view.state;
-  if (selection.$from.depth > 0 && selection.$from.sameParent(selection.$to)) return;
-  event.preventDefault();
-  view.dispatch(tr.insertText(event.data).scrollIntoView());
 }
 
 /** For 200 ms after a focus, ProseMirror undoes any move to the very start, even a key's. */

@@ -93,7 +93,11 @@ export class UndoHistory {
     const savedPart = (effect: Effect): Effect => {
       const isDelete = effect.kind === "delete";
       const heirs = effect.items.map((item) => {
-        const isSaved = !item.unsaved && !(isDelete && item.deletion === "unsaved");
+        const isRefused =
+          effect.kind === "format"
+            ? [...effect.patch.keys()].some((key) => item.masks?.has(key))
+            : isDelete && item.deletion === "unsaved";
+        const isSaved = !item.unsaved && !isRefused;
         return isSaved ? message.items.heirOf(isDelete ? item : this.latestSaved(item)) : undefined;
       });
       const items = heirs.filter((item) => item !== undefined);
