@@ -49,10 +49,11 @@ await run(async (federation) => {
     await until("Bob's word", async () => (await bob.texts(id))[0] === "Due in  days7");
     federation.relay("SIGSTOP");
     if (isDeleted) anns.edit((edits) => edits.delete(message, message.items.slice(7, 12)));
-    await until("the move", async () => (await line(first).textContent()) === "Due in 7 days", 15_000);
+    const texts = () => Promise.all(tabs.map((tab) => line(tab).textContent()));
+    const mover = await until("the move", async () => tabs[(await texts()).indexOf("Due in 7 days")], 15_000);
     // Time for the other tab to move them too, which it must not.
     await sleep(3000);
-    await until("Held", async () => (await first.locator(".save-status").first().innerText()).trim() === "Held by your server");
+    await until("Held", async () => (await mover.locator(".save-status").first().innerText()).trim() === "Held by your server");
     if (!control) for (const tab of tabs) await tab.close();
     federation.relay("SIGCONT");
     await sleep(3000);
