@@ -170,6 +170,18 @@ test("an invitation that the server has not checked is made when its dialog clos
   await expect.poll(() => conversation.document?.participants.get(guest)).toBe("editor");
 });
 
+test("it is also made when the page goes elsewhere with the dialog open", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Start."));
+  const bob = await Person.arrive(BOB, conversation.id);
+  const guest = "carol@beta.test";
+  await bob.page.route(/\/v1\/addresses\//, () => undefined);
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(guest);
+  await bob.press("Enter");
+  await bob.page.evaluate(() => (location.hash = "#/"));
+  await expect.poll(() => conversation.document?.participants.get(guest)).toBe("editor");
+});
+
 test("a private reply that is listed without its parent takes no outsiders", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("Question"));
   const bob = await Person.arrive(BOB, conversation.id);

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { CAROL, saved } from "../support/federation";
+import { ALICE, CAROL, freeze, homeOf, saved } from "../support/federation";
 import { neighbours } from "../support/neighbours";
 
 test("changing a role on an old list does not bring back someone who has been removed", async () => {
@@ -69,4 +69,20 @@ test("a role change waits for an earlier one that another tab has not sent", asy
   await expect.poll(() => alice.version).toBe(before + 2);
   await bob.hasStatus("Saved");
   expect(alice.document?.participants.has(CAROL)).toBe(false);
+});
+
+test("with the host away, the notice says that a change which waits its turn is not held", async () => {
+  const { alice, bob } = await neighbours("Text");
+  alice.edit((edits) => edits.setParticipant(CAROL, "editor"));
+  await saved(alice);
+  await bob.button("People: 3").click();
+  const wake = freeze(homeOf(ALICE).pids);
+  await bob.page.getByLabel(`Role of ${CAROL}`).selectOption("reader");
+  await bob.reads("your server holds it");
+  await bob.button(`Remove ${CAROL}`).click();
+  await bob.reads("stays on this device until the host has answered");
+  expect(await bob.page.getByText("your server holds it").count()).toBe(0);
+
+  wake();
+  await expect.poll(() => alice.document?.participants.has(CAROL)).toBe(false);
 });

@@ -3,6 +3,7 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Conversation, Role } from "../../client";
 import type { Session } from "../account/session";
+import { leaving } from "../shell/route";
 import { describe } from "../ui/explanations";
 import { toast } from "../ui/toasts";
 import { findMistake, LOOK_UP_MS } from "./addresses";
@@ -68,12 +69,9 @@ export function useInvitation(session: Session, conversation: Conversation) {
   };
 
   useLayoutEffect(() => {
-    const closing = new AbortController();
-    // Ahead of the listeners that release the conversation, and that ask whether all is stored.
-    for (const type of ["hashchange", "beforeunload", "pagehide"])
-      addEventListener(type, hurry, { capture: true, signal: closing.signal });
+    const unsubscribe = leaving.subscribe(hurry);
     return () => {
-      closing.abort();
+      unsubscribe();
       hurry();
     };
   }, [conversation]);

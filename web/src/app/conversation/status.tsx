@@ -65,8 +65,10 @@ export function Notices({ conversation }: { conversation: Conversation }) {
       )}
       {!offline && host.state === "unreachable" && (
         <Notice title={`${hostName} is unreachable.`}>
-          It hosts this conversation, so you may be missing edits. You can keep typing: your server
-          holds it and delivers it later.
+          It hosts this conversation, so you may be missing edits.{" "}
+          {conversation.awaitsTurn
+            ? "Your last change of people, with what you type after it, stays on this device until the host has answered the earlier one. Only this browser can send it."
+            : "You can keep typing: your server holds it and delivers it later."}
         </Notice>
       )}
       {!offline && catchingUp && host.state === "catchingUp" && (

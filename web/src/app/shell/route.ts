@@ -1,6 +1,6 @@
 // The page's place lives in the URL's fragment, which is never sent to a server.
 import { signal } from "@preact/signals";
-import { isConversation } from "../../client";
+import { isConversation, Listeners } from "../../client";
 
 export interface Route {
   readonly conversation?: string;
@@ -22,6 +22,14 @@ function parse(hash: string): Route {
     history: parameters.has("history"),
   };
 }
+
+/**
+ * Fires when the page may be leaving its place. The window's listeners run in the order in which they
+ * were added, so this is ahead of those that release a conversation or ask whether all is stored.
+ */
+export const leaving = new Listeners();
+for (const type of ["hashchange", "beforeunload", "pagehide"])
+  addEventListener(type, () => leaving.notify());
 
 export const route = signal(parse(location.hash));
 addEventListener("hashchange", () => (route.value = parse(location.hash)));

@@ -110,6 +110,11 @@ export class Conversation {
     return this.parts.outbox.of(this.id).find((backlog) => backlog.deferral)?.deferral?.reason;
   }
 
+  /** Whether a change of participants, and its writer's later edits, wait for their turn to be sent. */
+  get awaitsTurn(): boolean {
+    return this.parts.outbox.of(this.id).some(({ outOfTurn }) => outOfTurn.length > 0);
+  }
+
   /** Of any of this client's writers, each one's in order. */
   get unsavedDeltas(): Submission[] {
     return this.parts.outbox.of(this.id).flatMap(({ submissions }) => submissions);
