@@ -4,7 +4,7 @@
 
 **Cause.** The check was skipped where the server listed no parent, which it does until it has everyone in the parent. Offline it used the sidebar's list, which a search replaces.
 
-**Fix.** The check goes by the reply's own attribute. It is skipped only if the server lists no parent, and the account cannot read the one that is named, or offline does not list it. The inbox keeps its unsearched list through a search.
+**Fix.** The check goes by the reply's own attribute. It is skipped only if the server lists no parent, and the account cannot read the one that is named. The inbox keeps its unsearched list through a search.
 
 **Tests.** `invitations.test.ts`: "listed without its parent" and "that a search found".
 

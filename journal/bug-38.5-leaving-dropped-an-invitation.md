@@ -12,3 +12,7 @@ So the conversation was released, or the last write was made, before the invitat
 **Tests.** In the browser, "it is also made when the page goes elsewhere with the dialog open". `finds/clients/leaving_the_page_drops_a_waiting_invitation.mjs`.
 
 **Cost.** None.
+
+**Still open.** A tab that closes without `beforeunload` still drops the invitation without a word (4 of 4 with the script's `LEAVE=close`). The invitation is stored nowhere until it is an edit,
+and making it one in `pagehide` was not enough, probably because that write loses its race with the unload. Storing it at the press of Add was not tried.
+`web/test/browser/open-bugs.test.ts` has a test that is expected to fail.

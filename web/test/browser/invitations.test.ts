@@ -219,3 +219,28 @@ test("a private reply that a search found takes the parent's people offline", as
   await bob.press("Enter");
   await expect.poll(() => reply.document?.participants.get(CAROL)).toBe("editor");
 });
+
+test("a private reply whose parent the inbox lacks takes nobody without the server", async () => {
+  const parent = await startConversation([BOB], (edits) => edits.post("Question"));
+  const reply = await startConversation([BOB], (edits) => {
+    edits.setAttribute("parent", `${parent.id}#${parent.document?.messages[0]?.id}`);
+    edits.post("Aside");
+  });
+  const bob = await Person.arrive(BOB, reply.id);
+  await bob.page.route(/\/v1\/conversations\?/, async (route) => {
+    const page = (await (await route.fetch()).json()) as { conversations: InboxEntry[] };
+    const conversations = page.conversations
+      .filter(({ id }) => id !== parent.id)
+      .map((it) => ({ ...it, version: 2, parent: null }));
+    await route.fulfill({ json: { ...page, conversations } });
+  });
+  await bob.page.reload();
+  await entryOf(bob, reply.id).waitFor();
+  await bob.page.route(/\/v1\/addresses\//, () => undefined);
+  await bob.page.route(/\/participants$/, () => undefined);
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter", "Escape");
+  await bob.reads(`Not added: ${CAROL}`);
+  await bob.page.unrouteAll({ behavior: "ignoreErrors" });
+});

@@ -47,7 +47,7 @@ export function knowsNoOutsider(
   const parent = namedParent(reply);
   if (!parent) return true;
   const listed = session.inbox.participantsOf(parent);
-  if (!listed) return !parentOf(session, reply);
+  if (!listed) return false;
   return addresses.every((address) => listed.includes(address));
 }
 
