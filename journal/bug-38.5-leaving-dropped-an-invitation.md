@@ -13,6 +13,7 @@ So the conversation was released, or the last write was made, before the invitat
 
 **Cost.** None.
 
-**Still open.** A tab that closes without `beforeunload` still drops the invitation without a word (4 of 4 with the script's `LEAVE=close`). The invitation is stored nowhere until it is an edit,
-and making it one in `pagehide` was not enough, probably because that write loses its race with the unload. Storing it at the press of Add was not tried.
+**Still open.** That mends Back and other moves within the app. A tab that closes without `beforeunload` still drops the invitation without a word (4 of 4 with the script's `LEAVE=close`).
+Going to another site now asks first, but drops it if the person goes on (4 of 4 with `LEAVE=blank`). The invitation is stored nowhere until it is an edit,
+and making it one as the page goes was not enough, probably because its write does not reach the disk. Storing it at the press of Add was not tried.
 `web/test/browser/open-bugs.test.ts` has a test that is expected to fail.
