@@ -98,6 +98,11 @@ final class Glances {
     await(conversations, done);
   }
 
+  /** Asks the host anew, even if the copy is watched: what the host sent may have been dropped. */
+  void doubt(String conversation, String address) {
+    glances.put(conversation, new Glance(conversation, address));
+  }
+
   /** Whether the host has been asked, and may have had more than the copy has. */
   boolean mayLack(String conversation) {
     Glance glance = glances.get(conversation);

@@ -183,6 +183,13 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void stopChanged(ConversationCopy copy) {
+    if (!copy.hosted() && copy.stop() == null) {
+      // The host may have written any amount during the stop or the loan that has just ended.
+      copy.locals().stream()
+          .filter(account -> ledger.access().lists(copy, account))
+          .findFirst()
+          .ifPresent(account -> glances.doubt(copy.id(), account));
+    }
     tell(copy.id(), View::stopChanged);
   }
 
