@@ -113,6 +113,10 @@ final class Fetcher {
     return fetches.containsKey(conversation);
   }
 
+  long lastWant() {
+    return wants.lastId();
+  }
+
   void connected() {
     wants.newConnection();
     fetches.values().forEach(wants::queue);

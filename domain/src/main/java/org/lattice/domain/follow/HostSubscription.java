@@ -55,6 +55,9 @@ public final class HostSubscription {
   private final Set<String> compared =
       Collections.newSetFromMap(new LruMap<>(Fetcher.MOST_FETCHES));
 
+  /** The last want from before an outage ended. Its answer may have been held up all that time. */
+  private long lastStaleWant;
+
   /** What has become of a connection that fell silent. The host names what it held up only late. */
   private enum Stall {
     NONE,
@@ -106,6 +109,7 @@ public final class HostSubscription {
     }
     if (link.isLost()) {
       stall = Stall.SILENT;
+      lastStaleWant = fetcher.lastWant();
       compared.clear();
     } else if (stall == Stall.SILENT) {
       stall = Stall.SUBSCRIBED_AGAIN;
@@ -348,7 +352,7 @@ public final class HostSubscription {
   private void answered(Answer answer) {
     hostRecovering = answer.getRecovering();
     String conversation = answer.getHead().getConversation();
-    if (!isAllListed() && fetcher.isFetching(conversation)) {
+    if (!isAllListed() && answer.getWant() > lastStaleWant && fetcher.isFetching(conversation)) {
       compared.add(conversation);
     }
     fetcher.answered(answer);

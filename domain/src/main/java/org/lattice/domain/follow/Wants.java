@@ -116,6 +116,11 @@ final class Wants {
     }
   }
 
+  /** Every want that is sent from now on has a higher id. */
+  long lastId() {
+    return lastId;
+  }
+
   /** The peer has forgotten every want. */
   void newConnection() {
     unanswered.clear();
