@@ -404,11 +404,22 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 37.5 | [A loan stopped at what the host signed with a key that has ended](bug-37.5-loans-under-ended-keys.md) |
 | 37.7 | [After a disowned loan, the repeat of a held edit answered `key_reused`](bug-37.7-repeat-after-a-disowned-loan.md) |
 | 37.8 | [A backdated revocation also backdated an earlier one](bug-37.8-later-revocation-widens-an-earlier-one.md) |
+| 38.1 | [38.2: A change of participants waited for ever for another tab](bug-38.1-turn-never-ended.md) |
+| 38.3 | [An idle stopped tab stranded the typing of a closed tab](bug-38.3-stopped-tab-kept-a-lock.md) |
+| 38.4 | [A conversation that was opened during an outage marked nothing as new](bug-38.4-stale-entry-marked-nothing-new.md) |
+| 38.5 | [Leaving the page during "Adding…" dropped the invitation](bug-38.5-leaving-dropped-an-invitation.md) |
+| 38.6 | [The notice said that the server held typing which the page kept back](bug-38.6-notice-said-held.md) |
+| 38.7 | [A private reply whose parent the sidebar lacked took an outsider](bug-38.7-unlisted-parent.md) |
 | 39.1 | [A restore over 0.1.0's log took saved invitations as refused](bug-39.1-first-releases-log.md) |
 | 39.2 | [A restore ended a token that had outlasted two changes of password](bug-39.2-token-of-two-passwords.md) |
 | 39.3 | [A node that started late left a removed owner in place](bug-39.3-late-node-and-the-only-owner.md) |
 | 39.4 | [A clock that was ahead at the backup hid a removal from a second restore](bug-39.4-fast-clock-hides-a-removal.md) |
+| 40.1 | [40.2, 40.7: Text typed over a selection went astray in Chromium](bug-40.1-typing-over-a-selection.md) |
+| 40.3 | [40.4, 40.6: After a refusal the caret was misplaced or gone, and undo took someone else's tick](bug-40.3-more-that-a-refusal-interrupted.md) |
+| 40.5 | [40.8: A page that closed left a surplus copy of words](bug-40.5-copies-of-a-closed-page.md) |
 | 41.1 | [A replacement that 0.2.0 saved is listed as refused after a restore (open)](bug-41.1-saved-replacement-listed-as-refused.md) |
+| 41.2 | [41.3: A copy said `live` as soon as its stop ended](bug-41.2-live-as-a-stop-ends.md) |
+| 41.4 | [An answer that the relay held through an outage made a copy `live`](bug-41.4-held-answer-made-a-copy-live.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
