@@ -24,18 +24,20 @@ final class Effort {
 
   private static long of(Op.Edit edit, Document document) {
     long touched = 0;
+    long formatted = 0;
     long merged = 0;
     for (int i = 0; i < edit.steps().size(); i++) {
       Step step = edit.steps().get(i);
       long count = step instanceof Step.Insert ? 0 : Math.min(step.count(), Limits.MESSAGE_ITEMS);
       touched += count;
       if (step instanceof Step.Format format) {
+        formatted += count;
         merged += count * format.attributes().weight();
       }
     }
     Message message = merged == 0 ? null : document.find(edit.message());
     if (message != null) {
-      merged += message.items.attributeWeight();
+      merged += message.items.mostAttributeWeight((int) Math.min(formatted, Limits.MESSAGE_ITEMS));
     }
     return touched + merged / MERGED_BYTES_PER_ITEM;
   }

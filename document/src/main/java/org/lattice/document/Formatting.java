@@ -11,6 +11,7 @@ final class Formatting {
   private @Nullable FormatMark marksBefore;
   private Attributes attributes = Attributes.NONE;
   private @Nullable FormatMark marks;
+  private long heaviest;
 
   Formatting(Attributes format, Stamp stamp) {
     this.format = format;
@@ -36,6 +37,12 @@ final class Formatting {
       attributes = itemAttributes.with(FormatMark.mask(itemMarks, format, stamp.view().base()));
       marks = itemMarks;
     }
+    heaviest = Math.max(heaviest, attributes.weight());
+  }
+
+  /** Of the attributes that it has given to any item. */
+  long heaviest() {
+    return heaviest;
   }
 
   Attributes attributes() {

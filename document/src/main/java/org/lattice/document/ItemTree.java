@@ -26,6 +26,9 @@ final class ItemTree {
   private int generation;
   private long attributeWeight;
 
+  /** No item's attributes weigh more. It is negative until it is first asked for. */
+  private long heaviest = -1;
+
   /** Who inserted last, and the largest stamp from before they began. */
   private int lastWriter = Integer.MIN_VALUE;
 
@@ -54,6 +57,7 @@ final class ItemTree {
     top = original.root();
     generation = original.generation + 1;
     attributeWeight = original.attributeWeight;
+    heaviest = original.heaviest;
     lastWriter = original.lastWriter;
     beforeLastWriter = original.beforeLastWriter;
   }
@@ -162,6 +166,37 @@ final class ItemTree {
 
   long attributeWeight() {
     return attributeWeight;
+  }
+
+  /** The most that the attributes of so many items can weigh. It unpacks nothing. */
+  long mostAttributeWeight(int count) {
+    if (heaviest < 0 && top instanceof Node node) {
+      heaviest = attributeWeight == 0 ? 0 : heaviest(node);
+    }
+    return heaviest < 0 ? attributeWeight : Math.min(attributeWeight, count * heaviest);
+  }
+
+  private static long heaviest(Node node) {
+    long most = 0;
+    switch (node) {
+      case Leaf leaf -> {
+        for (int i = 0; i < leaf.size && leaf.hasAttributes(); i++) {
+          most = Math.max(most, leaf.attributes(i).weight());
+        }
+      }
+      case Branch branch -> {
+        for (int i = 0, start = 0; start < branch.size; start += branch.size(i++)) {
+          most = Math.max(most, heaviest(branch.child(i)));
+        }
+      }
+    }
+    return most;
+  }
+
+  private void noteItemOf(long weight) {
+    if (heaviest >= 0) {
+      heaviest = Math.max(heaviest, weight);
+    }
   }
 
   /** The weight of the attributes of the items {@code from} up to {@code to}. */
@@ -295,10 +330,12 @@ final class ItemTree {
     Formatting formatting = new Formatting(format, stamp);
     attributeWeight +=
         root().update(start, end, (leaf, from, to) -> leaf.format(from, to, formatting));
+    noteItemOf(formatting.heaviest());
   }
 
   private void insert(int position, Insertion insertion) {
     attributeWeight += (long) insertion.remaining() * insertion.attributes.weight();
+    noteItemOf(insertion.attributes.weight());
     if (insertion.stamp.writer() != lastWriter) {
       lastWriter = insertion.stamp.writer();
       beforeLastWriter = top.newest;
