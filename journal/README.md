@@ -420,6 +420,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 41.1 | [A replacement that 0.2.0 saved is listed as refused after a restore (open)](bug-41.1-saved-replacement-listed-as-refused.md) |
 | 41.2 | [41.3: A copy said `live` as soon as its stop ended](bug-41.2-live-as-a-stop-ends.md) |
 | 41.4 | [An answer that the relay held through an outage made a copy `live`](bug-41.4-held-answer-made-a-copy-live.md) |
+| 42.1 | [Small formats in a long message held up keystrokes for half a minute](bug-42.1-small-formats-paced-as-long-work.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |

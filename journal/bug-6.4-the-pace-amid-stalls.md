@@ -59,7 +59,7 @@ One run each, of 10 or 15 s, with every process on the same four cores of a busy
 | 30 domains, `--focus 0`, after | 10,000 | No samples | 25,068, 34,468 |
 
 So writers of 33 keys a second are paced as an import, and that cost them little. The last run says nothing either way: its cores were full, the load tool itself was 1.3 s late, and no paced send
-was completed in its 10 s. It needs a larger machine.
+was completed in its 10 s. On a larger machine it was as slow, for another cause: [42.1](bug-42.1-small-formats-paced-as-long-work.md).
 
 ## Tests and cost
 

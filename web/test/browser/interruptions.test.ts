@@ -109,6 +109,26 @@ test("undo still takes back the edits that were saved", async () => {
   await becomes("One two");
 });
 
+// A known issue: it fails at its last line, and passes only while it does.
+test.fails("an undo that was refused can be repeated", async () => {
+  const { bob, doom, refuse, becomes } = await bobOpens("Pay rent");
+  await bob.point(0, "Pay", "select");
+  await bob.paste({ "text/plain": "Send" });
+  await becomes("Send rent");
+  await bob.point(0, "rent");
+  await bob.paste({ "text/plain": " now" });
+  await becomes("Send rent now");
+  await bob.hasStatus("Saved");
+  await doom();
+  await bob.point(0, "now");
+  await bob.press("Control+z");
+  await bob.sees("Send rent");
+  await refuse();
+  await bob.sees("Send rent now");
+  await bob.press("Control+z");
+  await becomes("Send rent");
+});
+
 test("undo leaves someone else's style alone, though one's own like it was refused", async () => {
   const { alice, bob, doom, refuse, becomes, message } = await bobOpens("Pay rent");
   await bob.point(0, "rent");
