@@ -289,7 +289,11 @@ class RestoredAccessTest {
   void aRestoreThatCannotKeepWhatItFoundLeavesTheNodeAsItWas() throws Exception {
     byte[] backup = backup();
     remove(alice, ann).ok();
-    domain.nodes().forEach(node -> node.process().kill());
+    // The third node gets an entry late, and without it has nothing to keep.
+    for (LocalNode node : domain.nodes()) {
+      assertThat(ann.through(node.url()).call("GET " + PAD).status()).isEqualTo(404);
+    }
+    domain.nodes().forEach(node -> node.process().stop());
     for (LocalNode node : domain.nodes()) {
       Files.createDirectory(node.dataDir().resolve("withdrawals.new"));
       assertThatIOException()
