@@ -293,7 +293,9 @@ class RestoredAccessTest {
     for (LocalNode node : domain.nodes()) {
       assertThat(ann.through(node.url()).call("GET " + PAD).status()).isEqualTo(404);
     }
-    domain.nodes().forEach(node -> node.process().stop());
+    for (LocalNode node : domain.nodes()) {
+      node.process().stop();
+    }
     for (LocalNode node : domain.nodes()) {
       Files.createDirectory(node.dataDir().resolve("withdrawals.new"));
       assertThatIOException()
