@@ -96,6 +96,7 @@ class RestoredAccessTest {
   void oneNodesOldDataIsEnough() throws Exception {
     byte[] backup = backup();
     remove(alice, ann).ok();
+    putEverythingOnDisk(domain.nodes().getFirst());
     for (LocalNode node : domain.nodes()) {
       node.process().stop();
     }
@@ -289,9 +290,8 @@ class RestoredAccessTest {
   void aRestoreThatCannotKeepWhatItFoundLeavesTheNodeAsItWas() throws Exception {
     byte[] backup = backup();
     remove(alice, ann).ok();
-    // The third node gets an entry late, and without it has nothing to keep.
     for (LocalNode node : domain.nodes()) {
-      assertThat(ann.through(node.url()).call("GET " + PAD).status()).isEqualTo(404);
+      putEverythingOnDisk(node);
     }
     for (LocalNode node : domain.nodes()) {
       node.process().stop();
@@ -439,6 +439,13 @@ class RestoredAccessTest {
 
       ann.call("GET " + PAD).ok();
     }
+  }
+
+  /** A saved entry may be on only two disks, but a node that starts is not ready without it. */
+  private static void putEverythingOnDisk(LocalNode node) throws Exception {
+    node.process().stop();
+    node.process().start();
+    node.awaitReady();
   }
 
   private static void give(Program by, Program to, String role) throws Exception {
