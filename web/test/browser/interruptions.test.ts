@@ -110,7 +110,7 @@ test("undo still takes back the edits that were saved", async () => {
 });
 
 // A known issue: it fails at its last line, and passes only while it does.
-test.fails("an undo that was refused can be repeated", async () => {
+test("an undo that was refused can be repeated", async () => {
   const { bob, doom, refuse, becomes } = await bobOpens("Pay rent");
   await bob.point(0, "Pay", "select");
   await bob.paste({ "text/plain": "Send" });

@@ -1,7 +1,14 @@
 import { fromBinary } from "@bufbuild/protobuf";
-import { type Change, Edits, isConversation, type Item, LocalDocument } from "../../src/client";
+import {
+  attributesOf,
+  type Change,
+  Edits,
+  isConversation,
+  type Item,
+  LocalDocument,
+} from "../../src/client";
 import { decodeOp, encodeOp } from "../../src/client/document/codec";
-import { isRoleChangeMark } from "../../src/client/document/ops";
+import { isRoleChangeMark, type Op, type Step } from "../../src/client/document/ops";
 import { UnsavedDeltas } from "../../src/client/document/unsaved-deltas";
 import type * as wire from "../../src/client/generated/lattice/client_pb";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
@@ -12,6 +19,17 @@ export const ID = "host.example/talk";
 
 const hashAt = (version: number) => Uint8Array.of(1, version >> 8, version & 255);
 
+const DELETED = attributesOf({ deleted: "1" });
+
+const mapSteps = (op: Op, map: (step: Step) => Step): Op =>
+  op.kind === "edit" ? { ...op, steps: op.steps.map(map) } : op;
+const asFormat = (step: Step): Step =>
+  step.kind === "delete" ? { ...step, kind: "format", attributes: DELETED } : step;
+const asDelete = (step: Step): Step =>
+  step.kind === "format" && step.attributes === DELETED
+    ? { kind: "delete", keep: step.keep, count: step.count }
+    : step;
+
 /** One conversation of one message, and the sockets to it. Nothing moves until a test says so. */
 export class FakeHost {
   readonly document = new LocalDocument();
@@ -20,9 +38,12 @@ export class FakeHost {
   readonly links: Link[] = [];
   /** The content at each version. */
   readonly contents = new Map<number, Uint8Array>();
+  /** The writers whose next deltas are refused. */
+  readonly refused = new Set<number>();
   gatherMs = 0;
+  /** Deletes are formats here, so that a rebased op names deleted items too, as a host's does. */
+  private readonly undeleted: LocalDocument;
   private readonly deltas = new Map<string, string>();
-  private readonly refused = new Set<number>();
   private readonly origins = new Map<Item, { version: number; writer: number }>();
 
   constructor(text: string, editors: readonly string[]) {
@@ -31,6 +52,7 @@ export class FakeHost {
     edits.post(text);
     this.document.confirm(edits.ops, 0);
     this.contents.set(1, this.document.content());
+    this.undeleted = LocalDocument.load(this.document.content());
   }
 
   get version(): number {
@@ -78,14 +100,23 @@ export class FakeHost {
     this.deltas.set(key, bytes.join());
     const after = Number(delta.baseVersion);
     const history = { after, changes: this.changes.slice(after - 1) };
-    const rebased = new UnsavedDeltas(this.document, history, by).apply({
-      baseVersion: after,
-      ops,
-    });
+    const rebase = (document: LocalDocument, ops: readonly Op[]) =>
+      new UnsavedDeltas(document, history, by).apply({ baseVersion: after, ops });
+    const rebased = rebase(this.document, ops);
     for (const item of rebased.flatMap(({ marked = [] }) => marked))
       if (item.unsaved) this.origins.set(item, { version: this.version + 1, writer: by.writer });
     this.document.confirm(rebased, 0);
-    this.changes.push({ ...by, number, timeMs: 0, ops: rebased.map(({ op }) => op) });
+    const whole = rebase(
+      this.undeleted,
+      ops.map((op) => mapSteps(op, asFormat)),
+    );
+    this.undeleted.confirm(whole, 0);
+    this.changes.push({
+      ...by,
+      number,
+      timeMs: 0,
+      ops: whole.map(({ op }) => mapSteps(op, asDelete)),
+    });
     this.contents.set(this.version, this.document.content());
     return delta;
   }

@@ -9,12 +9,13 @@ import { settle, type Tab } from "./tab";
 
 /** A tab's message as an editor changes it, with no page. Each command is undone by itself. */
 export class ViewlessEditor {
-  readonly history: UndoHistory;
   private readonly projection: Projection;
   private state: EditorState;
 
-  constructor(readonly tab: Tab) {
-    this.history = new UndoHistory(tab.message);
+  constructor(
+    readonly tab: Tab,
+    readonly history = new UndoHistory(tab.message),
+  ) {
     this.projection = new Projection(tab.message, false);
     this.state = this.rebuilt();
   }

@@ -162,6 +162,29 @@ async function beforeAMove() {
   return started;
 }
 
+test("a deletion that crosses two moves of the same words stands, and can be undone", async () => {
+  const { host, ann, bob, bothSee } = await beforeAMove();
+  const tab = new Tab(host, PEOPLE[0]);
+  await settle(tab);
+  ann.at(" days").run(backspace);
+  const third = new ViewlessEditor(tab).at("7").run(...keys("8"));
+  expect(bob.refresh()).toBe(true);
+  await exchange(third, bob);
+  expect(bob.lines).toEqual(["Due in 8 days"]);
+  await bothSee("Due in 8");
+  ann.perform("undo");
+  await bothSee("Due in 8 days");
+});
+
+test("undo does not double words that were deleted second, restored and deleted again", async () => {
+  const { ann, bob, bothSee } = await start("Pay now");
+  for (const editor of [ann, bob]) editor.at(" now").run(backspace).perform("undo");
+  bob.at(" now").run(backspace);
+  await bothSee("Pay now");
+  bob.perform("undo");
+  await bothSee("Pay now");
+});
+
 describe.each(["deletion", "move"])("a deletion crosses a move, with the %s first", (first) => {
   const cross = async (ann: ViewlessEditor, bob: ViewlessEditor) => {
     expect(bob.refresh()).toBe(true);

@@ -1,8 +1,10 @@
 // Bob's edit crosses Ann's, and his page closes before it hears of hers. His next page puts it right.
+import { deleteSelection } from "prosemirror-commands";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { LeftEdits } from "../../src/app/account/left-edits";
 import { splitLine, toggleChecked } from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
+import { REPLACEMENT_PAUSE_MS } from "../../src/client/document/mending";
 import { randomFrom } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
@@ -27,12 +29,18 @@ async function start(text: string) {
 }
 
 describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => {
-  async function afterReopening(text: string, story: Story, failures = 0): Promise<string[]> {
+  async function afterReopening(
+    text: string,
+    story: Story,
+    { failures = 0, meanwhile }: { failures?: number; meanwhile?: Story } = {},
+  ): Promise<string[]> {
     const { host, ann, bob } = await start(text);
     await story(ann, bob);
     await settle(ann.tab);
     if (state === "sent") while (bob.tab.link.upload());
     const stored = bob.tab.close();
+    await exchange(ann);
+    await meanwhile?.(ann, bob);
     await exchange(ann);
 
     const tab = new Tab(host, BOB);
@@ -59,7 +67,7 @@ describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => 
   });
 
   test("also if the history cannot be read at first", async () => {
-    expect(await afterReopening("Due in 5", addDays, 1)).toEqual(["Due in 70 days"]);
+    expect(await afterReopening("Due in 5", addDays, { failures: 1 })).toEqual(["Due in 70 days"]);
   });
 
   test("words that merely crossed stay where they are", async () => {
@@ -87,6 +95,83 @@ describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => 
     });
     expect(lines).toEqual(["List", "check Eggs", "check+ Milk"]);
   });
+
+  const slip = (editor: ViewlessEditor) => editor.at(" now").run(backspace).perform("undo");
+  const bothSlip: Story = (...editors) => editors.map(slip);
+
+  test("two undone deletions leave the words once", async () => {
+    expect(await afterReopening("Pay now", bothSlip)).toEqual(["Pay now"]);
+  });
+
+  test("undone deletions do not bring back what someone else deleted first", async () => {
+    const lines = await afterReopening("Pay now", (ann, bob) => {
+      ann.at(" now").run(backspace);
+      slip(slip(bob))
+        .at("now", "end")
+        .run(...keys("!"));
+    });
+    expect(lines).toEqual(["Pay!"]);
+  });
+
+  test("an undone deletion that was saved first keeps its words", async () => {
+    const lines = await afterReopening("Pay now", async (ann, bob) => {
+      for (const editor of [bob, ann]) editor.at(" now").run(backspace);
+      await vi.advanceTimersByTimeAsync(0);
+      while (bob.tab.link.upload());
+      bob.perform("undo");
+    });
+    expect(lines).toEqual(["Pay now"]);
+  });
+
+  test("a deletion that is saved just before a move stands", async () => {
+    const lines = await afterReopening("Due in 5", async (ann, bob) => {
+      addDays(ann, bob);
+      await settle(ann.tab);
+      await settle(bob.tab, ann.tab);
+      for (const editor of [ann, bob]) editor.refresh();
+      ann.at(" days").run(backspace);
+      await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
+      bob.refresh();
+      expect(bob.lines).toEqual(["Due in 70 days"]);
+    });
+    expect(lines).toEqual(["Due in 70"]);
+  });
+
+  if (state === "sent") {
+    test.each([3, 7])("doubled words stay once if someone has deleted those at %i", async (at) => {
+      const meanwhile: Story = (ann) => {
+        expect(ann.lines).toEqual(["Pay now now"]);
+        ann.select(at, at + 4).run(backspace);
+      };
+      expect(await afterReopening("Pay now", bothSlip, { meanwhile })).toEqual(["Pay now"]);
+    });
+
+    test("words that came back stay if someone has typed on from them", async () => {
+      const story: Story = (ann, bob) => [ann.at(" now").run(backspace), slip(bob)];
+      const meanwhile: Story = (ann) => ann.at("now", "end").run(...keys("here"));
+      expect(await afterReopening("Pay now", story, { meanwhile })).toEqual(["Pay nowhere"]);
+    });
+  }
+
+  test("after any deletions and undos, it has the letters that it has if the page stays open", async () => {
+    for (let seed = 1; seed <= 100; seed++) {
+      const story: Story = (ann, bob) => {
+        const random = randomFrom(Math.imul(seed, 0x9e3779b1));
+        for (let step = 0; step < 14; step++) {
+          const [editor, turn, from] = [random(3) === 0 ? ann : bob, random(8), random(5)];
+          if (turn < 3) editor.select(from, from + 1 + random(3)).run(deleteSelection);
+          else if (turn < 4) editor.select(from).run(...keys(String.fromCharCode(0x4e00 + step)));
+          else editor.perform(turn < 7 ? "undo" : "redo");
+        }
+      };
+      const { ann, bob } = await start("abcdefgh");
+      story(ann, bob);
+      await exchange(ann, bob);
+      const letters = (lines: string[]) => lines.join("").split("").sort();
+      const lines = await afterReopening("abcdefgh", story);
+      expect(letters(lines), `seed ${seed}`).toEqual(letters(ann.lines));
+    }
+  }, 300_000);
 
   test("after any edits, it has the letters that it has if the page stays open", async () => {
     for (let seed = 1; seed <= 100; seed++) {

@@ -65,7 +65,7 @@ test.fails("a program's deletion that crosses the move of added words stands", a
   expect(host.text).toBe("Due in 7\nPlan");
 });
 
-test.fails("a deletion that crosses the move of a page that then closes stands", async () => {
+test.fails("a deletion that crosses the move of a page that never returns stands", async () => {
   ann.at("5").run(...keys("7"));
   bob.at("5", "end").run(...keys(" days"));
   await settle(ann.tab);
@@ -79,8 +79,11 @@ test.fails("a deletion that crosses the move of a page that then closes stands",
   expect(host.text).toBe("Due in 7\nPlan");
 });
 
-test.fails("two undone deletions leave the words once, though one's page has closed", async () => {
-  for (const editor of [ann, bob]) editor.at(" in").run(backspace).perform("undo");
-  await bobSendsAndCloses();
-  expect(ann.lines[0]).toBe("Due in 5");
-});
+test.fails(
+  "two undone deletions leave the words once, though one's page never returns",
+  async () => {
+    for (const editor of [ann, bob]) editor.at(" in").run(backspace).perform("undo");
+    await bobSendsAndCloses();
+    expect(ann.lines[0]).toBe("Due in 5");
+  },
+);

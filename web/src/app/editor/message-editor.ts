@@ -56,7 +56,7 @@ const histories = new WeakMap<Message, UndoHistory>();
 export function carryHistories(from: LocalDocument, to: LocalDocument): void {
   for (const message of from.messages) {
     const [history, heir] = [histories.get(message), to.message(message.id)];
-    if (history?.canUndo && heir) histories.set(heir, history.carriedTo(heir));
+    if (history && heir) histories.set(heir, history.carriedTo(heir));
   }
 }
 

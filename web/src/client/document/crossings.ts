@@ -22,6 +22,13 @@ export interface PartedStyle {
   readonly patch: Attributes;
 }
 
+/** Copies that a closed page made of text which someone else had deleted first. */
+export interface Surplus {
+  readonly copies: readonly Item[];
+  /** What others have written lately. Whoever deletes any of it may be keeping the copies instead. */
+  readonly rivals: readonly Item[];
+}
+
 interface Gap {
   readonly first: Item;
   isRemoved?: boolean;
@@ -37,6 +44,7 @@ export class Crossings {
   readonly additions = new Map<Item, Addition>();
   /** By `marker`. */
   readonly styles = new Map<Item, PartedStyle>();
+  readonly surpluses: Surplus[] = [];
   /** By the item that was live on the left of an insert made here. */
   private readonly gaps = new WeakMap<Item, Gap>();
   /** What a marker's line started with when it was styled here. */
@@ -45,7 +53,7 @@ export class Crossings {
   constructor(private readonly list: ItemList) {}
 
   get arePending(): boolean {
-    return this.additions.size > 0 || this.styles.size > 0;
+    return this.additions.size > 0 || this.styles.size > 0 || this.surpluses.length > 0;
   }
 
   insertedHere(left: Item | undefined, [first]: readonly Item[]): void {

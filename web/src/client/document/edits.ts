@@ -17,6 +17,8 @@ export type Effect =
       readonly items: readonly Item[];
       readonly before: readonly Attributes[];
       readonly patch: Attributes;
+      /** Whether it has come back from the host. */
+      readonly isSaved: () => boolean;
     };
 
 /** Items at consecutive positions. */
@@ -129,13 +131,18 @@ export class Edits {
     checkAttributes(patch);
     const items = this.liveOnes(message, targets);
     this.addRanges(message, items, patch);
-    this.effects.push({ kind: "format", items, before: items.map((it) => it.attributes), patch });
+    const before = items.map((it) => it.attributes);
     const apply = patcher(patch);
     for (const item of items) {
       item.masks ??= new Masks(item.attributes);
       item.attributes = apply(item.attributes);
       for (const key of patch.keys()) item.masks.set(key, (item.masks.get(key) ?? 0) + 1);
+      item.masks.made++;
     }
+    const masks = items.at(-1)?.masks;
+    const turn = masks?.made ?? 0;
+    const isSaved = () => !masks || masks.confirmed >= turn;
+    this.effects.push({ kind: "format", items, before, patch, isSaved });
     message.items.crossings.formattedHere(items);
     this.document.edited(message, message.gone);
   }

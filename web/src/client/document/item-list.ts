@@ -19,6 +19,10 @@ const CHUNK_ITEMS = 256;
 
 /** For each key, the number of unsaved formats that hide incoming ones. */
 export class Masks extends Map<string, number> {
+  /** How many formats have been made under these masks, and how many of them have come back. */
+  made = 0;
+  confirmed = 0;
+
   /** `saved` is what the item has without those formats. */
   constructor(public saved: Attributes) {
     super();
@@ -338,6 +342,7 @@ export class ItemList {
         copy.deletion = copy.deleted ? item.deletion : undefined;
         copy.author = item.author;
         copies.push(copy);
+        this.restorations.inherit(from.restorations, item, copy);
         if (!item.deleted) endReplacement();
         else if (!copy.deleted) lastReplaced = copy;
       }

@@ -296,6 +296,7 @@ function runsOf({ runs }: Content["messages"][number]): Run[] {
 function unmask(item: Item, patch: Attributes): void {
   const { masks } = item;
   if (!masks) return;
+  masks.confirmed++;
   masks.saved = patched(masks.saved, patch);
   for (const key of patch.keys()) {
     const count = masks.get(key) ?? 0;

@@ -62,6 +62,49 @@ export class PastCrossings {
         for (const marker of own.items.filter(isMarker)) this.noteStyle(own, marker, base);
       }
     }
+    this.noteSurplus(({ change }) => baseOf(change) !== undefined);
+  }
+
+  /**
+   * The writer restored or moved text that someone else had deleted first. The copies may have stood
+   * for long, so they stay if anyone has worked on them since, or deleted what may have been their twin.
+   */
+  private noteSurplus(isStored: (act: Act) => boolean): void {
+    const surplus = new Set<Item | undefined>();
+    const copies: Item[] = [];
+    let since = Infinity;
+    for (const { original, copy, act } of this.copiesBy(isStored)) {
+      const place = this.deletes.get(original)?.findIndex((it) => isSameWriter(it, act)) ?? 0;
+      if (place <= 0 && !surplus.has(original)) continue;
+      surplus.add(copy);
+      if (!copy.deleted) copies.push(copy);
+      since = Math.min(since, act.version);
+    }
+    if (copies.length === 0) return;
+    const others = this.acts.filter((act) => !isStored(act));
+    const mayKeep = ({ step, items, left }: Act) =>
+      step.kind === "delete" ||
+      (step.kind === "insert" ? surplus.has(left) : items.some((item) => surplus.has(item)));
+    if (others.some((act) => act.version > since && mayKeep(act))) return;
+    const rivals = others
+      .flatMap(({ step, items }) => (step.kind === "insert" ? items : []))
+      .filter((item) => !this.deletes.has(item));
+    this.list.crossings.surpluses.push({ copies, rivals });
+  }
+
+  /** Oldest first. A large copy's announcement may be in an earlier delta, which is not stored. */
+  private *copiesBy(isStored: (act: Act) => boolean) {
+    const stored = this.acts.find(isStored);
+    let announced: Item[] = [];
+    for (const act of this.acts) {
+      if (!stored || !isSameWriter(act, stored)) continue;
+      if (announcesCopy(act.step)) announced = announced.concat(act.items);
+      if (act.step.kind !== "insert") continue;
+      for (const [i, original] of announced.splice(0, act.items.length).entries()) {
+        const copy = act.items[i];
+        if (copy && isStored(act)) yield { original, copy, act };
+      }
+    }
   }
 
   private noteAddition(own: Act, crosses: (other: Act) => boolean): void {

@@ -25,6 +25,8 @@ export class Restorations {
   /** By author, the items whose copies are to come, from `next` on. */
   private readonly announced = new Map<string, { items: Item[]; next: number }>();
   private readonly moved = new WeakSet<Item>();
+  /** The copy that an item's first move made. A second mover takes its own back. */
+  private readonly movedTo = new WeakMap<Item, Item>();
   /** The items that an undo here may act on, and so must find the copies of. */
   private followed: WeakSet<Item> | undefined;
   /** Those of them that someone else has deleted, and nobody has copied. */
@@ -42,6 +44,12 @@ export class Restorations {
     for (const item of items) (this.followed ??= new WeakSet()).add(item);
   }
 
+  /** Goes on looking for the copies of another list's item, for which `heir` stands here. */
+  inherit(from: Restorations, item: Item, heir: Item): void {
+    if (from.followed?.has(item)) this.follow([heir]);
+    if (from.missing.has(item)) this.missing.add(heir);
+  }
+
   /** Whether undo would have to look for a copy, if someone else deleted the item now. */
   wouldMiss(item: Item): boolean {
     return (!item.deleted || item.deletion === "unsaved") && this.followed?.has(item) === true;
@@ -55,6 +63,12 @@ export class Restorations {
   /** There are two if two people have restored it at once, until one takes theirs back. */
   copiesOf(item: Item): readonly Item[] {
     return this.copies.get(item) ?? [];
+  }
+
+  /** The item, or what others' moves have made of it. */
+  afterMoves(item: Item): Item {
+    const copy = this.movedTo.get(item);
+    return copy ? this.afterMoves(copy) : item;
   }
 
   announce(author: string, items: readonly Item[], mark: Attributes): void {
@@ -84,7 +98,8 @@ export class Restorations {
     this.copies.set(original, [...this.copiesOf(original), copy]);
     this.missing.delete(original);
     if (this.followed?.has(original)) this.followed.add(copy);
-    if (this.moved.delete(original) && original.deletion === "repeated")
-      this.overtaken.set(original, copy);
+    if (!this.moved.delete(original)) return;
+    if (!this.movedTo.has(original)) this.movedTo.set(original, copy);
+    if (original.deletion === "repeated") this.overtaken.set(original, copy);
   }
 }

@@ -18,6 +18,17 @@ const MAX_GROUPS = 200;
 
 const isRepeat = (item: Item) => item.deletion === "repeated";
 
+/** Whether some of these effects wait for the host, and no part of them has taken effect there. */
+function areUnsaved(effects: readonly Effect[]): boolean {
+  const states = effects.flatMap((effect) => {
+    if (effect.kind === "format") return !effect.isSaved();
+    return effect.kind === "insert"
+      ? effect.items.map((item) => item.unsaved)
+      : effect.items.filter((item) => !isRepeat(item)).map((item) => item.deletion === "unsaved");
+  });
+  return states.length > 0 && !states.includes(false);
+}
+
 /**
  * Undo and redo of one writer's own edits to one message. It remembers items, so whatever others
  * have done among them stays as it is.
@@ -28,6 +39,8 @@ const isRepeat = (item: Item) => item.deletion === "repeated";
 export class UndoHistory {
   private readonly done: Effect[][] = [];
   private readonly undone: Effect[][] = [];
+  /** The undos that may yet be refused, oldest first, each with the group that it took back. */
+  private undos: { group: Effect[]; effects: readonly Effect[] }[] = [];
   /** A deleted item never comes back. Undo inserts a copy, which older effects then refer to. */
   private readonly copies = new WeakMap<Item, Item>();
   /** The deleted items on the right and the left of text that was typed in their place. */
@@ -40,6 +53,8 @@ export class UndoHistory {
   private restoredEarly: Item[] = [];
   /** Deleted here, but not so that their text should go: they were moved, or the delete was undone. */
   private readonly wanted = new WeakSet<Item>();
+  /** Copies that were not this writer's to make. If it had deleted them too, undo leaves them so. */
+  private readonly takenBack = new WeakSet<Item>();
 
   constructor(private readonly message: Message) {}
 
@@ -73,8 +88,11 @@ export class UndoHistory {
     const [start] = items.slice(0, 1);
     const size = items.size;
     const earlier = edits.effects.length;
+    const group = this.done.at(-1) ?? [];
     const caret = this.revert(edits, this.done, this.undone);
-    this.keepStyles(edits, edits.effects.slice(earlier));
+    const effects = edits.effects.slice(earlier).filter((effect) => effect.items.length > 0);
+    this.undos = [...this.undos, { group, effects }].filter((undo) => areUnsaved(undo.effects));
+    this.keepStyles(edits, effects);
     // A first line without a marker would go with its last character, and the next take its place.
     const isEmptied = start?.deleted && start.char !== LINE_MARKER && items.size === size;
     const [next] = items.slice(0, 1);
@@ -94,9 +112,7 @@ export class UndoHistory {
       const isDelete = effect.kind === "delete";
       const heirs = effect.items.map((item) => {
         const isRefused =
-          effect.kind === "format"
-            ? [...effect.patch.keys()].some((key) => item.masks?.has(key))
-            : isDelete && item.deletion === "unsaved";
+          effect.kind === "format" ? !effect.isSaved() : isDelete && item.deletion === "unsaved";
         const isSaved = !item.unsaved && !isRefused;
         return isSaved ? message.items.heirOf(isDelete ? item : this.latestSaved(item)) : undefined;
       });
@@ -105,7 +121,8 @@ export class UndoHistory {
         ? { ...effect, items, before: effect.before.filter((_, i) => heirs[i]) }
         : { ...effect, items };
     };
-    for (const group of this.done)
+    const refused = this.undos.filter(({ effects }) => areUnsaved(effects));
+    for (const group of [...this.done, ...refused.map((undo) => undo.group).reverse()])
       history.record(
         group.map(savedPart).filter(({ items }) => items.length > 0),
         false,
@@ -119,6 +136,7 @@ export class UndoHistory {
     return (
       dueMoves(this.message, author).length > 0 ||
       this.message.items.crossings.styles.size > 0 ||
+      this.message.items.crossings.surpluses.length > 0 ||
       this.restoredEarly.some(isRepeat) ||
       this.message.items.restorations.overtaken.size > 0 ||
       this.displacedMarkersOf(author).length > 0
@@ -137,8 +155,11 @@ export class UndoHistory {
    */
   reconcile(edits: Edits, author: string): ReadonlyMap<Item, Item> {
     this.deleteOvertaken(edits);
+    for (const { copies, rivals } of this.message.items.crossings.surpluses.splice(0))
+      if (!rivals.some((item) => item.deleted)) edits.delete(this.message, copies);
     const repeats = this.restoredEarly.filter(isRepeat);
     const surplus = repeats.map((item) => this.latest(item));
+    for (const item of surplus) this.takenBack.add(item);
     for (const item of repeats) this.copies.delete(item);
     this.restoredEarly = this.restoredEarly.filter((item) => !isRepeat(item));
     const displaced = this.displacedMarkersOf(author);
@@ -173,15 +194,16 @@ export class UndoHistory {
 
   /** A delete that the host ordered after a move takes the copies, and its undo brings those back. */
   private deleteOvertaken(edits: Edits): void {
-    const { overtaken } = this.message.items.restorations;
+    const { restorations } = this.message.items;
     const heirs = new Map<Item, Item>();
-    for (const [item, copy] of overtaken) {
+    for (const [item, moved] of restorations.overtaken) {
+      const copy = restorations.afterMoves(moved);
       let last = item;
       for (let own = this.copies.get(last); own; own = this.copies.get(last)) last = own;
       const isDeletedHere = last === item || (last.deleted && this.isUndoableDelete(last));
       if (isDeletedHere && !this.wanted.has(last) && !copy.deleted) heirs.set(last, copy);
     }
-    overtaken.clear();
+    restorations.overtaken.clear();
     if (heirs.size === 0) return;
     edits.delete(this.message, [...heirs.values()]);
     for (const group of [...this.done, ...this.undone])
@@ -265,7 +287,7 @@ export class UndoHistory {
    */
   private reinsert(edits: Edits, deleted: readonly Item[], restored: Map<Item, Item>): void {
     for (const item of deleted) this.wanted.add(item);
-    const own = deleted.filter((item) => !isRepeat(item));
+    const own = deleted.filter((item) => !isRepeat(item) && !this.takenBack.has(item));
     this.restoredEarly = this.restoredEarly.concat(own.filter((item) => item.deletion));
     for (const { items } of stretchesOf(this.message, own)) {
       // A line that was first may come back below another, and must still start a line there.
