@@ -17,6 +17,16 @@ import { inspectWideAndNarrow } from "../support/situations";
 
 const entryOf = ({ page }: Person, id: string) => page.locator(`li:has(> a[href="#/${id}"])`);
 
+/** A transaction waits for the writes that Bob's page has begun. */
+const writesEnd = ({ page }: Person) =>
+  page.evaluate(async (name) => {
+    const request = indexedDB.open(name);
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const count = request.result.transaction("unsaved").objectStore("unsaved").count();
+    await new Promise((resolve) => (count.onsuccess = resolve));
+    request.result.close();
+  }, `lattice/${BOB}`);
+
 async function listedFor(address: string): Promise<string[]> {
   const api = new HttpApi(() => homeOf(address).urls, (await credentialsOf(address)).token);
   return (await api.inbox({ limit: 100 })).conversations.map(({ id }) => id);
@@ -180,6 +190,43 @@ test("it is also made when the page goes elsewhere with the dialog open", async 
   await bob.press("Enter");
   await bob.page.evaluate(() => (location.hash = "#/"));
   await expect.poll(() => conversation.document?.participants.get(guest)).toBe("editor");
+});
+
+test.each(["closes", "goes to another site"])(
+  "the next page makes it if its tab %s",
+  async (how) => {
+    const conversation = await startConversation([BOB], (edits) => edits.post("Start."));
+    const bob = await Person.arrive(BOB, conversation.id);
+    const guest = "carol@beta.test";
+    await bob.page.route(/\/v1\/addresses\//, () => undefined);
+    await bob.button("People: 2").click();
+    await bob.page.getByLabel("Addresses to add").fill(guest);
+    await bob.press("Enter");
+    await writesEnd(bob);
+    await (how === "closes" ? bob.page.close() : bob.page.goto("about:blank"));
+    bob.page = await bob.newTab(conversation.id);
+    await expect.poll(() => conversation.document?.participants.get(guest)).toBe("editor");
+  },
+);
+
+test("an unchecked invitation to a private reply is listed as not saved once its tab has closed", async () => {
+  const parent = await startConversation([BOB, CAROL], (edits) => edits.post("Question"));
+  const reply = await startConversation([BOB], (edits) => {
+    edits.setAttribute("parent", `${parent.id}#${parent.document?.messages[0]?.id}`);
+    edits.post("Aside");
+  });
+  const bob = await Person.arrive(BOB, reply.id);
+  // Without these answers, the check of a private reply's invitation cannot end in time.
+  await bob.page.route(/\/v1\/conversations\?|\/participants$/, () => undefined);
+  await bob.page.reload();
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter");
+  await bob.page.close();
+  bob.page = await bob.newTab(reply.id);
+  await bob.editor(0).waitFor();
+  await bob.page.getByText(`Making ${CAROL} an editor`).waitFor();
+  expect(reply.document?.lists(CAROL)).toBe(false);
 });
 
 test("a private reply that is listed without its parent takes no outsiders", async () => {

@@ -12,6 +12,7 @@ import {
   openDatabase,
   tabsWithDeltas,
 } from "./device-database";
+import { LastWords } from "./last-words";
 import { Tabs } from "./tabs";
 import { listUndone } from "./undone";
 
@@ -47,6 +48,7 @@ export class DeviceStore implements SubmissionStore {
   private readonly unwritten = new Map<Submission | KeptRefusal, number>();
   /** By writer: the deltas up to this number are to be deleted. */
   private readonly answered = new Map<number, number>();
+  private readonly lastWords: LastWords;
   private readonly closing = new AbortController();
   /** Set while a session uses the store. */
   private send: ((submissions: Submission[]) => void) | undefined;
@@ -58,6 +60,7 @@ export class DeviceStore implements SubmissionStore {
     private readonly address: string,
     private db: DeviceDatabase,
   ) {
+    this.lastWords = new LastWords(address);
     this.tabs = new Tabs(db.name, (tab) => this.adopt(tab));
     this.tabs.refusalChanges.subscribe(() => void this.loadRefusals().catch(() => undefined));
     const { signal } = this.closing;
@@ -74,7 +77,8 @@ export class DeviceStore implements SubmissionStore {
     }
     const store = new DeviceStore(address, await openDatabase(address));
     await store.loadRefusals();
-    await store.tabs.join(await tabsWithDeltas(store.db));
+    const withLastWords = store.lastWords.all().map(({ tab }) => tab);
+    await store.tabs.join([...(await tabsWithDeltas(store.db)), ...withLastWords]);
     return store;
   }
 
@@ -140,6 +144,17 @@ export class DeviceStore implements SubmissionStore {
     if (!kept.text && kept.undone.length === 0) return;
     this.unwritten.set(kept, performance.now());
     this.refusals.value = [...this.refusalsBut(kept.writer), kept];
+  }
+
+  /** Keeps the refusal for the next tab, in case this one goes. Returns how to take it back. */
+  refuseIfGone(refusal: Refusal): () => void {
+    this.lastWords.add({ tab: this.tabs.own, refusal });
+    return () => this.lastWords.remove(refusal.writer);
+  }
+
+  /** Removes a writer's deltas that were never sent. */
+  takeBack(writer: number): void {
+    this.saved(writer, Infinity);
   }
 
   /** Leaves these deltas on the disk for another tab to adopt. If that fails, they stay this one's. */
@@ -222,6 +237,7 @@ export class DeviceStore implements SubmissionStore {
     const submissions = await this.db.getAllFromIndex("unsaved", "tab", tab);
     for (const submission of submissions) this.own(submission);
     this.send?.(submissions);
+    for (const left of this.lastWords.all()) if (left.tab === tab) this.refused(left.refusal);
     return submissions.length > 0;
   }
 
@@ -288,7 +304,9 @@ export class DeviceStore implements SubmissionStore {
     for (const entry of entries) this.unwritten.delete(entry);
     for (const [writer, number] of answered)
       if (this.answered.get(writer) === number) this.answered.delete(writer);
-    if (entries.some((entry) => "text" in entry)) this.tabs.reportRefusals();
+    const refusals = entries.filter((entry) => "text" in entry);
+    for (const { writer } of refusals) this.lastWords.remove(writer);
+    if (refusals.length > 0) this.tabs.reportRefusals();
     return true;
   }
 

@@ -8,6 +8,7 @@ import { describe } from "../ui/explanations";
 import { toast } from "../ui/toasts";
 import { findMistake, LOOK_UP_MS } from "./addresses";
 import { findOutsider, knowsNoOutsider } from "./private-replies";
+import { type StoredInvitation, storeInvitation } from "./stored-invitation";
 
 const UNCHECKED = "Your server has not said who is in the conversation that this replies to.";
 const CLOSED = "You cannot change this conversation just now.";
@@ -18,6 +19,7 @@ interface Invitation {
   readonly ended: (mistake: string | undefined) => void;
   /** Whether the server has said that none of them is an outsider. */
   isVouched?: boolean;
+  stored?: StoredInvitation;
 }
 
 export function useInvitation(session: Session, conversation: Conversation) {
@@ -29,7 +31,9 @@ export function useInvitation(session: Session, conversation: Conversation) {
     if (waiting.current !== invitation) return undefined;
     waiting.current = undefined;
     setChecking(false);
-    const { addresses, role, ended } = invitation;
+    const { addresses, role, ended, stored } = invitation;
+    // One write drops this and stores the edit, so the disk never has both.
+    stored?.drop();
     const mistake = found ?? (conversation.canEdit ? undefined : CLOSED);
     if (!mistake)
       conversation.edit((edits) => addresses.forEach((it) => edits.setParticipant(it, role)));
@@ -38,6 +42,21 @@ export function useInvitation(session: Session, conversation: Conversation) {
   };
   const needsNoAnswer = ({ addresses, isVouched }: Invitation) =>
     isVouched === true || knowsNoOutsider(session, conversation, addresses);
+
+  const store = (invitation: Invitation, reason: string | undefined) => {
+    if (waiting.current !== invitation) return;
+    invitation.stored?.drop();
+    invitation.stored = storeInvitation(session, conversation, invitation, reason);
+  };
+
+  /** An edit that was made now might be sent and not stored, and the next tab would invite again. */
+  const endAsStored = () => {
+    const invitation = waiting.current;
+    waiting.current = undefined;
+    setChecking(false);
+    invitation?.stored?.carryOut();
+    invitation?.ended(invitation.stored?.reason);
+  };
 
   /** Decides as if offline. The host checks the addresses again. */
   const hurry = () => {
@@ -52,7 +71,9 @@ export function useInvitation(session: Session, conversation: Conversation) {
     const mistake = findMistake(session, addresses);
     const outsider = findOutsider(session, conversation, addresses).then((address) => {
       invitation.isVouched = !address;
-      return address && `${address} is not in the conversation that this replies to.`;
+      const reason = address && `${address} is not in the conversation that this replies to.`;
+      if (reason !== invitation.stored?.reason) store(invitation, reason);
+      return reason;
     }, describe);
     const tooLong = new Promise<undefined>((resolve) =>
       setTimeout(() => needsNoAnswer(invitation) && resolve(undefined), LOOK_UP_MS),
@@ -63,13 +84,15 @@ export function useInvitation(session: Session, conversation: Conversation) {
   const start = (addresses: readonly string[], role: Role, ended: Invitation["ended"]) => {
     // A second press only repeats the first.
     if (waiting.current?.addresses.join() !== addresses.join()) hurry();
+    waiting.current?.stored?.drop();
     waiting.current = { addresses, role, ended };
+    store(waiting.current, needsNoAnswer(waiting.current) ? undefined : UNCHECKED);
     setChecking(true);
     void check(waiting.current);
   };
 
   useLayoutEffect(() => {
-    const unsubscribe = leaving.subscribe(hurry);
+    const unsubscribe = leaving.subscribe((what) => (what === "page" ? endAsStored() : hurry()));
     return () => {
       unsubscribe();
       hurry();

@@ -27,9 +27,9 @@ function parse(hash: string): Route {
  * Fires when the page may be leaving its place. The window's listeners run in the order in which they
  * were added, so this is ahead of those that release a conversation or ask whether all is stored.
  */
-export const leaving = new Listeners();
+export const leaving = new Listeners<"route" | "page">();
 for (const type of ["hashchange", "beforeunload", "pagehide"])
-  addEventListener(type, () => leaving.notify());
+  addEventListener(type, () => leaving.notify(type === "hashchange" ? "route" : "page"));
 
 export const route = signal(parse(location.hash));
 addEventListener("hashchange", () => (route.value = parse(location.hash)));
