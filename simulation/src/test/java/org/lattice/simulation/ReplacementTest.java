@@ -1,6 +1,5 @@
 package org.lattice.simulation;
 
-import static com.google.common.base.Verify.verify;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +10,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Attributes;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -77,24 +76,21 @@ class ReplacementTest extends CallStory {
     assertThat(text()).isEqualTo("fixed");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "41.1: the two forms differ, so the held one is kept as displaced",
-      withExceptions = AssertionError.class)
-  void aRepeatThatIsHeldAfterARestoreIsNotListedAsRefused() {
-    SimulatedDomain own = federation.domain(B);
-    var _ = federation.account(BOB);
-    ByteString backup = await(own.backUp(own.leader()));
-    await(apply(OLD_SPLICE));
-    federation.linkDown(B);
-    own.restore(backup, 3);
-    federation.runFor(ofSeconds(10));
-    verify(await(applyWithoutWaiting(SPLICE)) instanceof Outcome.Held);
-    federation.heal(B);
-    federation.runFor(ofSeconds(30));
-    verify(text().equals("fixed"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatThatIsHeldAfterARestoreIsNotListedAsRefused(boolean whole) {
+    assertThat(refusedAcrossARestore(whole ? OLD_WHOLE : OLD_SPLICE, whole ? WHOLE : SPLICE))
+        .isEmpty();
+  }
 
-    assertThat(await(new RefusedTexts(nodeOf(BOB).domain(), BOB).list()).texts()).isEmpty();
+  @ParameterizedTest
+  @CsvSource({"4, mended", "3, fixed"})
+  void anotherReplacementUnderThatKeyIs(int deleted, String text) {
+    Change other = edit(new VisibleEdit.Splice(0, deleted, text, Attributes.NONE));
+
+    assertThat(refusedAcrossARestore(OLD_SPLICE, other))
+        .extracting(RefusedTexts.Text::text)
+        .containsExactly(text);
   }
 
   @Test
@@ -118,6 +114,21 @@ class ReplacementTest extends CallStory {
             .toList();
     await(write(ALICE, "long").apply(PAD, new Change.Plain(say(8, "x".repeat(40_000)))));
     assertThat(answer(write(ANN, "k").apply(PAD, new Change.Edit(3, 8, edits)))).isEqualTo("ok");
+  }
+
+  /** Bob's domain saves one change, loses it in a restore, and holds another under the same key. */
+  private List<RefusedTexts.Text> refusedAcrossARestore(Change saved, Change held) {
+    var _ = federation.account(BOB);
+    ByteString backup = backUp(B);
+    await(apply(saved));
+    federation.linkDown(B);
+    federation.domain(B).restore(backup, 3);
+    federation.runFor(ofSeconds(10));
+    assertThat(await(applyWithoutWaiting(held))).isInstanceOf(Outcome.Held.class);
+    federation.heal(B);
+    federation.runFor(ofSeconds(30));
+    assertThat(text()).isEqualTo("fixed");
+    return await(new RefusedTexts(nodeOf(BOB).domain(), BOB).list()).texts();
   }
 
   private static Change edit(VisibleEdit... edits) {

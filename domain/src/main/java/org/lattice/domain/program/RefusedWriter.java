@@ -40,6 +40,12 @@ final class RefusedWriter {
   private long frame;
   private boolean isLost;
 
+  /** The first delta, once it has been held against what the history has in its place. */
+  private @Nullable Delta compared;
+
+  /** That is the same replacement, as an earlier release made it. */
+  private boolean isSaved;
+
   /** Null until the history is first needed. */
   private @Nullable OthersInserts inserts;
 
@@ -60,10 +66,15 @@ final class RefusedWriter {
 
   /** Whether the next delta can be added. Until then, {@link #prepare} for it. */
   boolean isReadyFor(Delta delta) {
-    return last == null || isLost || delta.baseVersion() == reached;
+    return last == null
+        ? !Replacements.mayBeOne(delta) || delta.equals(compared)
+        : isLost || delta.baseVersion() == reached;
   }
 
   void add(Delta delta) {
+    if (isSaved && delta.equals(compared)) {
+      return;
+    }
     if (last == null) {
       firstNumber = delta.number();
       readVersion = reached = delta.baseVersion();
@@ -80,7 +91,9 @@ final class RefusedWriter {
   void prepare(Delta next) {
     ConversationCopy copy = ledger.conversation(conversation);
     long base = next.baseVersion();
-    if (base < reached
+    if (last == null) {
+      compare(copy, next);
+    } else if (base < reached
         || base > copy.version()
         || !ledger.histories().hashAt(copy, base).equals(next.baseHash())) {
       isLost = true;
@@ -98,6 +111,24 @@ final class RefusedWriter {
       inserts.drain(base, typed);
       reached = base;
     }
+  }
+
+  /** Only checked history counts, or a host could hide held text behind a forged entry. */
+  private void compare(ConversationCopy copy, Delta first) {
+    long version = 0;
+    if (ledger.refusals().covering(copy, first) == null) {
+      version = ledger.documents().of(copy).lastVersion(first.writer());
+      if (version == 0 && checkMore(copy)) {
+        return;
+      }
+    }
+    compared = first;
+    isSaved = version > 0 && Replacements.areAlike(first, deltaAt(copy, version));
+  }
+
+  private Delta deltaAt(ConversationCopy copy, long version) {
+    Segment segment = ledger.histories().after(copy, version - 1);
+    return segment.versionsAfter(version - 1).getFirst().entry().delta();
   }
 
   /** Finds the writer's last saved delta, which its refused ones count even before their bases. */
