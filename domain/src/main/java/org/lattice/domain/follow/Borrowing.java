@@ -132,6 +132,9 @@ final class Borrowing {
       link.blame("sent a malformed list of the conversations of " + host);
       ended.accept(false);
     } else {
+      if (loan.getVouchingsCount() > 0 && link.grants(1)) {
+        fetching.signerGate().receiveLentCorrections(host, loan.getVouchings(0));
+      }
       page.addAll(listing.getHeadsList());
       more = listing.getMore();
       listedThrough = page.isEmpty() ? listedThrough : page.getLast().getConversation();

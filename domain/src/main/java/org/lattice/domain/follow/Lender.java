@@ -112,7 +112,9 @@ public final class Lender {
         List<String> next = ledger.cache().ids(host + "/", after, 1);
         if (next.isEmpty() || page.size() == HEADS_PER_PAGE) {
           var listing = Listing.newBuilder().addAllHeads(page.values()).setMore(!next.isEmpty());
-          return send(Loan.newBuilder().setListing(listing));
+          Loan.Builder loan = Loan.newBuilder().setListing(listing);
+          Vouching corrections = page.isEmpty() ? null : ledger.hostClocks().statement(host);
+          return send(corrections == null ? loan : loan.addVouchings(corrections));
         }
         after = next.getFirst();
         reading = new ReadableEnd(after, link.peer());

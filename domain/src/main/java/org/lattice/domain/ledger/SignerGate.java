@@ -1,5 +1,6 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterables;
@@ -102,7 +103,7 @@ public final class SignerGate {
 
   /**
    * Takes a host's vouchings from another follower. The host's key may have ended since, so each
-   * must hold only at the time that is given for its signer. Corrections could be old ones.
+   * must hold only at the time that is given for its signer.
    */
   public void receiveLent(String host, List<Vouching> vouchings, Map<ByteString, Long> atMillis) {
     for (Vouching vouching : Iterables.limit(vouchings, MOST_PER_PACKET)) {
@@ -112,6 +113,22 @@ public final class SignerGate {
         if (at != null && vouching.getCorrectionsCount() == 0) {
           take(host, key, at);
         }
+      } catch (UntrustedException _) {
+        // The lender's fault says nothing of the host.
+      }
+    }
+  }
+
+  /** Another follower's could be old ones, so they must add to those that are known here. */
+  public void receiveLentCorrections(String host, Vouching lent) {
+    Vouching known =
+        requireNonNullElse(ledger.hostClocks().statement(host), Vouching.getDefaultInstance());
+    if (lent.getCorrectionsCount() > known.getCorrectionsCount()
+        && lent.getCorrectionsList()
+            .subList(0, known.getCorrectionsCount())
+            .equals(known.getCorrectionsList())) {
+      try {
+        takeCorrections(host, parse(host, lent));
       } catch (UntrustedException _) {
         // The lender's fault says nothing of the host.
       }

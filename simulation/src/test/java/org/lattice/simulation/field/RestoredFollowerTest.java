@@ -1,5 +1,6 @@
 package org.lattice.simulation.field;
 
+import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -111,6 +112,30 @@ class RestoredFollowerTest {
     assertThat(ids).allMatch(id -> copy(B, id).version() == 1);
     assertThat(copy(C, others).version()).isEqualTo(1);
     assertThat(copy(B, others).version()).isZero();
+  }
+
+  @Test
+  void theCorrectionsOfTheHostsClockComeWithIt() {
+    List<SimulatedNode> wrong = new ArrayList<>(host.nodes());
+    wrong.addAll(federation.domain(C).nodes());
+    wrong.forEach(node -> node.moveClock(ofDays(1).toMillis()));
+    federation.runFor(ofSeconds(30));
+    OpenConversation carol = federation.user(CAROL).open(PAD);
+    type(carol, "c");
+    awaitSaved(carol);
+    wrong.forEach(node -> node.moveClock(-ofDays(1).toMillis()));
+    federation.runFor(ofMinutes(5));
+    var old = federation.trust().keyring(C).own();
+    federation.trust().rotate(C);
+    federation.trust().revoke(old, host.leader().process().wallMillis());
+    loseTheHost();
+    federation
+        .domains()
+        .forEach(all -> all.nodes().forEach(node -> node.moveClock(ofDays(2).toMillis())));
+
+    restore();
+
+    assertThat(version(B)).isEqualTo(3);
   }
 
   @Test
