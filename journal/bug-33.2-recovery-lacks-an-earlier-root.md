@@ -13,3 +13,12 @@
 **Test.** `RestoreAfterDistrustTest.aRecoveryThatLacksAnAuthorsEarlierRootSaysSoAndGoesOnOnceItIsAdded`, which failed before.
 
 **Cost.** None. The recovery still waits for the operator.
+
+## The wait (open)
+
+**Tried.** Without `Screening`'s check the recovery ends by itself. That was not kept, since any follower could then replace an author's signature for good.
+
+**Why nothing else works.** An earlier root that the host has lost, and one that the follower made, are both just a key that names the domain, and the host's head covers neither.
+The backup cannot tell them apart, since the root may have been added after it. Only the author's domain could, which may be down, and could then spoil its own signatures in the same way. The wait costs time, and loses nothing.
+
+**Test.** `RestoreAfterDistrustTest.aRecoveryNeedsNoEarlierRootOfAnAuthor`, expected to fail.

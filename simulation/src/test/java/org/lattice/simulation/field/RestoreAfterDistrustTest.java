@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
@@ -69,6 +70,21 @@ class RestoreAfterDistrustTest {
         .satisfies(peer -> assertThat(peer.lastError()).contains("an earlier root of c.test"));
     trust.addRoot(A, C);
     federation.runFor(Duration.ofMinutes(1));
+    assertRecovered(bob);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "33.2: a root that the host lacks looks like one that the follower made",
+      withExceptions = AssertionError.class)
+  void aRecoveryNeedsNoEarlierRootOfAnAuthor() {
+    OpenConversation bob = writeAfterTheBackup();
+    trust.lackRoot(A, C);
+    trust.addOtherRoot(A, C);
+
+    host.restore(backup, 3);
+    federation.runFor(Duration.ofMinutes(1));
+
     assertRecovered(bob);
   }
 
