@@ -25,4 +25,17 @@ What these do not order waits for the operator: two restores of one backup, an o
 **Test.** Seven cases of `SecondRestoreTest` failed before. One follows the operator's way on.
 
 **Cost.** More recoveries wait. Proofs are no longer, and a restored host hashes one leaf less for each head.
-A hallmark still beats a branch without one unless that is dated later. That is wrong only if release 0.2.0 was restored after a later one had been, and its clock was behind.
+
+## A return to 0.2.0
+
+A hallmark still beat a branch without one, unless that was dated later. So a domain that went back to 0.2.0 and its backup, and wrote under a slow clock, lost those posts when it restored a backup of the branch that it had given up.
+
+No rule can choose here. The host sees the same bytes whether 0.2.0 wrote before the upgrade, or after the return with its clock behind.
+
+**Fix.** A store that gets its secret when it is no longer new notes that (`Hallmarks.wasUpgraded`). In such a domain a hallmark does not beat a branch without one, and the recovery waits for the operator.
+
+**Not chosen.** A hallmark on every head of an upgraded domain. Fewer recoveries would wait, but each keystroke would pay.
+
+**Test.** `SecondRestoreTest.aLaterBranchWithoutAHallmarkIsNotGivenUpForItsSlowClock` and `finds/operator/slow_clock_after_going_back_loses_a_branch.py`. Both failed before.
+
+**Cost.** If an upgraded domain gives up a branch at its first restore, later recoveries wait for the operator for as long as a follower holds that branch.

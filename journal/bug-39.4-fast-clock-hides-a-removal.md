@@ -10,4 +10,12 @@
 
 **Test.** `RoleSearchTest.aRemovalOfALaterEpochCountsThoughTheBackupsClockWasAhead`.
 
-**Cost.** A clock that is still ahead at that restore, and is put back afterwards, can hide a removal in the same way.
+## A clock that is put back after the restore
+
+If the clock was still ahead at the first restore, the removal was dated before that too. And if the backup's own epoch had begun under that clock, all of a later epoch's data passed for older, and was not searched.
+
+**Fix.** What the later epoch ordered itself counts, whatever its date. A hosted conversation's row names the first such version. Of two epochs, one that descends from the other is the later.
+
+**Test.** `RoleSearchTest`, `WithdrawalSearchTest.descentOrdersTwoEpochsWhateverTheirClocksSaid` and `finds/operator/clock_put_back_after_a_restore_hides_a_removal.py`. All fail without it.
+
+**Cost.** One comparison for each hosted edit, and two numbers in the row. Clocks still order two epochs of which neither descends from the other, what an epoch took over from another, and two epochs' changes to one person's role.

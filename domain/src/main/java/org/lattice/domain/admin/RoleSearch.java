@@ -16,6 +16,7 @@ import org.lattice.document.Role;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Members;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
@@ -31,6 +32,7 @@ final class RoleSearch {
   private final Store later;
   private final boolean sameEpoch;
   private final long beganMillis;
+  private final long lastIndex;
   private final BiPredicate<String, Long> hadAccount;
 
   /** By conversation, the changes that only the log has. */
@@ -45,6 +47,7 @@ final class RoleSearch {
   /**
    * @param sameEpoch the old data went on from the backup with no restore in between
    * @param beganMillis when its epoch began. Earlier releases kept no time, so theirs is 0
+   * @param lastIndex of the old log
    * @param hadAccount whether an address of ours had an account before that index of the old log
    */
   RoleSearch(
@@ -53,12 +56,14 @@ final class RoleSearch {
       Store later,
       boolean sameEpoch,
       long beganMillis,
+      long lastIndex,
       BiPredicate<String, Long> hadAccount) {
     this.domain = domain;
     this.restored = restored;
     this.later = later;
     this.sameEpoch = sameEpoch;
     this.beganMillis = beganMillis;
+    this.lastIndex = lastIndex;
     this.hadAccount = hadAccount;
   }
 
@@ -102,7 +107,8 @@ final class RoleSearch {
     LostParticipants participants = new LostParticipants(id);
     long shared = sharedVersion(id);
     // Another epoch may have begun from a backup, of another branch, that is older than this one.
-    // What was done in that epoch is later all the same, even if the backup's clock was ahead.
+    // What was done in that epoch is later all the same, whatever any clock said.
+    long fresh = freshVersion(id);
     long backedUpMillis =
         sameEpoch ? Long.MIN_VALUE : Math.min(row(restored, id).getTimeMs(), beganMillis - 1);
     if (sameEpoch) {
@@ -120,11 +126,12 @@ final class RoleSearch {
         sameEpoch ? shared : 0,
         version -> {
           long millis = version.entry().timeMillis();
-          boolean lost = version.number() > shared && millis > backedUpMillis;
+          boolean lost =
+              version.number() > shared && (version.number() >= fresh || millis > backedUpMillis);
           participants.saved(version.entry().delta(), millis, lost);
         });
     for (Logged change : logged.getOrDefault(id, List.of())) {
-      boolean lost = change.timeMillis() > backedUpMillis;
+      boolean lost = !change.decided() || change.timeMillis() > backedUpMillis;
       if (change.decided()) {
         participants.saved(change.delta(), change.timeMillis(), lost);
       } else {
@@ -167,6 +174,14 @@ final class RoleSearch {
       }
     }
     return false;
+  }
+
+  /** The first version that the old data's own epoch ordered, as far as its store says. */
+  private long freshVersion(String id) {
+    ConversationRow row = row(later, id);
+    return row.getFreshVersion() == 0 || Restores.lieBetween(row.getFreshIndex(), lastIndex)
+        ? Long.MAX_VALUE
+        : row.getFreshVersion();
   }
 
   /** The last version that the backup surely has too. */

@@ -12,8 +12,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
@@ -61,7 +63,7 @@ public final class WithdrawalSearch {
     if (epoch == null
         || (sameEpoch
             ? leftovers.lastIndex() <= backup.index()
-            : !search.beganLater(leftovers.lastIndex(), backup.index()))) {
+            : !search.beganLater(epoch, leftovers.lastIndex(), backup))) {
       return List.of();
     }
     RoleSearch roles =
@@ -71,6 +73,7 @@ public final class WithdrawalSearch {
             leftovers.store(),
             sameEpoch,
             Invitations.beganMillis(search::laterRow),
+            leftovers.lastIndex(),
             search::hadAccount);
     leftovers.forEachEntry(
         (entry, index) -> {
@@ -90,17 +93,24 @@ public final class WithdrawalSearch {
 
   /**
    * Each restore begins an epoch and ends the one before, so all of a later one came after the
-   * backup. Earlier releases kept no time, but each restore leaves a gap in the log's indexes.
+   * backup. Clocks decide only if neither descends from the other. Earlier releases kept no time,
+   * but each restore leaves a gap in the log's indexes.
    */
-  private boolean beganLater(long lastIndex, long backupIndex) {
-    long later = Invitations.beganMillis(this::laterRow);
-    long backup = Invitations.beganMillis(restored::get);
+  private boolean beganLater(byte[] epoch, long lastIndex, Moment backup) {
+    if (Hallmarks.descends(later, backup.epoch().toByteArray())) {
+      return true;
+    }
+    if (Hallmarks.descends(restored, epoch)) {
+      return false;
+    }
+    long laterMillis = Invitations.beganMillis(this::laterRow);
+    long backupMillis = Invitations.beganMillis(restored::get);
     if (lastIndex < Position.RESTORE_GAP) {
       return false; // It began empty, and shares only names with the backup.
     }
-    return later == backup
-        ? lastIndex / Position.RESTORE_GAP > backupIndex / Position.RESTORE_GAP
-        : later > backup;
+    return laterMillis == backupMillis
+        ? Restores.lieBetween(backup.index(), lastIndex)
+        : laterMillis > backupMillis;
   }
 
   private static Round round(ByteString entry) {

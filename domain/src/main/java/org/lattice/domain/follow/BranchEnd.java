@@ -28,14 +28,14 @@ record BranchEnd(long earliestMillis, long latestMillis, Hallmarks.@Nullable Mar
   /**
    * Whether this is surely what the domain had after the other. Any clock may have been wrong, so
    * times never choose. Only heads from after a restore have marks, so one of our own goes before
-   * one without, unless their times deny it.
+   * one without, unless their times deny it, or an earlier release may have been restored since.
    */
   boolean supersedes(BranchEnd other, Hallmarks hallmarks) {
     if (mark == null) {
       return false;
     }
     return other.mark == null
-        ? mark.own() && other.earliestMillis <= latestMillis
+        ? mark.own() && !hallmarks.wasUpgraded() && other.earliestMillis <= latestMillis
         : hallmarks.isLater(mark, other.mark);
   }
 }

@@ -121,14 +121,38 @@ final class Application {
       copy.checked = version; // What is left of a block has no signatures to check again.
     }
     BeforeLoan before = copy.beforeLoan;
+    long localsVersion = copy.version;
     if (before != null && (disowned || version <= before.getVersion())) {
+      localsVersion = before.getVersion();
       version = Math.min(version, before.getVersion());
       dropLoan(before);
     }
     if (version < copy.version) {
       putBack(OwnDeltas.lostByCut(ledger, copy, version));
+      if (format >= 3) {
+        listRemovedAgain(version, localsVersion);
+      }
       ledger.cache().cut(copy, version);
     }
+  }
+
+  /** Those whom the cut versions only added stay listed, since the document has the last word. */
+  private void listRemovedAgain(long after, long through) {
+    Set<String> locals = new TreeSet<>(copy.locals);
+    for (long at = after; at < through; ) {
+      Segment segment = ledger.histories().after(copy, at);
+      for (Version version : segment.prefix(Math.min(through, segment.end())).versionsAfter(at)) {
+        for (Op op : version.entry().ops()) {
+          if (op instanceof Op.RemoveParticipant(String address)
+              && isLocal(address)
+              && locals.size() < Limits.PARTICIPANTS) {
+            locals.add(address);
+          }
+        }
+      }
+      at = segment.end();
+    }
+    copy.locals = ImmutableSortedSet.copyOf(locals);
   }
 
   private void judge(Verdict verdict) {
@@ -203,6 +227,10 @@ final class Application {
     ordered.add(version);
     copy.lastHashes.add(version.number(), version.hash());
     noteRecency(order.getRecency());
+    if (format >= 3 && Restores.lieBetween(copy.freshIndex, index)) {
+      copy.freshVersion = version.number();
+      copy.freshIndex = index;
+    }
     orderedBytes += entry.bytes().size();
     if (!document.domains().equals(domainsBefore)) {
       updateMembers(document);

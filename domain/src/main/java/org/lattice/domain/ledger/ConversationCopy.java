@@ -51,6 +51,12 @@ public final class ConversationCopy {
   /** The log entry that last took back history that was valid, or 0. */
   long retreatIndex;
 
+  /** The first version ordered here after a restore, and not recovered. 0 if there is none. */
+  long freshVersion;
+
+  /** Its log entry, which tells which restore that was. */
+  long freshIndex;
+
   /** Set while a followed history ends in versions that only another follower has given. */
   @Nullable BeforeLoan beforeLoan;
 
@@ -308,6 +314,8 @@ public final class ConversationCopy {
     storedDocumentVersion = row.getDocumentVersion();
     lastDocumentWeight = row.getDocumentWeight();
     reorderedFrom = row.getReorderedFrom();
+    freshVersion = row.getFreshVersion();
+    freshIndex = row.getFreshIndex();
     retreatIndex = row.getRetreatIndex();
     beforeLoan = row.hasBeforeLoan() ? row.getBeforeLoan() : null;
     exactFromMillis = row.getExactFromMs();
@@ -330,6 +338,8 @@ public final class ConversationCopy {
             .setDocumentVersion(storedDocumentVersion)
             .setDocumentWeight(documentWeight())
             .setReorderedFrom(reorderedFrom)
+            .setFreshVersion(freshVersion)
+            .setFreshIndex(freshIndex)
             .setRetreatIndex(retreatIndex)
             .setExactFromMs(exactFromMillis)
             .setExactFromVersion(exactFromVersion)

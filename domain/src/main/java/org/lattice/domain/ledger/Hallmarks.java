@@ -38,6 +38,8 @@ public final class Hallmarks {
   /** An epoch leaves its high bits clear, which tells a mark from a hash. */
   private static final int EPOCH_BITS = 53;
 
+  private static final String UPGRADED = "upgraded";
+
   private final Store store;
   private final BooleanSupplier restored;
   private @Nullable HashFunction mac;
@@ -64,13 +66,26 @@ public final class Hallmarks {
     }
   }
 
+  /** Whether the store goes back to a backup of the epoch that this row names. */
+  public static boolean descends(Store store, byte[] epochRow) {
+    return lineage(store).contains(Stored.parse(Position.parser(), epochRow).getEpoch());
+  }
+
   /** For a leader, before it orders anything. */
   public void ensureSecret(RandomGenerator random, Rounds rounds) {
     if (mac() == null) {
+      if (restored.getAsBoolean() || epoch(store) != 0) {
+        rounds.add(Stored.write(Stored.put(Keys.HALLMARK.of(UPGRADED), ByteString.EMPTY)));
+      }
       byte[] secret = new byte[Hashes.BYTES];
       random.nextBytes(secret);
       rounds.add(Stored.write(Stored.put(Keys.HALLMARK.of(), Stored.wrap(secret))));
     }
+  }
+
+  /** Whether the domain began under a release without marks, to which it may have gone back. */
+  public boolean wasUpgraded() {
+    return store.get(Keys.HALLMARK.of(UPGRADED)) != null;
   }
 
   /** What to sign for these heads' leaves. */
@@ -117,7 +132,7 @@ public final class Hallmarks {
     if (!mark.own() || !other.own() || other.epoch() == 0) {
       return false;
     }
-    List<Long> lineage = lineage();
+    List<Long> lineage = lineage(store);
     int place = lineage.indexOf(other.epoch());
     return other.epoch() == mark.parentEpoch()
         || (place >= 0 && place < lineage.indexOf(mark.parentEpoch()));
@@ -137,13 +152,13 @@ public final class Hallmarks {
       return epochs;
     }
     long epoch = epoch(store);
-    long parent = Iterables.getLast(lineage(), 0L);
+    long parent = Iterables.getLast(lineage(store), 0L);
     ByteString now = Stored.wrap(Bytes.concat(Longs.toByteArray(epoch), Longs.toByteArray(parent)));
     epochs = epoch == 0 ? null : now;
     return now;
   }
 
-  private List<Long> lineage() {
+  private static List<Long> lineage(Store store) {
     ByteBuffer row =
         ByteBuffer.wrap(requireNonNullElse(store.get(Keys.LINEAGE.of()), Keys.NOTHING));
     List<Long> lineage = new ArrayList<>();

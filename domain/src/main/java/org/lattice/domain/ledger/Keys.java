@@ -92,7 +92,7 @@ public enum Keys {
   LAG('G'),
   /** Host: the Vouching with the corrections of its clock. Our own is not signed. */
   CORRECTIONS('K'),
-  /** No parts: the secret of {@link Hallmarks}. */
+  /** No parts: the secret of {@link Hallmarks}. "upgraded": nothing, if the domain is older. */
   HALLMARK('H'),
   /** No parts: the epochs of the backups that this store descends from, oldest first. */
   LINEAGE('C'),

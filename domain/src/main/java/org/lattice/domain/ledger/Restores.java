@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
+import org.lattice.replication.log.Position;
 
 /**
  * Which versions may have had a second meaning. A restore, an override or a cut can lose entries
@@ -21,6 +22,11 @@ public final class Restores {
 
   Restores(Store store) {
     this.store = store;
+  }
+
+  /** Whether the domain was restored between these two entries of its log. */
+  public static boolean lieBetween(long earlierIndex, long index) {
+    return earlierIndex / Position.RESTORE_GAP < index / Position.RESTORE_GAP;
   }
 
   void open() {

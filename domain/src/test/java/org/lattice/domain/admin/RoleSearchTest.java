@@ -1,25 +1,32 @@
 package org.lattice.domain.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.replication.log.Position.RESTORE_GAP;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LastRoleProto.LastRole;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.trust.testing.TestFederation;
 
 class RoleSearchTest {
   private static final String PAD = "a.test/pad";
@@ -34,7 +41,7 @@ class RoleSearchTest {
     MemoryStore store = new MemoryStore();
     store.open();
     RoleSearch search =
-        new RoleSearch("a.test", store, store, true, 0, (address, _) -> address.equals(ALICE));
+        new RoleSearch("a.test", store, store, true, 0, 4, (address, _) -> address.equals(ALICE));
     List<Command> log =
         List.of(
             order(ALICE, 0, new Op.SetParticipant(ALICE, Role.OWNER)),
@@ -51,15 +58,17 @@ class RoleSearchTest {
         .containsExactly(bobsRole);
   }
 
-  @Test
-  void aRemovalOfALaterEpochCountsThoughTheBackupsClockWasAhead() {
+  @ParameterizedTest
+  @ValueSource(longs = {900, 6000})
+  void aRemovalOfALaterEpochCountsThoughTheBackupsClockWasAhead(long beganMillis) {
     MemoryStore restored = new MemoryStore();
     MemoryStore later = new MemoryStore();
     restored.open();
     later.open();
     byte[] row = ConversationRow.newBuilder().setTimeMs(5000).build().toByteArray();
     restored.write(new Store.Batch().put(Keys.CONVERSATION.of(PAD), row));
-    RoleSearch search = new RoleSearch("a.test", restored, later, false, 900, (_, _) -> true);
+    RoleSearch search =
+        new RoleSearch("a.test", restored, later, false, beganMillis, 2, (_, _) -> true);
 
     search.read(order(ALICE, 0, new Op.SetParticipant(ALICE, Role.OWNER)), 1, 3);
     search.read(order(ALICE, 1, new Op.RemoveParticipant(BOB)), 2, 3);
@@ -69,10 +78,53 @@ class RoleSearchTest {
         .contains(BOB);
   }
 
+  /** The removal is made after the first restore, and dated before the backup and that restore. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void aStoredRemovalCountsWhateverItsDateOnlyInItsOwnEpoch(long restores, boolean counts) {
+    MemoryStore restored = MemoryStore.opened();
+    MemoryStore later = MemoryStore.opened();
+    byte[] row = ConversationRow.newBuilder().setVersion(2).setTimeMs(5000).build().toByteArray();
+    restored.write(new Store.Batch().put(Keys.CONVERSATION.of(PAD), row));
+    later.write(new Store.Batch().put(Keys.ACCOUNT.of("alice"), Keys.NOTHING));
+    Ledger ledger =
+        new Ledger(
+            Settings.of("a.test", 0, List.of("ws://node0")),
+            new ScopedLoop(new Scheduler(1).newProcess("node")),
+            (_, _, _) -> {},
+            later,
+            new TestFederation(1).keyring("a.test"),
+            _ -> {});
+    apply(ledger, 1, order(ALICE, 0, new Op.SetParticipant(ALICE, Role.OWNER)));
+    apply(ledger, 2, next(ledger, new Op.SetParticipant(BOB, Role.EDITOR)));
+    apply(ledger, RESTORE_GAP + 1, next(ledger, new Op.RemoveParticipant(BOB)));
+    apply(ledger, RESTORE_GAP + 2, next(ledger, new Op.SetAttribute("title", "Ours")));
+    ledger.cache().flushOldest();
+
+    RoleSearch search =
+        new RoleSearch(
+            "a.test", restored, later, false, 6000, restores * RESTORE_GAP + 2, (_, _) -> true);
+
+    assertThat(search.rows())
+        .map(found -> Stored.parse(LastRole.parser(), found.getValue().toByteArray()).getAddress())
+        .isEqualTo(counts ? List.of(BOB) : List.of());
+  }
+
+  private static void apply(Ledger ledger, long index, Command command) {
+    ledger.apply(index, Round.newBuilder().setFormat(3).addCommands(command).build().toByteArray());
+  }
+
+  private static Command next(Ledger ledger, Op op) {
+    return order(ALICE, ledger.conversation(PAD).version(), ledger.conversation(PAD).hash(), op);
+  }
+
   private static Command order(String author, long base, Op op) {
+    return order(author, base, Conversation.firstHash(PAD), op);
+  }
+
+  private static Command order(String author, long base, ByteString baseHash, Op op) {
     WriterId writer = new WriterId(author, base + 1);
-    Delta delta =
-        Delta.of(writer, 1, base, Conversation.firstHash(PAD), ByteString.EMPTY, List.of(op));
+    Delta delta = Delta.of(writer, 1, base, baseHash, ByteString.EMPTY, List.of(op));
     return Command.newBuilder()
         .setConversation(PAD)
         .setOrder(Order.newBuilder().setDelta(delta.bytes()).setTimeMs(1000))

@@ -2,9 +2,12 @@ package org.lattice.domain.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
@@ -15,6 +18,7 @@ import org.lattice.platform.Storage;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.protocol.proto.FederationProto;
 import org.lattice.replication.Leftovers;
 import org.lattice.replication.log.Position;
 import org.lattice.replication.log.SettledMark;
@@ -48,6 +52,37 @@ class WithdrawalSearchTest {
     }
   }
 
+  /** Epoch 2 began from a backup of epoch 1, once the clock had been put back. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, 1", "2, 1, 0"})
+  void descentOrdersTwoEpochsWhateverTheirClocksSaid(long backups, long olds, int withdrawals) {
+    Storage restored = storage(epochRows(backups, 0), backups * Position.RESTORE_GAP + 1);
+    restored.store().open();
+    var backup =
+        new WithdrawalSearch.Moment(
+            Restore.epoch(restored.store()), backups * Position.RESTORE_GAP + 1);
+    Restore.prepare(restored.store());
+
+    try (Leftovers old =
+        new Leftovers(storage(epochRows(olds, 1), olds * Position.RESTORE_GAP + 1))) {
+      old.open();
+      assertThat(WithdrawalSearch.run("a.test", restored.store(), backup, old))
+          .hasSize(withdrawals);
+    }
+  }
+
+  private static Store.Batch epochRows(long epoch, long accountChangedMillis) {
+    return new Store.Batch()
+        .put(
+            Keys.EPOCH.of(),
+            FederationProto.Position.newBuilder().setEpoch(epoch).build().toByteArray())
+        .put(Keys.LINEAGE.of(), epoch == 1 ? Keys.NOTHING : Longs.toByteArray(1))
+        .put(Keys.BEGAN.of(), Longs.toByteArray(epoch == 1 ? 5000 : 1000))
+        .put(
+            Keys.ACCOUNT.of("erin"),
+            AccountRow.newBuilder().setChangedMs(accountChangedMillis).build().toByteArray());
+  }
+
   private static AccountRow found(String password, long index) {
     Storage restored = storage("first", 10);
     restored.store().open();
@@ -64,16 +99,19 @@ class WithdrawalSearchTest {
   }
 
   private static Storage storage(String password, long index) {
+    byte[] account = AccountRow.newBuilder().setPasswordHash(password).build().toByteArray();
+    return storage(
+        new Store.Batch()
+            .put(Keys.EPOCH.of(), EPOCH.toByteArray())
+            .put(Keys.ACCOUNT.of("erin"), account),
+        index);
+  }
+
+  private static Storage storage(Store.Batch rows, long index) {
     Scheduler scheduler = new Scheduler(1);
     Storage storage = new SimulatedStorage(scheduler).mount(scheduler.newProcess("node"));
     storage.store().open();
-    byte[] account = AccountRow.newBuilder().setPasswordHash(password).build().toByteArray();
-    storage
-        .store()
-        .write(
-            new Store.Batch()
-                .put(Keys.EPOCH.of(), EPOCH.toByteArray())
-                .put(Keys.ACCOUNT.of("erin"), account));
+    storage.store().write(rows);
     SettledMark.write(storage.store(), new Position(index, 1));
     storage.store().flush();
     storage.store().close();

@@ -15,6 +15,9 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
@@ -130,6 +133,49 @@ class SecondRestoreTest {
     federation.trust().unblock("a.test", B);
     federation.runFor(Duration.ofMinutes(1));
     awaitKept(3);
+  }
+
+  /** Release 0.2.0 signs no hallmark after a restore, nor does a domain whose disks went back. */
+  @Test
+  void aLaterBranchWithoutAHallmarkIsNotGivenUpForItsSlowClock() {
+    startFromAnEarlierReleasesStore();
+    User user = federation.user(ALICE);
+    OpenConversation alice = user.create("pad", ">", List.of("bob@b.test", "carol@c.test"));
+    federation.runFor(Duration.ofSeconds(5));
+    List<SimulatedStorage> disks =
+        host.nodes().stream().map(node -> node.storage().copy()).toList();
+    federation.linkDown(C);
+    host.restore(backUp(), 3);
+    host.call(domain -> domain.operator().overrideRecovery());
+    write(alice, "x", 1);
+    ofAbandoned = backUp();
+    user.client().disconnect();
+
+    federation.linkDown(B);
+    moveClocks(-Duration.ofHours(1).toMillis());
+    host.nodes().forEach(SimulatedNode::kill);
+    host.nodes().forEach(node -> node.restart(disks.get(node.number())));
+    federation.heal(C);
+    User again = federation.user(ALICE);
+    write(again.open(PAD), "k", 3);
+    again.client().disconnect();
+    assertThat(version(C)).isEqualTo(4);
+
+    moveClocks(Duration.ofHours(1).toMillis());
+    host.restore(ofAbandoned, 3);
+    federation.runFor(Duration.ofMinutes(1));
+
+    assertThat(version("a.test") == 4 || status("a.test").unreported().contains(C))
+        .as("the later branch is back, or the operator is asked")
+        .isTrue();
+  }
+
+  private void startFromAnEarlierReleasesStore() {
+    var noSecret = Stored.write(Stored.delete(Keys.HALLMARK.of()));
+    host.call(domain -> domain.call(services -> services.leadership().request(noSecret)));
+    federation.runFor(Duration.ofSeconds(5));
+    host.nodes().forEach(SimulatedNode::restart);
+    federation.runFor(Duration.ofSeconds(10));
   }
 
   private void restoreAndWriteOn(ByteString backup) {

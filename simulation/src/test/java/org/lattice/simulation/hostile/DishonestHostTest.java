@@ -18,6 +18,11 @@ import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.client.Unsaved;
+import org.lattice.document.Delta;
+import org.lattice.document.Op;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.program.Inbox;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.proto.ClientProto.Status;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -79,6 +84,25 @@ class DishonestHostTest extends HostileStory {
 
     assertThat(awaitStop(B, pad.id()).reason()).containsPattern("version [23]");
     assertThat(head(B, pad.id()).version()).isZero();
+  }
+
+  @Test
+  void aForgedRemovalThatIsCutLeavesTheConversationInTheInbox() {
+    evil.publish(B, pad, 0);
+    OpenConversation bob = user(BOB, 0).open(pad.id());
+    ScriptedHistory good = pad.branchAt(2).type(CAROL, "oh ");
+    Delta removal = pad.draft(CAROL, 2, List.of(new Op.RemoveParticipant(BOB)));
+    pad.order(removal, pad.sign(pad.draft(CAROL, "other"), trust.keyring(C)));
+    evil.publish(B, pad, 2);
+    awaitStop(B, pad.id());
+
+    evil.shelve(B, good, 1);
+    awaitText(bob, "oh hi>");
+
+    InboxQuery all = new InboxQuery("", null, "", 10);
+    assertThat(federation.domain(B).call(node -> new Inbox(node, BOB).list(all)).conversations())
+        .extracting(Summary::id)
+        .contains(pad.id());
   }
 
   @Test

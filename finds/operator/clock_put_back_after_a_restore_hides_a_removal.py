@@ -1,0 +1,48 @@
+"""A second restore undoes a removal, if the clock was put back after the first.
+
+Alpha's clock is an hour ahead for a post, a backup, its restore and a second backup, and is then
+put right. Mallory is removed, and the first backup is restored over intact data. Oscar is removed
+between two restores of the second. Both must stay out. The control has no wrong clock. It needs
+libfaketime.
+"""
+
+import glob
+import os
+from unittest.mock import patch
+
+from access import back_up, reads_new_text, remove, restore
+from rig import CONTROL, Rig, main, need
+
+
+def story(rig: Rig) -> str | None:
+    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    need(library, "libfaketime is not installed")
+    alpha = rig.domain("alpha.test", 1)
+    rig.federate()
+    for name in ("alice", "mallory", "oscar"):
+        alpha.add(name)
+    pad = alpha.create("alice", "pad", "mallory@alpha.test", "oscar@alpha.test")
+    clock = {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else "+1h",
+             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    with patch.dict(os.environ, clock):
+        alpha.stop()
+        alpha.start()
+        alpha.post("alice", pad, "ahead")
+        first = back_up(alpha, "first")
+        restore(alpha, first)
+        second = back_up(alpha, "second")
+    alpha.stop()
+    alpha.start()
+    readers = []
+    for name, file in (("mallory", first), ("oscar", second)):
+        if file == second:
+            restore(alpha, file)
+        remove(alpha, "alice", pad, name)
+        restore(alpha, file)
+        if reads_new_text(alpha, "alice", pad, name):
+            readers.append(name)
+    return f"{readers} were removed, and read new text" if readers else None
+
+
+if __name__ == "__main__":
+    main(story)
