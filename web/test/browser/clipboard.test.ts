@@ -193,6 +193,9 @@ test("a copied list has its numbers and ticks, as text and as HTML", async () =>
   await expect.poll(() => linesOn(bob, 1)).toEqual(["number two", "check+>1 done", "number three"]);
 });
 
+/** Sooner, a press would be a double click with the one that began the message. */
+const DOUBLE_CLICK_MS = 600;
+
 test("dragged words move, with their style", async () => {
   const { bob, stored } = await bobComposes();
   await bob.type("**first** second\nlast ");
@@ -200,11 +203,30 @@ test("dragged words move, with their style", async () => {
   const { mouse } = bob.page;
   const { x, y } = (await bob.editor(0).boundingBox()) ?? expect.unreachable();
   await mouse.move(x + 12, y + 12);
-  // Sooner, the press would be a double click with the one that began the message.
-  await bob.page.waitForTimeout(600);
+  await bob.page.waitForTimeout(DOUBLE_CLICK_MS);
   await mouse.down();
   await mouse.move(x + 20, y + 14, { steps: 4 });
   await mouse.move(x + 300, y + 35, { steps: 10 });
   await mouse.up();
   await expect.poll(stored).toBe(" second\nlast {bold:first}");
+});
+
+test.each(["message", "title"])("words dragged to the search stay in the %s", async (source) => {
+  const { bob } = await bobComposes();
+  await bob.type("database7");
+  const title = bob.page.getByLabel("Title", { exact: true });
+  await title.fill("database7");
+  const [field, search] = [source === "title" ? title : bob.editor(0), bob.page.locator("#search")];
+  await (source === "title" ? title.selectText() : bob.point(0, "database7", "select"));
+  const { mouse } = bob.page;
+  const { x, y, height } = (await field.boundingBox()) ?? expect.unreachable();
+  const target = (await search.boundingBox()) ?? expect.unreachable();
+  await mouse.move(x + 20, y + height / 2);
+  await bob.page.waitForTimeout(DOUBLE_CLICK_MS);
+  await mouse.down();
+  await mouse.move(x + 30, y + height / 2, { steps: 4 });
+  await mouse.move(target.x + target.width / 2, target.y + target.height / 2, { steps: 10 });
+  await mouse.up();
+  await expect.poll(() => search.inputValue()).toBe("database7");
+  expect([await title.inputValue(), ...(await bob.texts())]).toEqual(["database7", "database7"]);
 });

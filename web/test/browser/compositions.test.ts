@@ -128,6 +128,60 @@ test("dictated lines over a selection of several lines keep their breaks", async
   await becomes("Hi Regards\nBob!");
 });
 
+test.each([
+  ["bullet", "db1\nthen db2", ""],
+  ["bullet", "\n", ""],
+  ["bullet", "db1\nthen db2", "db"],
+  ["code", "db1\nthen db2", ""],
+  ["", "db1\n\nthen db2", ""],
+])("in a '%s' line, %j dictated after composing %j is kept whole", async (line, text, composed) => {
+  const marker: Part = ["\n", line ? { line } : {}];
+  const { bob, compose, commit, becomes, keeps } = await alicesMessage("Do", marker, "Stop  now");
+  await bob.point(0, "Stop ");
+  if (composed) await compose(composed);
+  await becomes(`Do\nStop ${composed} now`);
+  await commit(text);
+  await bob.type("!");
+  await becomes(`Do\nStop ${text}! now`);
+  keeps();
+});
+
+test("lines that an extension inserts in a list item are all kept", async () => {
+  const { bob, becomes, keeps } = await alicesMessage("Do", ["\n", { line: "check" }], "Stop  now");
+  await bob.point(0, "Stop ");
+  await bob.page.evaluate(String.raw`document.execCommand("insertText", false, "a\nb\nc")`);
+  await becomes("Do\nStop a\nb\nc now");
+  keeps();
+});
+
+test.fails("lines that an extension inserts in code stay apart", async () => {
+  const { bob, message } = await alicesMessage("Do", ["\n", { line: "code" }], "cd ");
+  await bob.point(0, "cd ");
+  await bob.page.evaluate(String.raw`document.execCommand("insertText", false, "old\nls")`);
+  await expect.poll(() => message.text).toContain("ls");
+  expect(message.text).toBe("Do\ncd old\nls");
+});
+
+test.each([
+  ["org/", "lunch", "https://example.org/lunchmenu"],
+  ["menu", "s", "https://example.org/menus"],
+])("an address with %j and then %j composed leads to %s", async (words, text, link) => {
+  const { bob, compose, commit, message } = await alicesMessage("A ", [LINK.link, LINK], " z");
+  const links = () =>
+    message.runs.flatMap(({ text, attributes }) =>
+      attributes.has("link") ? Array.from(text, () => attributes.get("link")) : [],
+    );
+  const leadsTo = (href: string) => expect.poll(links).toEqual(Array.from(href, () => href));
+  await bob.point(0, words);
+  await compose(text);
+  await commit(text);
+  await expect.poll(() => message.text).toContain(words + text);
+  await leadsTo(link);
+  await bob.press("Control+z");
+  await expect.poll(() => message.text).toBe(`A ${LINK.link} z`);
+  await leadsTo(LINK.link);
+});
+
 test("only a safe link is read from the page", async () => {
   const { bob, becomes, message } = await alicesMessage("See");
   await bob.point(0, "See");

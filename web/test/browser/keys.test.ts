@@ -2,6 +2,7 @@ import { expect, test } from "vitest";
 import { attributesOf } from "../../src/client";
 import { ALICE, BOB, startConversation } from "../support/federation";
 import { bobComposes, linesOn } from "../support/markup";
+import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
 
 test("each keystroke in the title is saved, without leaving the field", async () => {
@@ -27,6 +28,19 @@ test("each keystroke in the title is saved, without leaving the field", async ()
   await bob.hasStatus("Saved");
   await bob.page.reload();
   await expect.poll(() => titleOf(bob).inputValue()).toBe("Urgent: Disk is full again");
+});
+
+test("a line break in a title shows as a space, and does not move the caret", async () => {
+  const { alice, bob, aliceTypes } = await neighbours("Text");
+  const field = bob.page.getByLabel("Title", { exact: true });
+  alice.edit((edits) => edits.setAttribute("title", "Full\non db7"));
+  await expect.poll(() => field.inputValue()).toBe("Full on db7");
+  await field.focus();
+  await bob.press("End", "ArrowLeft", "ArrowLeft", "ArrowLeft");
+  await aliceTypes(4, "!");
+  await bob.sees("Text!");
+  await bob.type("old ");
+  await expect.poll(() => alice.document?.attributes.get("title")).toBe("Full on old db7");
 });
 
 test.each([
@@ -115,6 +129,24 @@ test("a link that shows its address follows edits of it, and a named link does n
   await bob.type("-");
   const live = "https://example.org/live/x";
   await expect.poll(stored).toBe(`{link=${live}:${live}} {link=https://example.org/d:do-cs}`);
+});
+
+test("a link takes in what continues its address, and not the sentence", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.type("https://example.org/412 x");
+  await bob.press("Backspace", "Backspace", "Backspace");
+  await bob.type("3.html. https://example.org/a x");
+  await bob.press("Backspace", "Backspace");
+  await bob.type("を");
+  const [first, second] = ["https://example.org/413.html", "https://example.org/a"];
+  await expect.poll(stored).toBe(`{link=${first}:${first}}. {link=${second}:${second}}を`);
+});
+
+test("Ctrl+End reaches the end of a very long paragraph", async () => {
+  const { bob, message } = await neighbours(`Start ${"word ".repeat(6000)}end`);
+  await bob.point(0, "Start");
+  await bob.press("Control+End", "!");
+  await expect.poll(() => message.text.slice(-4)).toBe("end!");
 });
 
 test("others' text is drawn because a composition has ended, not by chance later", async () => {

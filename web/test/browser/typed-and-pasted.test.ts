@@ -36,6 +36,20 @@ test.each([
   await expect.poll(stored).toBe(expected);
 });
 
+test("a line takes one Markdown mark, and what follows stays as typed", async () => {
+  const { bob } = await bobComposes();
+  await bob.type("# 1. Plan\n* * * * * run\n- again\n- [x] done\n> 5 nodes");
+  await expect
+    .poll(() => linesOn(bob))
+    .toEqual([
+      "h1 1. Plan",
+      "bullet * * * * run",
+      "bullet again",
+      "check+ done",
+      "check > 5 nodes",
+    ]);
+});
+
 test("a dash where a long paragraph wraps early starts no list", async () => {
   const [start, rest] = [`${"word ".repeat(399)}edge `, `next ${"more ".repeat(3000)}`];
   const { bob, message } = await neighbours(start + rest);
@@ -67,6 +81,14 @@ const PASTED: [html: string, lines: string[]][] = [
     wordItem("4.2", "a") + wordItem("c)", "b") + wordItem("(7)", "c"),
     ["4.2 a", "c) b", "number@7 c"],
   ],
+  ['<p style="display:flex"><b>db1</b><b>12</b>3<!-- -->4</p>', ["db1 12 34"]],
+  ['(<i style="display:inline-grid"> <b>a</b><b>b</b> </i>)', ["(a b)"]],
+  ['<p style="display:flex;flex-flow:column"><b>a</b><b>b</b></p>', ["a", "b"]],
+  [
+    '<pre style="display:grid"><b>cd</b><b>ls</b>\n<b>rm</b></pre>',
+    ["code cd", "code ls", "code rm"],
+  ],
+  ['<pre style="display:flex"><b>f</b><b>(x)</b> <b>y</b></pre>', ["code f(x) y"]],
   ["<p role=heading aria-level=2>a</p>", ["h2 a"]],
   ["2<sup>k</sup>n e<sup>1.5</sup>2 2<sup>k</sup> n", ["2^(k)n e^(1.5)2 2^k n"]],
 ];

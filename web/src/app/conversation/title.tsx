@@ -13,7 +13,11 @@ export function Title({ conversation }: { conversation: Conversation }) {
   const field = useRef<HTMLInputElement>(null);
   /** Changing the field would end a composition, so others' changes are merged beside it. */
   const composition = useRef<{ shown: Field; merged: Field } | undefined>(undefined);
-  const current = () => conversation.document?.attributes.get("title") ?? "";
+  /** Words dragged to another field are copied, and only those dropped here are moved. */
+  const isDroppedHere = useRef(false);
+  // A program may put line breaks in a title, and the field would drop them.
+  const current = () =>
+    (conversation.document?.attributes.get("title") ?? "").replace(/[\r\n]+/g, " ");
   const show = () => {
     const input = field.current;
     if (composition.current)
@@ -47,11 +51,14 @@ export function Title({ conversation }: { conversation: Conversation }) {
           // The page has one undo stack, so Ctrl+Z in another field can reach this one.
           if (event.inputType.startsWith("history") && input !== document.activeElement)
             event.preventDefault();
+          if (event.inputType === "deleteByDrag" && !isDroppedHere.current) event.preventDefault();
           // A change that has come but is not drawn yet would be overwritten.
           show();
           if (!event.isComposing && overflows(read(input), event.data))
             toast(`A title holds at most ${MAX_TITLE_LENGTH} characters.`);
         }}
+        onDragStart={() => (isDroppedHere.current = false)}
+        onDrop={() => (isDroppedHere.current = true)}
         onInput={({ currentTarget }) => save(currentTarget)}
         onCompositionStart={({ currentTarget }) => {
           composition.current = { shown: read(currentTarget), merged: read(currentTarget) };

@@ -7,6 +7,7 @@ import {
   classStylesIn,
   isHidden,
   marksOf,
+  partingOf,
   scriptOf,
   styleOf,
 } from "./html-styles";
@@ -55,6 +56,7 @@ interface Context {
   readonly keepSpaces: boolean;
   /** A table's row is one line, whatever its cells hold. */
   readonly inCell: boolean;
+  readonly parting?: ReturnType<typeof partingOf>;
 }
 
 export interface Pasted {
@@ -100,7 +102,12 @@ class Reader implements Pasted {
   constructor(private readonly classStyles: ClassStyles) {}
 
   children(parent: Node, context: Context): void {
+    let last: Node | undefined;
     for (const child of parent.childNodes) {
+      const continuesText = last instanceof Text && child instanceof Text;
+      if (context.parting && !continuesText && !isLaidOut(child)) continue;
+      if (context.parting === "space" && last && !continuesText) this.gap(context);
+      last = child;
       if (child instanceof Text) this.text(child.data, context);
       else if (child instanceof HTMLElement) this.element(child, context);
       else if (child instanceof MathMLElement) this.text(formulaText(child), context);
@@ -150,7 +157,8 @@ class Reader implements Pasted {
     else if (tag === "rt") this.text(`(${element.textContent})`, context);
     else if (tag === "br") this.lineBreak(element, context);
     else if (tag === "td" || tag === "th") this.cell(element, context, outer);
-    else if (BLOCKS.has(tag) || style.display === "block") this.block(element, context, outer);
+    else if (BLOCKS.has(tag) || style.display === "block" || outer.parting === "line")
+      this.block(element, context, outer);
     else this.children(element, context);
   }
 
@@ -278,7 +286,13 @@ function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Cont
     numbers: isListElement ? numbersOf(element) : outer.numbers,
     keepSpaces: tag === "pre" || (spaces ? spaces !== "collapse" : outer.keepSpaces),
     inCell: outer.inCell,
+    parting: partingOf(style, (line ?? outer.attrs.line) === "code"),
   };
+}
+
+/** A flex or grid element ignores the white space between its children. */
+function isLaidOut(child: Node): boolean {
+  return child instanceof Element || (child instanceof Text && child.data.trim() !== "");
 }
 
 /** Browsers copy a space that might collapse as a no-break space in a span of its own. */

@@ -72,6 +72,18 @@ export function isHidden(element: HTMLElement, style: CSSStyleDeclaration): bool
   );
 }
 
+/** What parts the children of a flex or grid element. In code, a row's children are its tokens. */
+export function partingOf(
+  { display, flexDirection }: CSSStyleDeclaration,
+  isCode: boolean,
+): "line" | "space" | undefined {
+  const [isFlex, isGrid] = [display.endsWith("flex"), display.endsWith("grid")];
+  const isColumn = isFlex && flexDirection.startsWith("column");
+  if (isCode) return isColumn || isGrid ? "line" : undefined;
+  if (isColumn && !display.startsWith("inline")) return "line";
+  return isFlex || isGrid ? "space" : undefined;
+}
+
 export function scriptOf(
   { localName }: HTMLElement,
   { verticalAlign }: CSSStyleDeclaration,

@@ -20,6 +20,16 @@ const homeInTopRow: Command = (state, dispatch, view) =>
   view?.endOfTextblock("up") === true &&
   toStart(state, dispatch);
 
+/** Chromium stops before a segment of a long line that is not laid out. */
+function toEnd(selects: boolean): Command {
+  return ({ tr, doc, selection }, dispatch) => {
+    const end = TextSelection.atEnd(doc);
+    tr.setSelection(selects ? TextSelection.between(selection.$anchor, end.$head) : end);
+    dispatch?.(tr.scrollIntoView());
+    return true;
+  };
+}
+
 export const editingKeys = keymap({
   ...Object.fromEntries(Object.values(FORMATS).map(({ key, command }) => [key, command])),
   [ACTIONS.tick.key]: toggleChecked,
@@ -35,6 +45,10 @@ export const editingKeys = keymap({
   "Shift-Tab": indentListBy(-1),
   Home: homeInTopRow,
   "Ctrl-Home": toStart,
+  "Ctrl-End": toEnd(false),
+  "Shift-Ctrl-End": toEnd(true),
+  "Cmd-ArrowDown": toEnd(false),
+  "Shift-Cmd-ArrowDown": toEnd(true),
   "Mod-a": selectAll,
 });
 

@@ -1,6 +1,5 @@
 import type { ResolvedPos } from "prosemirror-model";
 import type { Command, EditorState, Transaction } from "prosemirror-state";
-import { ReplaceStep } from "prosemirror-transform";
 import { isAddress } from "./links";
 import { hrefOf, schema } from "./schema";
 
@@ -10,7 +9,7 @@ export interface LinkRange {
   readonly href: string;
 }
 
-function linksInLine($position: ResolvedPos): LinkRange[] {
+export function linksInLine($position: ResolvedPos): LinkRange[] {
   const links: LinkRange[] = [];
   if ($position.depth === 0) return links;
   $position.parent.forEach((node, offset) => {
@@ -56,26 +55,4 @@ export function pasteAddress(href: string): Command {
 
 function insertAddress(tr: Transaction, href: string): Transaction {
   return tr.replaceSelectionWith(schema.text(href, [schema.marks.link.create({ href })]), false);
-}
-
-/** A link that shows its own address never leads elsewhere, so it follows an edit of that text. */
-export function followAddressText(tr: Transaction): void {
-  const step = tr.steps.find((it) => it instanceof ReplaceStep);
-  if (!step) return;
-  const before = tr.docs[tr.steps.indexOf(step)] ?? tr.before;
-  const link = linksInLine(before.resolve(step.from)).find(
-    ({ from, to }) => from < step.to && step.from < to,
-  );
-  if (!link) return;
-  if (before.textBetween(link.from, link.to) !== link.href) return;
-  const mapping = tr.mapping.slice(tr.steps.indexOf(step));
-  const [from, to] = [mapping.map(link.from, -1), mapping.map(link.to, 1)];
-  const parts = [from, to].flatMap((position) => linksInLine(tr.doc.resolve(position)));
-  for (const part of parts) {
-    const text = tr.doc.textBetween(part.from, part.to);
-    if (part.href !== link.href || part.to <= from || part.from >= to || text === link.href)
-      continue;
-    if (isAddress(text)) tr.addMark(part.from, part.to, schema.marks.link.create({ href: text }));
-    else tr.removeMark(part.from, part.to, schema.marks.link);
-  }
 }

@@ -6,12 +6,21 @@ import { keydownHandler } from "prosemirror-keymap";
 import { type Command, type EditorState, Plugin, type Transaction } from "prosemirror-state";
 import { setLine } from "./commands";
 import { addressIn, linkFromInput } from "./links";
-import { type LineAttrs, lineAttrs, PLAIN_LINE, schema, type TextStyle } from "./schema";
+import {
+  isList,
+  type LineAttrs,
+  lineAttrs,
+  type LineStyle,
+  PLAIN_LINE,
+  schema,
+  type TextStyle,
+} from "./schema";
 
 /** Marks a transaction that only shows others' changes. */
 export const OTHERS = "others";
 /** Marks a rule that was wrong if the word goes on, as in `_private_name`. */
 const ENDS_WORD = "endsWord";
+const MARKS_LINE = "marksLine";
 
 type Handler = (
   state: EditorState,
@@ -48,10 +57,34 @@ function isInCode(state: EditorState, position: number): boolean {
   );
 }
 
+/** Whether a line rule has applied since the caret came to its line. */
+const lineIsMarked = new Plugin<boolean>({
+  state: {
+    init: () => false,
+    apply(tr, isMarked, { selection }) {
+      if (tr.getMeta(MARKS_LINE)) return true;
+      if (!isMarked || tr.getMeta(OTHERS)) return isMarked;
+      return tr.selection.$from.index(0) === selection.$from.index(0);
+    },
+  },
+});
+
+/**
+ * A line that has a style takes one mark, which repeats it or changes the kind of list, as when a
+ * list is typed in Markdown. Only a box or a fence can follow that. Any other mark is text.
+ */
+function takesStyle(state: EditorState, style: LineStyle = ""): boolean {
+  const { line } = lineAttrs(state.selection.$from.parent);
+  if (!line || style === "code" || (style === "check" && isList(line) && line !== style))
+    return true;
+  return !lineIsMarked.getState(state) && (style === line || (isList(style) && isList(line)));
+}
+
 function lineRule(pattern: RegExp, attrs: Partial<LineAttrs>): InputRule {
   return rule(pattern, (state, _match, start, end) => {
     const $start = state.doc.resolve(start);
-    return startsLine($start) ? setLine(state.tr.delete(start, end), $start.before(), attrs) : null;
+    if (!startsLine($start) || !takesStyle(state, attrs.line)) return null;
+    return setLine(state.tr.delete(start, end), $start.before(), attrs).setMeta(MARKS_LINE, true);
   });
 }
 
@@ -202,5 +235,5 @@ export function markdownTyping(undo: () => void): Plugin[] {
       },
     },
   });
-  return [typing, rules, lastRule];
+  return [typing, rules, lastRule, lineIsMarked];
 }

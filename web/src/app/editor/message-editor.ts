@@ -18,13 +18,13 @@ import {
   UndoHistory,
 } from "../../client";
 import { REPLACEMENT_PAUSE_MS } from "../../client/document/mending";
+import { AddressEdits } from "./address-edits";
 import { mendLink } from "./address-links";
 import { copying } from "./copying";
 import type { Action } from "./formats";
 import { holdSelection } from "./held-selection";
 import { actionKeys, editingKeys } from "./keys";
 import { type LineRange, linesInUse, replaceLines } from "./line-ranges";
-import { followAddressText } from "./link-commands";
 import { LocalEdits } from "./local-edits";
 import { isRule, markdownTyping, OTHERS } from "./markdown-rules";
 import { pasting } from "./pasting";
@@ -33,7 +33,7 @@ import { Projection } from "./projection";
 import { RemoteCarets } from "./remote-carets";
 import { chooseCursors, selectionDecorations } from "./remote-cursors";
 import { schema } from "./schema";
-import { clearForComposition, typeOverSelection } from "./typing-over";
+import { clearForComposition, partListItems, typeLines, typeOverSelection } from "./typing-over";
 
 /** Typing is undone in one piece unless it pauses this long. */
 const UNDO_PAUSE_MS = 1500;
@@ -88,6 +88,7 @@ export class MessageEditor {
   readonly history: UndoHistory;
   private readonly projection: Projection;
   private readonly carets: RemoteCarets;
+  private readonly addressEdits = new AddressEdits();
   private shownRevision: number;
   private shownCursors: readonly Peer[] = [];
   private decorations = DecorationSet.empty;
@@ -157,6 +158,9 @@ export class MessageEditor {
             event.preventDefault();
             if (view.hasFocus()) this.perform(event.inputType === "historyUndo" ? "undo" : "redo");
           },
+          // Of the events for a composition's result, only this one can be cancelled.
+          textInput: (view, event: InputEvent) => view.composing && typeLines(view, event),
+          input: partListItems,
           keydown: (view, { key, ctrlKey, metaKey }) => {
             trustSelection(view);
             if (ctrlKey || metaKey || JUMPS.test(key)) this.catchUp();
@@ -214,6 +218,7 @@ export class MessageEditor {
     const cursors = chooseCursors(peers, this.shownCursors);
     return (
       this.needsAllLines ||
+      this.addressEdits.arePending ||
       this.shownRevision !== this.message.revision ||
       this.hidesOtherAnchors() ||
       this.view.editable !== this.host.canEdit() ||
@@ -225,6 +230,7 @@ export class MessageEditor {
   refresh(peers: readonly Peer[]): void {
     // The caret may have moved without ProseMirror having heard yet, and must not be put back.
     if (this.view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
+    if (this.addressEdits.arePending) this.dispatch(this.view.state.tr);
     const { host } = this;
     const caret = this.reconcile();
     const mend = this.linked && mendLink(this.message, this.linked);
@@ -337,9 +343,8 @@ export class MessageEditor {
   }
 
   private dispatch(tr: Transaction): void {
-    const steps = tr.steps.length;
-    if (tr.docChanged && !this.view.composing) followAddressText(tr);
-    if (tr.docChanged && !this.write(tr, tr.steps.length > steps)) {
+    const followed = this.addressEdits.follow(tr, this.view.composing);
+    if (tr.docChanged && !this.write(tr, followed)) {
       this.show();
       return;
     }
@@ -350,7 +355,7 @@ export class MessageEditor {
     this.host.used(this, tr.docChanged);
   }
 
-  private write(tr: Transaction, editsAddress: boolean): boolean {
+  private write(tr: Transaction, followed: ReturnType<AddressEdits["follow"]>): boolean {
     const wasWhole = this.wholeRevision === this.message.revision;
     return this.host.edit(this.message, (edits) => {
       const { typing, projection } = this;
@@ -365,11 +370,11 @@ export class MessageEditor {
         effects.every((it) => it.kind !== "format" && it.items.length <= KEYSTROKE_ITEMS);
       const caret = projection.itemBefore(tr.selection.head);
       const addsLineAbove = caret === head && effects.every(({ kind }) => kind === "insert");
-      const joins = isTyping && goesOn === true && !isRule(tr);
+      const joins = followed === "composition" || (isTyping && goesOn === true && !isRule(tr));
       this.history.record(effects, joins, isRule(tr) || addsLineAbove ? head : undefined);
       this.typing = isTyping && !isRule(tr) ? { timeMs: Date.now(), caret } : undefined;
       const link = effects.find((it) => it.kind === "format" && it.patch.has("link"));
-      if (editsAddress) this.linked = link?.items[0];
+      if (followed) this.linked = link?.items[0];
       if (wasWhole) this.wholeRevision = this.message.revision;
     });
   }

@@ -24,6 +24,13 @@ export function pasting(isReply: (id: number) => boolean): Plugin {
       transformPastedHTML: () => "",
       clipboardTextParser: () => Slice.empty,
 
+      handleDOMEvents: {
+        // Words dragged to another field are copied. Within the message, `handleDrop` moves them.
+        beforeinput(_view, event) {
+          if (event.inputType === "deleteByDrag") event.preventDefault();
+        },
+      },
+
       handlePaste(view, { clipboardData }, _slice, asText) {
         if (!clipboardData) return false;
         const { state } = view;
@@ -50,6 +57,13 @@ export function pasting(isReply: (id: number) => boolean): Plugin {
       },
     },
   });
+}
+
+export function insertPlainText(view: EditorView, text: string): void {
+  const { tr } = view.state;
+  const lines = linesOfText(text, tr);
+  insertLines(tr.deleteSelection(), lines);
+  view.dispatch(tr.scrollIntoView());
 }
 
 function selectedData(view: EditorView): DataTransfer {

@@ -1,6 +1,7 @@
-// The selections that Chromium cannot be left to replace.
+// The typing that cannot be left to Chromium.
 import type { EditorState } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
+import { insertPlainText } from "./pasting";
 import { schema } from "./schema";
 
 /**
@@ -8,16 +9,43 @@ import { schema } from "./schema";
  * the items. Beside an anchor, it would put the text on another line, or nowhere.
  */
 export function typeOverSelection(view: EditorView, event: InputEvent): void {
-  if (!event.data || !event.cancelable || !readsSelection(view)) return;
+  if (typeLines(view, event) || !event.data || !event.cancelable || !readsSelection(view)) return;
   const { state } = view;
   if (isWithinLine(state) && !touchesAnchor(state)) return;
-  if (/[\r\n]/.test(event.data)) {
-    // Its lines are the browser's to make.
-    view.dispatch(state.tr.deleteSelection());
-  } else {
-    event.preventDefault();
-    view.dispatch(state.tr.insertText(event.data).scrollIntoView());
+  event.preventDefault();
+  view.dispatch(state.tr.insertText(event.data).scrollIntoView());
+}
+
+/**
+ * Inserts text that has line breaks, as from dictation, and returns whether it did. Chromium would
+ * add items to a line's own list, and ProseMirror would read back only the first.
+ */
+export function typeLines(view: EditorView, event: InputEvent): boolean {
+  const { data, cancelable } = event;
+  if (!data || !cancelable || !/[\r\n]/.test(data)) return false;
+  event.preventDefault();
+  document.dispatchEvent(new Event("selectionchange"));
+  insertPlainText(view, data);
+  return true;
+}
+
+/**
+ * Gives each item that the browser has added to a line a list of its own, before ProseMirror reads it.
+ * An extension's text comes with no event to cancel, and a dictated new paragraph with no key.
+ */
+export function partListItems(view: EditorView): void {
+  const selection = getSelection();
+  const { focusNode, focusOffset } = selection ?? {};
+  const list = focusNode?.parentElement?.closest("ul.line, ol.line");
+  if (!focusNode || list?.parentNode !== view.dom || list.childElementCount < 2) return;
+  for (const item of [...list.querySelectorAll(":scope > li ~ li")].reverse()) {
+    const own = list.cloneNode() as HTMLElement;
+    delete own.dataset.checked;
+    delete own.dataset.start;
+    own.append(item);
+    list.after(own);
   }
+  selection?.collapse(focusNode, focusOffset);
 }
 
 /**

@@ -1,0 +1,68 @@
+// A link that shows its own address never leads elsewhere, so it follows an edit of that text.
+import { ReplaceStep, Transform } from "prosemirror-transform";
+import { linksInLine } from "./link-commands";
+import { addressIn, isAddress } from "./links";
+import { schema } from "./schema";
+
+/** What may go on from an address. In some scripts the sentence does, with no space. */
+const CONTINUATION =
+  /^(?:(?![\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}])[\p{L}\p{N}._~/?#&=%+:@-])+/u;
+
+/** Redrawing a link would break off a composition, so its edits are followed once it has ended. */
+export class AddressEdits {
+  private composed: Transform | undefined;
+
+  get arePending(): boolean {
+    return this.composed !== undefined;
+  }
+
+  /** Adds the steps that links need, and says what they follow, if there are any. */
+  follow(tr: Transform, isComposing: boolean): "composition" | "edit" | undefined {
+    let composed = this.composed?.doc.eq(tr.before) ? this.composed : undefined;
+    if (isComposing && tr.docChanged) composed ??= new Transform(tr.before);
+    for (const step of tr.steps) composed?.step(step);
+    this.composed = isComposing ? composed : undefined;
+    if (isComposing) return undefined;
+    const steps = tr.steps.length;
+    if (composed) followEdit(tr, composed);
+    if (tr.steps.length > steps) return "composition";
+    followEdit(tr, tr);
+    return tr.steps.length > steps ? "edit" : undefined;
+  }
+}
+
+/** `edit` ends in the text that `tr` has. */
+function followEdit(tr: Transform, edit: Transform): void {
+  const step = edit.steps.find((it) => it instanceof ReplaceStep);
+  if (!step) return;
+  const before = edit.docs[edit.steps.indexOf(step)] ?? edit.before;
+  const mapping = edit.mapping.slice(edit.steps.indexOf(step));
+  const link = linksInLine(before.resolve(step.from)).find(
+    ({ from, to, href }) =>
+      from < step.to && step.from < to && before.textBetween(from, to) === href,
+  );
+  if (link) relink(tr, link.href, mapping.map(link.from, -1), mapping.map(link.to, 1));
+  extendOver(tr, mapping.map(step.from, -1), mapping.map(step.to, 1));
+}
+
+/** What is left of a link to `href` leads where it says, or nowhere. */
+function relink(tr: Transform, href: string, from: number, to: number): void {
+  const parts = [from, to].flatMap((position) => linksInLine(tr.doc.resolve(position)));
+  for (const part of parts) {
+    const text = tr.doc.textBetween(part.from, part.to);
+    if (part.href !== href || part.to <= from || part.from >= to || text === href) continue;
+    if (isAddress(text)) tr.addMark(part.from, part.to, schema.marks.link.create({ href: text }));
+    else tr.removeMark(part.from, part.to, schema.marks.link);
+  }
+}
+
+/** The link before some new text takes in as much of it as belongs to the address. */
+function extendOver(tr: Transform, from: number, to: number): void {
+  const link = linksInLine(tr.doc.resolve(to)).findLast((it) => it.from < to);
+  if (!link || from === to || link.from >= from || link.to >= to) return;
+  if (tr.doc.textBetween(link.from, link.to) !== link.href) return;
+  const [added = ""] = CONTINUATION.exec(tr.doc.textBetween(link.to, to, null, " ")) ?? [];
+  const href = link.to + added.length > from ? addressIn(link.href + added)?.href : undefined;
+  if (href && href.length > link.href.length)
+    tr.addMark(link.from, link.from + href.length, schema.marks.link.create({ href }));
+}
