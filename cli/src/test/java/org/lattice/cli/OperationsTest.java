@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.lattice.node.launch.LocalNode;
 import org.lattice.protocol.proto.ExportProto;
 
 class OperationsTest extends OperationsFixture {
@@ -45,15 +45,39 @@ class OperationsTest extends OperationsFixture {
   }
 
   @Test
-  void statusSaysWhenAChangeOfTrustHasNotReachedEveryNode() {
-    String warning = "different keys or trust files";
-    for (LocalNode node : alpha.nodes()) {
-      Run.lattice("trust", "block", "spam.test", "--keys", node.config().paths().keys()).succeeds();
-      boolean isLast = node.index() == 2;
+  void statusAndTheNodesSayWhenAChangeOfTrustHasNotReachedThemAll() throws Exception {
+    Path shared = alpha.nodes().getFirst().config().paths().keys();
+    Path missed = Files.createDirectory(shared.resolveSibling("missed"));
+    for (Path file : MoreFiles.listFiles(shared)) {
+      Files.copy(file, missed.resolve(file.getFileName()));
+    }
+    String usual = Files.readString(process(2).config());
+    restartWith(2, usual.replace("keys/alpha.test", "keys/missed"));
+    try {
+      Run.lattice("trust", "block", "spam.test", "--keys", shared).succeeds();
       await()
           .atMost(User.PATIENCE)
-          .until(() -> on(0, "status").output().contains(warning) != isLast);
+          .untilAsserted(
+              () ->
+                  assertThat(on(0, "status").output())
+                      .contains(
+                          "The nodes hold different keys or trust files",
+                          "this node and the leader hold different keys or trust files"));
+
+      Run.lattice("trust", "block", "spam.test", "--keys", missed).succeeds();
+      await()
+          .atMost(User.PATIENCE)
+          .until(() -> !on(0, "status").output().contains("different keys"));
+    } finally {
+      restartWith(2, usual);
     }
+  }
+
+  private static void restartWith(int node, String config) throws Exception {
+    process(node).stop();
+    Files.writeString(process(node).config(), config);
+    process(node).start();
+    on(0, "status", "--wait", 120).succeeds();
   }
 
   @Test

@@ -87,6 +87,11 @@ public final class Domain implements DomainAccess {
     return services == null ? List.of() : List.copyOf(services.ledger().splits().conversations());
   }
 
+  /** Whether this node's keys or trust have differed from the leader's for a while. */
+  public boolean hasOtherKeysThanLeader() {
+    return services != null && services.leadership().hasOtherKeysThanLeader();
+  }
+
   public Accounts accounts() {
     return new Accounts(this);
   }

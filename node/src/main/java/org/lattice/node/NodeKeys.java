@@ -2,14 +2,11 @@ package org.lattice.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
@@ -28,7 +25,6 @@ import org.lattice.trust.Keyring;
 import org.lattice.trust.OwnKey;
 import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.FileKeyring;
-import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.folder.TlsKeys;
 import org.lattice.trust.pki.Credential;
 import org.lattice.trust.pki.Validity;
@@ -39,7 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeKeys {
   private static final Logger LOG = LoggerFactory.getLogger(NodeKeys.class);
   private static final long RELOAD_SECONDS = 5;
-  private static final int DIGEST_LENGTH = 8;
   private static final Map<String, String> DESCRIPTIONS =
       Map.of(
           "signing", "the signing key (lattice keys rotate)",
@@ -53,7 +48,6 @@ public final class NodeKeys {
   private volatile @Nullable SslContext forClients;
   private volatile @Nullable String problem;
   private volatile long certificateExpiresMillis;
-  private volatile String sharedDigest;
   private List<FileTime> certificateTimes = List.of();
 
   NodeKeys(NodeConfig config) throws IOException {
@@ -72,7 +66,6 @@ public final class NodeKeys {
       forClients = build(SslContextBuilder.forServer(tls.keyManager()));
     }
     reloadCertificate();
-    sharedDigest = readSharedDigest();
   }
 
   Keyring keyring() {
@@ -97,23 +90,8 @@ public final class NodeKeys {
     return tls == null ? null : () -> Objects.requireNonNull(forClients);
   }
 
-  /** Of the files that must be the same on every node, since any of them may come to lead. */
   public String sharedDigest() {
-    return sharedDigest;
-  }
-
-  private String readSharedDigest() throws IOException {
-    KeysFolder folder = new KeysFolder(config.paths().keys());
-    Hasher hasher = Hashing.sha256().newHasher();
-    for (Path file :
-        List.of(
-            folder.signingFile(),
-            folder.trustedFile(),
-            folder.revokedFile(),
-            folder.blockedFile())) {
-      hasher.putBytes(Files.readAllBytes(file));
-    }
-    return hasher.hash().toString().substring(0, DIGEST_LENGTH);
+    return keyring.digest();
   }
 
   /** Files that cannot be used, and whatever is about to expire. */
@@ -165,9 +143,6 @@ public final class NodeKeys {
   void reload() {
     try {
       boolean changed = keyring.reload();
-      if (changed) {
-        sharedDigest = readSharedDigest();
-      }
       changed |= tls != null && tls.reload();
       changed |= reloadCertificate();
       if (changed) {

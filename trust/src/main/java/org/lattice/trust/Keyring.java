@@ -18,6 +18,9 @@ public interface Keyring extends Trust {
    */
   boolean blocked(String domain);
 
+  /** Of what must be the same on every node, since any of them may come to lead. */
+  String digest();
+
   default Signer own() {
     return currentKey().signer();
   }

@@ -53,6 +53,7 @@ final class AcknowledgeCommand extends IssuingCommand {
     Issuer issuer = issuer(folder);
     String domain = folder.domain();
     List<Delta> own = new ArrayList<>();
+    List<Version> heads = new ArrayList<>();
     String conversation;
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
       conversation =
@@ -62,7 +63,11 @@ final class AcknowledgeCommand extends IssuingCommand {
                   System.currentTimeMillis(),
                   version ->
                       !isOf(domain, version)
-                          || (isChosen(version) && own.add(version.entry().delta())))
+                          || (isChosen(version) && own.add(version.entry().delta())),
+                  head ->
+                      head.domain().equals(domain)
+                          && isChosen(head.version())
+                          && heads.add(head.version()))
               .document()
               .id();
     } catch (BadHistoryException e) {
@@ -72,7 +77,7 @@ final class AcknowledgeCommand extends IssuingCommand {
     } catch (IOException e) {
       throw new KeysException("cannot read " + file, e);
     }
-    if (own.isEmpty()) {
+    if (own.isEmpty() && heads.isEmpty()) {
       throw new KeysException("none of those versions is by a user of " + domain);
     }
     Set<ByteString> leaves = new LinkedHashSet<>();
@@ -81,7 +86,13 @@ final class AcknowledgeCommand extends IssuingCommand {
       leaves.add(Leaves.delta(conversation, delta));
       counts.merge(delta.writer().author(), 1, Integer::sum);
     }
+    if (!heads.isEmpty()) {
+      leaves.add(Leaves.head(conversation, heads.getLast().number(), heads.getLast().hash()));
+    }
     issuer.acknowledge(leaves);
+    if (!heads.isEmpty()) {
+      say("History acknowledged as its host, through version " + heads.getLast().number());
+    }
     counts.forEach((author, count) -> say("Edits acknowledged of " + author + ": " + count));
     sayToCopy(folder.revokedFile());
     say("Send it to the operators of your peers, for \"lattice trust import\".");

@@ -143,6 +143,42 @@ class VerifyCommandTest {
   }
 
   @Test
+  void aHostAcknowledgesItsOwnHeadsAndNoLaterOnes() throws Exception {
+    exportAll("pad");
+    history.type("bob@b.test", "Ordered by a thief. ");
+    exportAll("later");
+    run(0, "keys revoke --all-signing --since 2020-01-01T00:00:00Z --keys @a.test");
+    assertThat(run(1, "verify @pad --keys @a.test")).contains("version 1", "revoked");
+    String acknowledge = "keys acknowledge @pad --keys @a.test --from 1 --through ";
+    assertThat(run(1, acknowledge + 1)).contains("would still fail", "version 2");
+
+    assertThat(run(0, acknowledge + 2)).contains("as its host, through version 2");
+
+    run(0, "verify @pad --keys @a.test");
+    assertThat(run(1, "verify @later --keys @a.test")).contains("version 3", "revoked");
+  }
+
+  @Test
+  void anAcknowledgementNeedsNoRootOfAnotherAuthor() throws Exception {
+    run(0, "keys init c.test --keys @c.test");
+    run(0, "trust add c.test @c.test/root.pem --keys @a.test");
+    run(0, "trust add a.test @a.test/root.pem --keys @b.test");
+    keys.put("c.test", FileKeyring.open(dir.resolve("c.test")));
+    var three =
+        new ScriptedHistory(
+            "a.test/three", domain -> requireNonNull(keys.get(domain)), System::currentTimeMillis);
+    three.create("alice@a.test", "Hi", List.of("bob@b.test", "carol@c.test"));
+    three.type("carol@c.test", "Ah. ").type("bob@b.test", "Oh. ");
+    Files.write(dir.resolve("three"), three.page(three.segmentsAfter(0, 1), true));
+    run(0, "keys revoke --all-signing --since 2020-01-01T00:00:00Z --keys @b.test");
+
+    run(0, "keys acknowledge @three --keys @b.test --from 3 --through 3");
+
+    run(0, "trust import @b.test/revoked.pem --keys @a.test");
+    run(0, "verify @three --keys @a.test");
+  }
+
+  @Test
   void anAcknowledgementCountsUnderAVouchedRoot() throws Exception {
     exportWithVouching();
     run(0, "keys init c.test --keys @c.test");

@@ -15,6 +15,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Verdict;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.LruMap;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -35,6 +36,9 @@ final class Appender {
 
   /** By hosted conversation, the peer's history, while it is being held against ours. */
   final Map<String, Branch> branches = new HashMap<>();
+
+  /** By hosted conversation, what its last branch showed of heads whose key had ended. */
+  private final Map<String, CoveredHeads> readAhead = new LruMap<>(Fetcher.MOST_FETCHES);
 
   /** Comparing an old segment with our history may decode a block. */
   private final Allowance lookBacks;
@@ -124,13 +128,18 @@ final class Appender {
     if (agrees && !fresh) {
       return Outcome.KNOWN;
     }
-    List<Signatures.Claim> unknown = screening.keys(copy, received, inStep);
+    CoveredHeads ahead = copy.hosted() ? readAhead.get(copy.id()) : null;
+    boolean needsCover =
+        copy.hosted()
+            && screening.hasEndedKey(copy, segment)
+            && (ahead == null || !ahead.isBare(segment, term.loop().nanos()));
+    List<Signatures.Claim> unknown = screening.keys(copy, received, inStep, needsCover);
     if (!unknown.isEmpty()) {
       return new Outcome.NeedsSigners(unknown);
     }
-    if (!agrees && copy.hosted()) {
+    if ((!agrees && copy.hosted()) || (needsCover && (ahead == null || !ahead.covers(segment)))) {
       term.ledger().signers().signatures().verify(segment);
-      branches.put(copy.id(), new Branch(term.ledger(), 0));
+      branches.put(copy.id(), new Branch(term.ledger(), agrees ? copy.version() : 0));
       return Outcome.KNOWN;
     }
     if (!agrees && copy.isBorrowed()) {
@@ -165,12 +174,16 @@ final class Appender {
   private Outcome read(ConversationCopy copy, ReceivedSegment received, Branch branch)
       throws BadHistoryException {
     if (received.segment().end() > branch.reached()) {
-      List<Signatures.Claim> unknown = screening.keys(copy, received, false);
+      boolean ended = screening.hasEndedKey(copy, received.segment());
+      List<Signatures.Claim> unknown = screening.keys(copy, received, false, ended);
       if (!unknown.isEmpty()) {
         return new Outcome.NeedsSigners(unknown);
       }
       term.ledger().signers().signatures().verify(received.segment());
-      branch.read(copy, received.segment());
+      branch.read(copy, received.segment(), !ended, term.loop().nanos());
+      if (ended) {
+        readAhead.put(copy.id(), branch.heads());
+      }
     }
     return Outcome.KNOWN;
   }

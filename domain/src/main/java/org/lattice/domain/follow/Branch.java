@@ -11,7 +11,8 @@ import org.lattice.protocol.Segment;
 
 /**
  * A follower's copy of one of our own conversations, read in order and held against ours instead of
- * being logged. It finds where the two part, if they do, and how the follower's ends.
+ * being logged. It finds where the two part, if they do, how the follower's ends, and which of its
+ * heads are covered by later ones.
  */
 final class Branch {
   private final Histories histories;
@@ -20,6 +21,8 @@ final class Branch {
   private @Nullable Parting parting;
   private ByteString hash = ByteString.EMPTY;
   private BranchEnd end = new BranchEnd(0, 0, null);
+  private boolean endCounts;
+  private CoveredHeads heads = new CoveredHeads();
 
   /** The last version that both have, and the follower's hashes of it and of the next. */
   private record Parting(long version, ByteString hash, ByteString nextHash) {}
@@ -39,8 +42,20 @@ final class Branch {
     return end;
   }
 
-  boolean differs() {
-    return parting != null;
+  CoveredHeads heads() {
+    return heads;
+  }
+
+  /** False if the key of its last head had ended. */
+  boolean endCounts() {
+    return endCounts;
+  }
+
+  /** Whether our history has all that was read. */
+  boolean isWithin(ConversationCopy copy) {
+    return parting == null
+        && reached <= copy.version()
+        && (hash.isEmpty() || hash.equals(histories.hashAt(copy, reached)));
   }
 
   /** The last version in common. -1 unless they part there, as our history is now. */
@@ -54,7 +69,8 @@ final class Branch {
   }
 
   /** Takes a segment that we signed, and that holds the version after {@link #reached}. */
-  void read(ConversationCopy copy, Segment segment) throws BadHistoryException {
+  void read(ConversationCopy copy, Segment segment, boolean counts, long nowNanos)
+      throws BadHistoryException {
     if (parting != null) {
       if (!segment.hashAt(reached).equals(hash)) {
         throw discontinuous(segment);
@@ -65,6 +81,7 @@ final class Branch {
           throw discontinuous(segment);
         }
         reached = 0;
+        heads = new CoveredHeads();
         return;
       }
       if (!agrees(copy, segment, Math.min(segment.end(), copy.version()))) {
@@ -75,6 +92,8 @@ final class Branch {
         parting = new Parting(common, segment.hashAt(common), segment.hashAt(common + 1));
       }
     }
+    heads.read(segment, counts, nowNanos);
+    endCounts = counts;
     reached = segment.end();
     hash = segment.endHash();
     end = BranchEnd.of(segment, hallmarks);

@@ -321,7 +321,11 @@ final class Fetcher {
             wants.rest(fetch);
           }
           case Outcome.Logged _ -> fetch.failures = 0;
-          case Outcome.Known _ -> {}
+          case Outcome.Known _ -> {
+            if (appender.proposed(copy) < next.segment().end()) {
+              wants.ask(fetch); // A branch is read from an earlier version.
+            }
+          }
         }
       } catch (BadHistoryException e) {
         fail(fetch, copy, e.getMessage());

@@ -119,6 +119,21 @@ final class Screening {
     return unknown;
   }
 
+  /** Whether the head's key is known to be the host's, and does not count for it. */
+  boolean hasEndedKey(ConversationCopy copy, Segment segment) throws BadHistoryException {
+    Signatures.Claim head = Signatures.claims(segment).getFirst();
+    Signer signer = signerGate.find(head.proof().getSigner());
+    if (signer == null || !signer.domain().equals(copy.host())) {
+      return false;
+    }
+    try {
+      head.checkKey(signer, signerGate.trust(), judged(copy, head));
+      return false;
+    } catch (BadHistoryException _) {
+      return true;
+    }
+  }
+
   /** The times at which a claim is judged, in history that does not come in step. */
   Times judged(ConversationCopy copy, Signatures.Claim claim) {
     long steady = ledger.keyClock().steadyMillis();

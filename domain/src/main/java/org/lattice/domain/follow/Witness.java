@@ -127,7 +127,7 @@ final class Witness implements Fetcher.Owner {
     if (common >= 0) {
       Hallmarks hallmarks = term.ledger().hallmarks();
       BranchEnd ours = BranchEnd.of(histories.after(copy, copy.version() - 1), hallmarks);
-      boolean later = branch.end().supersedes(ours, hallmarks);
+      boolean later = branch.endCounts() && branch.end().supersedes(ours, hallmarks);
       if (!later && !ours.supersedes(branch.end(), hallmarks)) {
         if (disputed.add(copy.id())) {
           link.blame(
@@ -146,7 +146,7 @@ final class Witness implements Fetcher.Owner {
       }
     }
     fetcher.branches().remove(copy.id());
-    if (common >= 0 || (!branch.differs() && branch.reached() <= copy.version())) {
+    if (common >= 0 || branch.isWithin(copy)) {
       return true;
     }
     var _ = fetcher.named(head, false); // Our history has changed meanwhile.

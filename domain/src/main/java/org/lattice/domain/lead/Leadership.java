@@ -202,6 +202,10 @@ public final class Leadership implements Ledger.Listener {
     }
   }
 
+  public boolean hasOtherKeysThanLeader() {
+    return succession.hasOtherKeysThanLeader();
+  }
+
   public void changed(ReplicatedLog.Status status) {
     succession.setServing(status.serving());
     boolean moved = status.term() != term || status.leader() != leaderNode;

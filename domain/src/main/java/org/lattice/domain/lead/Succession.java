@@ -22,11 +22,16 @@ final class Succession {
   /** Longer than the nodes differ in noticing that the relay has gone or come back. */
   private static final long FITTER_FOR_NANOS = 2 * SECOND;
 
+  /** Longer than the nodes differ in reading a changed file. */
+  private static final long UNLIKE_FOR_NANOS = 10 * SECOND;
+
   private final Environment environment;
   private final Ledger ledger;
   private boolean serving;
   private boolean fitter;
   private long fitterSinceNanos;
+  private boolean unlike;
+  private long unlikeSinceNanos;
 
   Succession(Environment environment, Ledger ledger) {
     this.environment = environment;
@@ -39,6 +44,7 @@ final class Succession {
         .setHasRelay(environment.relay().isConnected())
         .setSignerInfo(ledger.signers().own().info())
         .setProvenTimeMs(ledger.keyClock().provenMillis())
+        .setKeysDigest(environment.keyring().digest())
         .build();
   }
 
@@ -48,11 +54,20 @@ final class Succession {
 
   void newLeader() {
     fitter = false;
+    unlike = false;
+  }
+
+  boolean hasOtherKeysThanLeader() {
+    return unlike && environment.loop().nanos() - unlikeSinceNanos >= UNLIKE_FOR_NANOS;
   }
 
   /** At a sibling. Returns whether the leader should be told to make way. */
   boolean heard(Fitness leaders) {
     long now = environment.loop().nanos();
+    if (!unlike) {
+      unlikeSinceNanos = now;
+    }
+    unlike = !leaders.getKeysDigest().equals(environment.keyring().digest());
     if (!fitter) {
       fitterSinceNanos = now;
     }

@@ -391,6 +391,9 @@ final class Application {
     }
     noteRecency(append.getRecency());
     extend(segment);
+    if (format >= 3 && !segment.outline().messagesOnly()) {
+      ledger.invitations().recall(ledger.domain(), copy, segment, index);
+    }
     if (!append.getOthersOnly()) {
       answerHeld(segment);
       ledger.cache().weigh(copy);

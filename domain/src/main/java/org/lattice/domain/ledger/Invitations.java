@@ -1,10 +1,17 @@
 package org.lattice.domain.ledger;
 
 import com.google.common.primitives.Longs;
+import java.util.HashMap;
+import java.util.Map;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.document.Standing;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
 
 /**
  * Where in the log each of this domain's accounts was created and each of its addresses invited. An
@@ -92,6 +99,38 @@ public final class Invitations {
       review(batch, address, conversation, index);
     }
     batch.put(Keys.INBOX.of(address, conversation), Longs.toByteArray(index));
+  }
+
+  /**
+   * Comes after a segment's invitations have been noted. History that comes back, as after a
+   * restore, gives them later places than they had. What this server once stated there shows which
+   * of them met no account. A statement that it still holds may be out of date, and shows nothing.
+   */
+  void recall(String domain, ConversationCopy copy, Segment segment, long index) {
+    Map<String, Long> places = new HashMap<>();
+    for (Version version : segment.versions()) {
+      Delta delta = version.entry().delta();
+      boolean forgotten =
+          delta.writer().author().equals(Names.serverOf(domain))
+              && copy.outbox.find(delta.writer(), delta.number()) == null;
+      for (Op op : version.entry().ops()) {
+        if (op instanceof Op.SetParticipant set) {
+          places.remove(set.address());
+        } else if (forgotten
+            && op instanceof Op.SetStanding set
+            && Names.isAt(set.address(), domain)) {
+          places.put(set.address(), set.standing() == Standing.UNKNOWN ? 0 : index);
+        }
+      }
+    }
+    if (!places.isEmpty()) {
+      Store.Batch batch = new Store.Batch();
+      places.keySet().removeIf(address -> !wasInvited(address, copy.id()));
+      places.forEach(
+          (address, place) ->
+              batch.put(Keys.INBOX.of(address, copy.id()), Longs.toByteArray(place)));
+      store.write(batch);
+    }
   }
 
   /** Has the leader compare what the history states of an address with what is true. */

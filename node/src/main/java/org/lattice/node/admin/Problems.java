@@ -75,6 +75,9 @@ final class Problems {
               "this node serves nobody, as it holds other histories than the leader's",
               some(split)));
     }
+    if (node.domain().hasOtherKeysThanLeader()) {
+      problems.add(new Problem("this node and the leader hold different keys or trust files", ""));
+    }
     problems.addAll(node.keys().problems(Instant.now()));
     saveWaitSeconds()
         .forEach(

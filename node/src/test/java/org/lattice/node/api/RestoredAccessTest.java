@@ -293,9 +293,7 @@ class RestoredAccessTest {
     for (LocalNode node : domain.nodes()) {
       putEverythingOnDisk(node);
     }
-    for (LocalNode node : domain.nodes()) {
-      node.process().stop();
-    }
+    domain.nodes().forEach(node -> node.process().kill());
     for (LocalNode node : domain.nodes()) {
       Files.createDirectory(node.dataDir().resolve("withdrawals.new"));
       assertThatIOException()

@@ -42,6 +42,7 @@ public final class ExportAudit {
   private final Trust trust;
   private final long nowMillis;
   private final Predicate<Version> excused;
+  private final Predicate<Signatures.Claim> excusedHead;
   private final Conversation document;
   private final List<ByteString> hashes = new ArrayList<>();
   private final Map<ByteString, Signer> signers = new HashMap<>();
@@ -67,8 +68,13 @@ public final class ExportAudit {
   private record Doubt(BadHistoryException fault, long goodVersion) {}
 
   private ExportAudit(
-      String conversation, Trust trust, long nowMillis, Predicate<Version> excused) {
+      String conversation,
+      Trust trust,
+      long nowMillis,
+      Predicate<Version> excused,
+      Predicate<Signatures.Claim> excusedHead) {
     this.excused = excused;
+    this.excusedHead = excusedHead;
     this.trust = trust;
     this.nowMillis = nowMillis;
     this.document = Conversation.empty(conversation);
@@ -78,22 +84,29 @@ public final class ExportAudit {
   /** Checks a whole file. The exception names its first fault, and how much is good before it. */
   public static ExportAudit of(InputStream in, Trust trust, long nowMillis)
       throws IOException, BadHistoryException {
-    return of(in, trust, nowMillis, _ -> false);
+    return of(in, trust, nowMillis, _ -> false, _ -> false);
   }
 
   /**
-   * The same, but the authors' keys of some versions may have ended.
+   * The same, but the authors' keys of some versions, and the host's of some heads, may have ended.
    *
-   * @param excused is asked about each version once, in order
+   * @param excused is asked about each version once, in order. Such an author's domain need not be
+   *     trusted either.
+   * @param excusedHead is asked about each head whose key had ended, in order
    */
   public static ExportAudit of(
-      InputStream in, Trust trust, long nowMillis, Predicate<Version> excused)
+      InputStream in,
+      Trust trust,
+      long nowMillis,
+      Predicate<Version> excused,
+      Predicate<Signatures.Claim> excusedHead)
       throws IOException, BadHistoryException {
     Page first = nextPage(in);
     if (first == null || !Names.isConversation(first.getConversation())) {
       throw new BadHistoryException("the file is not an exported history");
     }
-    ExportAudit audit = new ExportAudit(first.getConversation(), trust, nowMillis, excused);
+    ExportAudit audit =
+        new ExportAudit(first.getConversation(), trust, nowMillis, excused, excusedHead);
     try {
       audit.checkFile(first, in);
     } catch (BadHistoryException e) {
@@ -217,7 +230,9 @@ public final class ExportAudit {
       Version version = claim.version();
       boolean anyTime = !claim.head() && timeless.contains(version);
       Times made = anyTime ? Times.at(0) : clock.made(version.entry(), trust);
-      checkKey(claim, made.withAt(Math.min(nowMillis, made.atMillis())));
+      if (!anyTime || trust.domains().contains(claim.domain())) {
+        checkKey(claim, made.withAt(Math.min(nowMillis, made.atMillis())));
+      }
       domains.add(claim.domain());
     }
     signatures.verify(segment);
@@ -255,7 +270,9 @@ public final class ExportAudit {
       if (!claim.head() || !signer.domain().equals(claim.domain())) {
         throw e;
       }
-      if (endedHead == null) {
+      if (excusedHead.test(claim)) {
+        endedHead = null;
+      } else if (endedHead == null) {
         endedHead = new Doubt(e, document.version());
       }
     }

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
@@ -57,8 +59,7 @@ class LostAccountsTest {
     federation.runFor(ofSeconds(20));
     assertThat(absent()).isEmpty();
 
-    var account = new Accounts.NewAccount("bob", null, null);
-    owners.call(domain -> domain.accounts().put(List.of(account)));
+    addBob();
     owners.call(domain -> domain.accounts().disable("bob"));
     federation.await("it is stated", () -> absent().containsKey(BOB));
   }
@@ -102,6 +103,46 @@ class LostAccountsTest {
     owners.restore(backup, 3);
 
     federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAccountThatIsBackBeforeTheHistoryGetsOnlyTheAccessThatItHad(boolean invitedAgain) {
+    ByteString backup = backUp();
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of());
+    alice.edit(edit -> edit.setParticipant(BOB, Role.EDITOR));
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+    addBob();
+    if (invitedAgain) {
+      inviteBobAgain(alice);
+    }
+
+    federation.linkDown("a.test");
+    owners.restore(backup, 3);
+    addBob();
+    federation.heal("a.test");
+    federation.runFor(ofMinutes(1));
+
+    assertThat(absent().containsKey(BOB)).isEqualTo(!invitedAgain);
+    assertThat(bobIsBarred()).isEqualTo(!invitedAgain);
+    inviteBobAgain(alice);
+    assertThat(bobIsBarred()).isFalse();
+  }
+
+  private void addBob() {
+    var account = new Accounts.NewAccount("bob", null, null);
+    owners.call(domain -> domain.accounts().put(List.of(account)));
+  }
+
+  private void inviteBobAgain(OpenConversation alice) {
+    alice.edit(edit -> edit.setParticipant(BOB, Role.EDITOR));
+    federation.runFor(ofSeconds(20));
+    assertThat(absent()).isEmpty();
+  }
+
+  private boolean bobIsBarred() {
+    var ledger = requireNonNull(owners.leader().domain().services()).ledger();
+    return ledger.invitations().predatesAccount(BOB, PAD);
   }
 
   private static Impairment thin(Impairment usual) {

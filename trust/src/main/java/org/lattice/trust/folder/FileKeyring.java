@@ -1,6 +1,10 @@
 package org.lattice.trust.folder;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.InstantSource;
@@ -16,7 +20,9 @@ import org.lattice.trust.pki.Roots;
 
 /** The keyring in a keys folder. Thread-safe; only {@link #reload} touches the disk. */
 public final class FileKeyring implements Keyring {
-  private record State(SigningKeys keys, RootTrust trust, Set<String> blocked) {}
+  private static final int DIGEST_LENGTH = 8;
+
+  private record State(SigningKeys keys, RootTrust trust, Set<String> blocked, String digest) {}
 
   private final String domain;
   private final InstantSource clock;
@@ -50,11 +56,33 @@ public final class FileKeyring implements Keyring {
       throw new KeysException(folder.rootFile() + " now names another domain than " + domain);
     }
     var trust = new RootTrust(folder.roots());
-    var read = new State(SigningKeys.read(folder, trust), trust, Set.copyOf(folder.blocked()));
+    var read =
+        new State(
+            SigningKeys.read(folder, trust),
+            trust,
+            Set.copyOf(folder.blocked()),
+            readDigest(folder));
     if (previous != null) {
       trust.warmFrom(previous.trust());
     }
     return read;
+  }
+
+  private static String readDigest(KeysFolder folder) throws KeysException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (Path file :
+        List.of(
+            folder.signingFile(),
+            folder.trustedFile(),
+            folder.revokedFile(),
+            folder.blockedFile())) {
+      try {
+        hasher.putBytes(Files.readAllBytes(file));
+      } catch (IOException e) {
+        throw new KeysException("cannot read " + file, e);
+      }
+    }
+    return hasher.hash().toString().substring(0, DIGEST_LENGTH);
   }
 
   /**
@@ -82,6 +110,11 @@ public final class FileKeyring implements Keyring {
   @Override
   public boolean blocked(String other) {
     return state.get().blocked().contains(other);
+  }
+
+  @Override
+  public String digest() {
+    return state.get().digest();
   }
 
   @Override

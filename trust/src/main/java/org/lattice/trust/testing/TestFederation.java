@@ -263,6 +263,11 @@ public final class TestFederation {
     }
 
     @Override
+    public String digest() {
+      return ""; // A domain's nodes all have this one instance.
+    }
+
+    @Override
     public Roots roots() {
       return trust().roots();
     }
