@@ -11,9 +11,17 @@ So the conversation was released, or the last write was made, before the invitat
 
 **Tests.** In the browser, "it is also made when the page goes elsewhere with the dialog open". `finds/clients/leaving_the_page_drops_a_waiting_invitation.mjs`.
 
-**Cost.** None.
+## A tab that closes, or goes to another site
 
-**Still open.** That mends Back and other moves within the app. A tab that closes without `beforeunload` still drops the invitation without a word (4 of 4 with the script's `LEAVE=close`).
-Going to another site now asks first, but drops it if the person goes on (4 of 4 with `LEAVE=blank`). The invitation is stored nowhere until it is an edit,
-and making it one as the page goes was not enough, probably because its write does not reach the disk. Storing it at the press of Add was not tried.
-`web/test/browser/open-bugs.test.ts` has a test that is expected to fail.
+That still dropped the invitation (4 of 4 with the script's `LEAVE=close` and `LEAVE=blank`). It was stored nowhere until it was an edit, and a page that is going cannot count on a write.
+
+**Fix.** Add stores it at once, unsent, as a delta with a writer of its own (`stored-invitation.ts`). If the tab goes, the next one sends it like any other. When the check ends, one write drops it and stores the edit.
+An invitation to a private reply must not be sent unchecked. It is stored as a refusal (`last-words.ts`), which the next tab lists under "These changes were not saved".
+
+Storing only the addresses, and inviting again from the next page, was rejected: if the first page's edit had got through, that could add someone again after their removal.
+
+**What is left.** The same can happen if a tab dies after its edit is sent and before that one write ends.
+
+**Tests.** In `invitations.test.ts`: "the next page makes it", and "an unchecked invitation to a private reply".
+
+**Cost.** One more write on the device for each press of Add.

@@ -326,16 +326,16 @@ export class ItemList {
   /** Fills an empty list with copies of another's items, as they are without its unsaved edits. */
   inherit(from: ItemList): void {
     const copies: Item[] = [];
-    // A replacement follows the first item that it replaces, but its heir is the last of them.
+    // A replacement stands before or among the items that it replaces, but its heir is the last of them.
     let replacement: Item[] = [];
     let lastReplaced: Item | undefined;
     const endReplacement = () => {
-      for (const item of replacement) heirs.set(item, lastReplaced);
+      if (lastReplaced) for (const item of replacement) heirs.set(item, lastReplaced);
       [replacement, lastReplaced] = [[], undefined];
     };
     for (const item of from.all()) {
       if (item.unsaved) {
-        if (lastReplaced) replacement.push(item);
+        replacement.push(item);
       } else {
         const copy = new Item(item.char, item.masks?.saved ?? item.attributes);
         copy.deleted = item.deleted && item.deletion !== "unsaved";

@@ -1,4 +1,4 @@
-// A refusal makes a new document, in which undo goes on from what is saved.
+// A refusal makes a new document, in which undo and typing go on from what is saved.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { FORMATS } from "../../src/app/editor/formats";
 import { FakeHost } from "../support/fake-host";
@@ -78,4 +78,15 @@ test("undo finds words that someone deleted before a refusal and restored after 
   await exchange(bob);
   expect(bob.lines.at(-1)).toBe("Pay rent now");
   expect(await afterUndo()).toBe("Pay rent");
+});
+
+test("the caret goes after the letters that a refused correction had backspaced", async () => {
+  const { conversation, message } = bob.tab;
+  bob.at("rent", "end").run(backspace);
+  bob.tab.type("sx", "To do\nPay ren".length);
+  const caret = message.items.slice().find(({ char }) => char === "x");
+  conversation.moveCursor({ message, anchor: caret, head: caret });
+  await refuseBob();
+  const position = bob.tab.message.items.visiblePositionAfter(conversation.interruptedAt?.head);
+  expect(bob.tab.message.text.slice(0, position)).toBe("To do\nPay rent");
 });
