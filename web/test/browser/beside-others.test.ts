@@ -53,6 +53,21 @@ test("a key that does not fit the title is not dropped in silence", async () => 
   await bob.reads("A title holds at most 200 characters");
 });
 
+test("deleting the old summary leaves someone's new one pinned", async () => {
+  const { alice, bob, message } = await neighbours("Old");
+  alice.edit((edits) => edits.setAttribute("summary", `${message.id}`));
+  await bob.button("Summary Old").waitFor();
+  bob.linked = false;
+  alice.edit((edits) => edits.setAttribute("summary", `${edits.post("New").id}`));
+  await saved(alice);
+  await bob.choose(0, "Delete");
+  await bob.button("Delete").click();
+  bob.linked = true;
+  await expect.poll(() => message.gone).toBe(true);
+  await bob.button("Summary New").waitFor();
+  expect(alice.document?.attributes.get("summary")).toBe(`${alice.document?.messages[1]?.id}`);
+});
+
 test("undo in another field leaves a message alone", async () => {
   const { bob, becomes } = await neighbours("Cause:");
   await bob.point(0, "Cause:");

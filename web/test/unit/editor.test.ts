@@ -8,7 +8,7 @@ import { isSafeLink, linkFromInput } from "../../src/app/editor/links";
 import { replaceLines } from "../../src/app/editor/line-ranges";
 import { LocalEdits } from "../../src/app/editor/local-edits";
 import { Projection } from "../../src/app/editor/projection";
-import { schema } from "../../src/app/editor/schema";
+import { lineAttrs, schema } from "../../src/app/editor/schema";
 import { attributesOf, type Message } from "../../src/client";
 import { Pair, randomFrom, typeAt } from "../support/documents";
 
@@ -183,6 +183,14 @@ test.each([FORMATS.bold, FORMATS.bullet])(
     }
   },
 );
+
+test.each([
+  [2, ["h2", ""]],
+  [3, ["h2", "h2"]],
+])("a selection of %i characters styles no line that it only touches", (length, styles) => {
+  const { state } = new Editor(new Pair("a\nb")).select(0, length).run(FORMATS.h2.command);
+  expect(state.doc.children.map((node) => lineAttrs(node).line)).toEqual(styles);
+});
 
 test("items in any order are placed as they are one by one", () => {
   const { items } = new Pair("x".repeat(3000)).message;

@@ -64,14 +64,12 @@ export class MessageActions {
     if (place && parent && !isGone(parent)) edits.insert(parent, place.left, [anchor]);
   }
 
-  /** An inline reply's anchor is only hidden, since deleting it would count as an edit of the parent. */
+  /**
+   * An inline reply's anchor is only hidden, since deleting it would count as an edit of the parent.
+   * So is a summary, since unpinning it could unpin one that someone has chosen meanwhile.
+   */
   delete(message: Message): void {
-    const { document } = this.stage;
-    const id = String(message.id);
-    this.stage.change((edits) => {
-      edits.deleteMessage(message);
-      if (document.attributes.get("summary") === id) edits.setAttribute("summary", "");
-    });
+    this.stage.change((edits) => edits.deleteMessage(message));
   }
 
   /** Once the person has confirmed it, by when the document may be another. */

@@ -21,7 +21,9 @@ export const RESTYLES = "restyles";
 function selectedLines({ doc, selection }: EditorState): { node: Node; position: number }[] {
   const lines: { node: Node; position: number }[] = [];
   doc.nodesBetween(selection.from, selection.to, (node, position) => {
-    lines.push({ node, position });
+    const isOnlyTouched =
+      !selection.empty && selection.to === position + 1 && !lineAttrs(node).continues;
+    if (!isOnlyTouched) lines.push({ node, position });
     return false;
   });
   return lines;
