@@ -8,6 +8,7 @@
 
 **Fix.** Such a head starts a `Branch`, which reads the follower's copy without logging it. `CoveredHeads` notes which heads a later good one covers, and those are then fetched again and logged.
 A branch whose last head does not count can be given up, but never replaces another.
+Loans now use the same class. It also refuses a cover that is dated before what it covers, which a thief of the revoked key could sign; that was seen by reading, and has no test.
 
 **A relative.** After a restore straight after the revocation, no follower has a good head, and nothing tells the history from a thief's. `keys acknowledge` now owns to the last head of a hosted conversation.
 

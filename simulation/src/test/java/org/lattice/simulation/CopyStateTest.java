@@ -155,6 +155,22 @@ class CopyStateTest extends CallStory {
   }
 
   @Test
+  void aHostsWordFromBeforeALongTimeWithoutALeaderGetsNoGrace() {
+    federation.await("it is live", () -> state() == Status.State.LIVE);
+    federation
+        .domain(B)
+        .nodes()
+        .forEach(node -> federation.domain(B).network().isolate(node.number()));
+    federation.runFor(ofSeconds(2));
+    federation.linkDown(B);
+    typeUpTo(2);
+    federation.runFor(ofSeconds(16));
+    federation.domain(B).network().heal();
+
+    assertThat(statesFor(10)).doesNotContain(Status.State.LIVE);
+  }
+
+  @Test
   void aReadWaitsForTheWordOfADistantHost() {
     setRelay(700, Double.POSITIVE_INFINITY);
     federation.runFor(ofSeconds(60));

@@ -3,7 +3,6 @@ package org.lattice.domain.follow;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -28,7 +27,6 @@ import org.lattice.protocol.proto.FederationProto.Listing;
 import org.lattice.protocol.proto.FederationProto.Loan;
 import org.lattice.protocol.proto.FederationProto.LoanRequest;
 import org.lattice.protocol.proto.FederationProto.Packet;
-import org.lattice.trust.Signer;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -57,8 +55,7 @@ final class Borrowing {
   /** Takes the answer to the open request. */
   private @Nullable Consumer<Loan> awaiting;
 
-  /** By version, hashes that a head whose key counts has been seen to cover. */
-  private Map<Long, ByteString> covered = Map.of();
+  private CoveredHeads heads = new CoveredHeads();
 
   private interface Step {
     void run() throws BadHistoryException;
@@ -181,9 +178,10 @@ final class Borrowing {
     if (!segment.hashAt(copy.version()).equals(copy.hash())) {
       throw new BadHistoryException("it holds another history up to version " + copy.version());
     }
-    boolean isCovered = segment.endHash().equals(covered.get(segment.end()));
-    if (!isCovered && hasEndedKey(segment)) {
-      readAhead(segment, new HashMap<>());
+    boolean isCovered = heads.covers(segment);
+    if (!isCovered && screening.hasEndedKey(copy, segment)) {
+      heads = new CoveredHeads();
+      readAhead(segment, 0);
       return;
     }
     Map<ByteString, Long> unknown = new LinkedHashMap<>();
@@ -201,54 +199,33 @@ final class Borrowing {
     }
   }
 
-  /** Whether the head's key is known, and does not count for it. */
-  private boolean hasEndedKey(Segment segment) throws BadHistoryException {
-    Claim head = Signatures.claims(segment).getFirst();
-    Signer signer = fetching.signerGate().find(head.proof().getSigner());
-    if (signer == null || !signer.domain().equals(host)) {
-      return false;
-    }
-    try {
-      head.checkKey(signer, fetching.signerGate().trust(), screening.judged(copy(), head));
-      return false;
-    } catch (BadHistoryException _) {
-      return true;
-    }
-  }
-
-  /**
-   * Followers have only their last head signed again when the host revokes a key. So this follows
-   * the hashes to a head that counts, which covers the {@code ends} of the segments on the way.
-   */
-  private void readAhead(Segment last, Map<Long, ByteString> ends) throws BadHistoryException {
-    if (last.end() >= page.getFirst().getVersion() || ends.size() == MOST_READ_AHEAD) {
+  /** Looks for a head that counts. {@code last} has none, nor have the {@code passed} before it. */
+  private void readAhead(Segment last, int passed) throws BadHistoryException {
+    if (last.end() >= page.getFirst().getVersion() || passed == MOST_READ_AHEAD) {
       throw new BadHistoryException(
           "version " + last.end() + " is signed with an expired or revoked key of " + host);
     }
-    ends.put(last.end(), last.endHash());
+    heads.read(last, false, term.loop().nanos());
     askSegment(
         last.end(),
         received -> {
           Segment next = received.segment();
-          if (next.end() <= last.end() || !next.hashAt(last.end()).equals(last.endHash())) {
-            throw new BadHistoryException("version " + next.end() + " does not continue it");
-          }
           ByteString key = Signatures.claims(next).getFirst().proof().getSigner();
           if (fetching.signerGate().find(key) == null) {
-            askSigners(Map.of(key, Long.MAX_VALUE), () -> cover(next, ends));
+            askSigners(Map.of(key, Long.MAX_VALUE), () -> cover(next, passed + 1));
           } else {
-            cover(next, ends);
+            cover(next, passed + 1);
           }
         });
   }
 
-  private void cover(Segment later, Map<Long, ByteString> ends) throws BadHistoryException {
+  private void cover(Segment later, int passed) throws BadHistoryException {
     Proof head = Signatures.claims(later).getFirst().proof();
-    if (hasEndedKey(later)) {
-      readAhead(later, ends);
+    if (screening.hasEndedKey(copy(), later)) {
+      readAhead(later, passed);
     } else if (fetching.signerGate().find(head.getSigner()) != null
         && term.ledger().signers().signatures().signed(host, Leaves.head(later), head)) {
-      covered = ends;
+      heads.read(later, true, term.loop().nanos());
       next();
     } else {
       throw unsupplied(later);

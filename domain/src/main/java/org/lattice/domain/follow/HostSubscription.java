@@ -169,7 +169,8 @@ public final class HostSubscription {
       link.afterEarlierPackets(
           () -> {
             answers.forEach(this::answered);
-            listing = page ? more : listing;
+            // The first page is paced, so a position may come before it.
+            listing = page ? more : listing || (!hostHasListed && through > 0);
             hostHasListed |= page || through > 0;
             if (through > 0 && !missed) {
               if (position.isRewoundTo(through)) {

@@ -60,7 +60,7 @@ public final class HostStates {
     }
     for (String host : confirmed) {
       if (!now.contains(host) && !lacking.contains(host)) {
-        lapsedNanos.put(host, loop.nanos());
+        lapsedNanos.put(host, leadership.earlierHealthEndNanos());
       } else if (!now.contains(host)) {
         stalledNanos.put(host, loop.nanos());
       }

@@ -35,6 +35,7 @@ public final class Leadership implements Ledger.Listener {
   private static final long REQUEST_NANOS = 10 * SECOND;
   private static final long HEALTH_NANOS = 250 * MILLI;
   private static final long HEALTH_REPEAT_NANOS = 2 * SECOND;
+  private static final long HEALTH_STALE_NANOS = HEALTH_REPEAT_NANOS * 3 / 2;
 
   private final Settings settings;
   private final Environment environment;
@@ -62,6 +63,7 @@ public final class Leadership implements Ledger.Listener {
   private Health health = Health.getDefaultInstance();
   private long healthSentNanos;
   private long healthHeardNanos;
+  private long earlierHealthEndNanos;
 
   /** What a node hears from the leader. */
   public interface Listener {
@@ -106,7 +108,12 @@ public final class Leadership implements Ledger.Listener {
 
   /** Whether no leader has repeated {@link #health} for too long to go by it. */
   boolean isHealthStale() {
-    return loop.nanos() - healthHeardNanos > HEALTH_REPEAT_NANOS * 3 / 2;
+    return loop.nanos() - healthHeardNanos > HEALTH_STALE_NANOS;
+  }
+
+  /** When the note before the latest was replaced, or went stale if that was sooner. */
+  long earlierHealthEndNanos() {
+    return earlierHealthEndNanos;
   }
 
   public Watches watches() {
@@ -268,6 +275,8 @@ public final class Leadership implements Ledger.Listener {
       early.add(note);
     }
     if (note.hasHealth()) {
+      earlierHealthEndNanos =
+          isHealthStale() ? healthHeardNanos + HEALTH_STALE_NANOS : loop.nanos();
       healthHeardNanos = loop.nanos();
     }
     note.getShownList().forEach(shown -> listeners.forEach(listener -> listener.cursors(shown)));
