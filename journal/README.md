@@ -421,6 +421,25 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 41.2 | [41.3: A copy said `live` as soon as its stop ended](bug-41.2-live-as-a-stop-ends.md) |
 | 41.4 | [An answer that the relay held through an outage made a copy `live`](bug-41.4-held-answer-made-a-copy-live.md) |
 | 42.1 | [Small formats in a long message held up keystrokes for half a minute](bug-42.1-small-formats-paced-as-long-work.md) |
+| 43.1 | [After an outage, copies said `live` before the host had listed what they missed](bug-43.1-live-before-the-listing.md) |
+| 43.4 | [After a domain's pause, a socket was `live` on the host's word from before it](bug-43.4-grace-after-a-pause.md) |
+| 44.1, 46.1 | [Lines that came without a key deleted the rest of a list item](bug-44.1-lines-without-a-key.md) |
+| 44.2, 46.2 | [A link did not follow its address at the end, or in a composition](bug-44.2-links-behind-their-addresses.md) |
+| 44.3 | [In a title with a line break, every redraw moved the caret](bug-44.3-line-break-in-a-title.md) |
+| 44.4 | [A paste from a flex or grid layout joined figures and commands](bug-44.4-pasted-grids.md) |
+| 44.5 | [Dragging words to the search box deleted them from the message](bug-44.5-dragged-words.md) |
+| 44.6 | [Line rules fired again in a line that had a style](bug-44.6-line-rules-again.md) |
+| 44.7 | [Ctrl+End stopped short in a long paragraph](bug-44.7-end-of-a-long-paragraph.md) |
+| 44.9 | [Deleting the old summary unpinned someone's new one](bug-44.9-deleting-an-old-summary.md) |
+| 44.10 | [Styling a line selected with Shift+Down changed the next one too](bug-44.10-a-line-only-touched.md) |
+| 45.1 | [A recovery stopped at the first head of a revoked key](bug-45.1-recovery-stops-at-a-revoked-key.md) |
+| 45.2 | [After a restore, an account read what had listed its address before it existed](bug-45.2-restore-admits-a-later-account.md) |
+| 45.4 | [Nodes whose keys folders differed raised no alert](bug-45.4-unlike-keys-raise-no-alert.md) |
+| 45.5 | [`keys acknowledge` needed a root for every author](bug-45.5-acknowledge-needs-every-root.md) |
+| 46.3 | [After a refusal, a correction made with Backspace went on inside the old word](bug-46.3-caret-inside-a-backspaced-word.md) |
+| 47.1, 44.8 | [Deleted words came back across two moves, and undo doubled words](bug-47.1-deletion-across-two-moves.md) |
+| 48.1 | [A forged removal took a conversation out of the inbox for good](bug-48.1-cut-removal-empties-the-inbox.md) |
+| 48.2 | [A loan stopped at an edit that the host's clock had dated ahead](bug-48.2-loans-without-corrections.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
