@@ -46,7 +46,8 @@ final class WithdrawalsFile {
       try (DataFolder aside = old.equals(folder) ? null : DataFolder.open(old, Runnable::run);
           Leftovers leftovers = new Leftovers(requireNonNullElse(aside, own).storage())) {
         leftovers.open();
-        list.addAllWithdrawals(WithdrawalSearch.run(config.domain(), restored, backup, leftovers));
+        List<Withdrawal> found = WithdrawalSearch.run(config.domain(), restored, backup, leftovers);
+        list.addAllWithdrawals(WithdrawalSearch.datedAfter(list.getWithdrawalsList(), found));
         if (!leftovers.isWhole()) {
           unreadable.add(old);
         }

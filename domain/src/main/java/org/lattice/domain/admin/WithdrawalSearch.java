@@ -30,6 +30,9 @@ import org.lattice.replication.log.Position;
 
 /** Finds, in data that was set aside, the access that was taken away after a restored backup. */
 public final class WithdrawalSearch {
+  /** Before any real time, and after any that {@link #undatedMillis} gives. */
+  private static final long DATED_MILLIS = 1L << 40;
+
   private final Store restored;
   private final Store later;
 
@@ -89,6 +92,43 @@ public final class WithdrawalSearch {
     search.findTokens(continues);
     roles.rows().forEach(search::add);
     return search.found;
+  }
+
+  /**
+   * What was found in newer data, with its undated changes after the older data's dated ones: the
+   * domain had gone back to an earlier release. One of an earlier generation may just be the
+   * backup's that it went back to, and so overrules nothing unless it disables.
+   */
+  public static List<Withdrawal> datedAfter(List<Withdrawal> older, List<Withdrawal> newer) {
+    Map<String, AccountRow> dated = new HashMap<>();
+    for (Withdrawal withdrawal : older) {
+      AccountRow row = withdrawal.getAccount().getLater();
+      if (row.getChangedMs() >= DATED_MILLIS) {
+        dated.merge(
+            withdrawal.getAccount().getName(),
+            row,
+            (one, other) -> Withdrawals.isLater(one, other) ? one : other);
+      }
+    }
+    return newer.stream()
+        .map(one -> datedAfter(dated.get(one.getAccount().getName()), one))
+        .toList();
+  }
+
+  private static Withdrawal datedAfter(@Nullable AccountRow dated, Withdrawal withdrawal) {
+    AccountRow row = withdrawal.getAccount().getLater();
+    if (dated == null
+        || row.getChangedMs() >= DATED_MILLIS
+        || (!row.getDisabled() && row.getGeneration() < dated.getGeneration())) {
+      return withdrawal;
+    }
+    Withdrawal.Builder later = withdrawal.toBuilder();
+    // A sibling that lagged must come out earlier.
+    later
+        .getAccountBuilder()
+        .getLaterBuilder()
+        .setChangedMs(dated.getChangedMs() + 1 + row.getGeneration());
+    return later.build();
   }
 
   /**
@@ -153,13 +193,19 @@ public final class WithdrawalSearch {
 
   /** Only in data that {@code continues} the backup does every difference stand for a change. */
   private void findAccounts(boolean continues, long lastIndex) {
-    for (String name : Stored.names(restored, Keys.ACCOUNT.of())) {
-      if (!isInBoth(name)) {
-        continue;
-      }
+    Set<String> names = new TreeSet<>(Stored.names(later, Keys.ACCOUNT.of()));
+    logged.keySet().stream()
+        .filter(key -> key[0] == Keys.ACCOUNT.of()[0])
+        .forEach(key -> names.add(Keys.name(key, 1)));
+    for (String name : names) {
       AccountRow before = Tokens.account(restored, name);
       AccountRow after =
           Stored.parse(AccountRow.parser(), requireNonNull(laterRow(Keys.ACCOUNT.of(name))));
+      // Of the newer accounts only the disabled stay, or the usual list would let them in again.
+      boolean isNewer = restored.get(Keys.ACCOUNT.of(name)) == null;
+      if (isNewer ? !after.getDisabled() : !isInBoth(name)) {
+        continue;
+      }
       boolean changed =
           continues ? !after.equals(before) : after.getGeneration() > before.getGeneration();
       if (changed && after.getChangedMs() == 0) {

@@ -31,7 +31,10 @@ record BranchEnd(long earliestMillis, long latestMillis, Hallmarks.@Nullable Mar
    * one without, unless their times deny it, or an earlier release may have been restored since.
    */
   boolean supersedes(BranchEnd other, Hallmarks hallmarks) {
-    if (mark == null) {
+    // A recovered head keeps its old mark, which does not show that the operator has chosen it
+    // since.
+    if (mark == null
+        || (hallmarks.mayHaveBeenJudged(mark) && hallmarks.mayHaveBeenJudged(other.mark))) {
       return false;
     }
     return other.mark == null

@@ -138,6 +138,19 @@ public final class Hallmarks {
         || (place >= 0 && place < lineage.indexOf(mark.parentEpoch()));
   }
 
+  /**
+   * Whether the recovery that began the restored backup's epoch may have met a head with this mark,
+   * or with none.
+   */
+  public boolean mayHaveBeenJudged(@Nullable Mark mark) {
+    List<Long> lineage = lineage(store);
+    if (lineage.size() < 2) {
+      return false;
+    }
+    long backups = lineage.getLast();
+    return mark == null || (mark.epoch() != backups && mark.parentEpoch() != backups);
+  }
+
   private static ByteString mark(HashFunction function, ByteString epochs, ByteString head) {
     ByteString tag = digest(function, epochs.concat(head));
     return epochs.concat(tag.substring(0, Hashes.BYTES - EPOCHS_BYTES));

@@ -71,6 +71,48 @@ class WithdrawalSearchTest {
     }
   }
 
+  @Test
+  void ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept() {
+    Storage restored = storage("first", 10);
+    restored.store().open();
+    AccountRow.Builder row = AccountRow.newBuilder().setGeneration(1);
+    Store.Batch rows =
+        new Store.Batch()
+            .put(Keys.EPOCH.of(), EPOCH.toByteArray())
+            .put(Keys.ACCOUNT.of("carol"), row.build().toByteArray())
+            .put(Keys.ACCOUNT.of("dan"), row.setDisabled(true).build().toByteArray());
+
+    try (Leftovers old = new Leftovers(storage(rows, 20))) {
+      old.open();
+      var backup = new WithdrawalSearch.Moment(EPOCH, 10);
+      assertThat(WithdrawalSearch.run("a.test", restored.store(), backup, old))
+          .extracting(Withdrawal::getAccount)
+          .allMatch(account -> account.getLater().getDisabled())
+          .extracting(Withdrawal.Account::getName)
+          .containsExactly("dan");
+    }
+  }
+
+  /** One of an earlier generation may have come with the backup that the domain went back to. */
+  @ParameterizedTest
+  @CsvSource({"true, 1, true", "false, 2, true", "false, 1, false"})
+  void anUndatedChangeInNewerDataFollowsADatedOne(boolean disabled, long generation, boolean wins) {
+    AccountRow dated =
+        AccountRow.newBuilder().setGeneration(2).setChangedMs(1_800_000_000_000L).build();
+    AccountRow undated =
+        found("second", 20).toBuilder().setDisabled(disabled).setGeneration(generation).build();
+
+    List<Withdrawal> newer = WithdrawalSearch.datedAfter(ofErin(dated), ofErin(undated));
+
+    assertThat(Withdrawals.isLater(newer.getFirst().getAccount().getLater(), dated))
+        .isEqualTo(wins);
+  }
+
+  private static List<Withdrawal> ofErin(AccountRow row) {
+    var account = Withdrawal.Account.newBuilder().setName("erin").setLater(row);
+    return List.of(Withdrawal.newBuilder().setAccount(account).build());
+  }
+
   private static Store.Batch epochRows(long epoch, long accountChangedMillis) {
     return new Store.Batch()
         .put(

@@ -135,6 +135,22 @@ class SecondRestoreTest {
     awaitKept(3);
   }
 
+  @Test
+  void aBranchThatTheOperatorWentBackToIsNotCutOutOfALaterBackup() {
+    branch(2, 3);
+    federation.heal(B);
+    host.restore(early, 3);
+    federation.await("it is back", Duration.ofMinutes(1), () -> version("a.test") == version(B));
+    host.call(domain -> domain.operator().overrideRecovery());
+
+    host.restore(backUp(), 3);
+    List.of(C, D).forEach(federation::heal);
+    federation.runFor(Duration.ofMinutes(1));
+
+    assertThat(version("a.test")).isEqualTo(version(B)).isStrictlyBetween(1L, version(C));
+    assertThat(status("a.test").unreported()).containsExactly(C);
+  }
+
   /** Release 0.2.0 signs no hallmark after a restore, nor does a domain whose disks went back. */
   @Test
   void aLaterBranchWithoutAHallmarkIsNotGivenUpForItsSlowClock() {
