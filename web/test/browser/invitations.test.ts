@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { LOOK_UP_MS } from "../../src/app/conversation/addresses";
 import { HttpApi, type InboxEntry } from "../../src/client";
 import {
   ALICE,
@@ -32,13 +33,26 @@ async function listedFor(address: string): Promise<string[]> {
   return (await api.inbox({ limit: 100 })).conversations.map(({ id }) => id);
 }
 
+/** A page looks an address up only while it is connected, and gives up on a slow answer. */
+async function submitAndAwaitLookUp(person: Person): Promise<void> {
+  await person.page.evaluate((limitMs) => {
+    // Of the timers with that length, only the look-up's has a result to fall back on.
+    window.setTimeout = new Proxy(setTimeout, {
+      apply: (set, _this, call: Parameters<typeof setTimeout>) =>
+        call[1] === limitMs && call.length > 2 ? 0 : set(...call),
+    });
+  }, LOOK_UP_MS);
+  await person.page.locator(".account .avatar.here").waitFor();
+  await person.press("Enter");
+}
+
 test("a mistyped address is refused on the own domain, and reported from another", async () => {
   const alice = await Person.arrive(ALICE);
   await alice.button("Start a conversation").click();
   await alice.page.getByLabel("Title").fill("Typos");
   const people = alice.page.getByLabel("People, from any organisation");
   await people.fill("alcie");
-  await alice.press("Enter");
+  await submitAndAwaitLookUp(alice);
   await alice.reads("Nobody has the address alcie@alpha.test");
   await people.fill("bobb@beta.test, alice@betta.test, bob@Beta.TEST.");
   await alice.press("Enter");
@@ -49,7 +63,7 @@ test("a mistyped address is refused on the own domain, and reported from another
 
   await alice.button("People: 4").click();
   await alice.page.getByLabel("Addresses to add").fill("Dan Smith");
-  await alice.press("Enter");
+  await submitAndAwaitLookUp(alice);
   await alice.reads("Nobody has the address dan@alpha.test");
   await inspectWideAndNarrow(alice, "people-absent");
   await alice.button("Remove bobb@beta.test").click();

@@ -89,6 +89,7 @@ test.each(SEEDS)(
       if (random(2)) return;
       await isStored();
       await typeBeside(typed);
+      await isShown();
       log.push("Bob undoes");
       await bob.press("Control+z");
       model.undo(old, typed);

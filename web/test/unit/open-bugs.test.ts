@@ -87,3 +87,14 @@ test.fails(
     expect(ann.lines[0]).toBe("Due in 5");
   },
 );
+
+test.fails("words typed after a replacement stay out of what its undo brings back", async () => {
+  bob.at("a").run(backspace);
+  await exchange(bob, ann);
+  bob.at("Pln").run(...keys("X"));
+  await exchange(bob, ann);
+  ann.at("X", "end").run(...keys(" now"));
+  bob.perform("undo");
+  await exchange(ann, bob);
+  expect(host.text).toBe("Due in 5\nPln now");
+});
