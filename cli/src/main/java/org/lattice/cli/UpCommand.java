@@ -13,10 +13,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.lattice.node.Secrets;
 import org.lattice.node.admin.Admin.NewAccount;
+import org.lattice.node.admin.AdminClient;
 import org.lattice.node.http.Json;
 import org.lattice.node.launch.Layout;
 import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
 import org.lattice.node.launch.ManagedProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -108,12 +110,9 @@ final class UpCommand implements Callable<Integer> {
     boolean resumed = false;
     List<User> users = USERS.stream().map(name -> new User(name, password)).toList();
     for (LocalDomain domain : federation.domains()) {
-      for (String name : USERS) {
-        if (domain.admin().account(name).isEmpty()) {
-          domain.admin().putAccounts(List.of(new NewAccount(name, password, null)));
-        } else {
-          resumed = true;
-        }
+      LocalNode node = domain.nodes().getFirst();
+      for (User user : users) {
+        resumed |= !node.awaitAnswer(() -> addIfMissing(node.admin(), user));
       }
     }
     describe(federation, users, monitor);
@@ -149,6 +148,14 @@ final class UpCommand implements Callable<Integer> {
     }
     out().printf("%nReady. Open two of these addresses and sign in. Ctrl-C stops everything.%n");
     stopping.await();
+  }
+
+  private static boolean addIfMissing(AdminClient admin, User user) throws IOException {
+    boolean missing = admin.account(user.name()).isEmpty();
+    if (missing) {
+      admin.putAccounts(List.of(new NewAccount(user.name(), user.password(), null)));
+    }
+    return missing;
   }
 
   private void describe(LocalFederation federation, List<User> users, URI monitor)

@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.lattice.network.config.ConfigException;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.AdminClient;
+import org.lattice.node.admin.AdminClient.RefusedException;
+import org.lattice.node.admin.NodeStatus;
 
 /** A node that runs on this machine. */
 public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient admin) {
@@ -45,21 +48,37 @@ public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient a
   }
 
   void awaitReady(List<ManagedProcess> needed) throws IOException, InterruptedException {
-    await(admin::ready, needed);
+    await(admin::ready, ready -> ready, needed);
   }
 
   void awaitRelay(List<ManagedProcess> needed) throws IOException, InterruptedException {
-    await(() -> admin.status().relayConnected(), needed);
+    await(admin::status, NodeStatus::relayConnected, needed);
   }
 
-  private interface Condition {
-    boolean holds() throws IOException;
+  /** Repeats a call until the node serves it. On a busy machine, one that was ready may pause. */
+  public <T> T awaitAnswer(Call<T> call) throws IOException, InterruptedException {
+    return await(call, _ -> true, List.of(process));
   }
 
-  private void await(Condition condition, List<ManagedProcess> needed)
+  /** A use of the admin API that can be repeated. */
+  public interface Call<T> {
+    T make() throws IOException;
+  }
+
+  private <T> T await(Call<T> call, Predicate<T> wanted, List<ManagedProcess> needed)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(READY_TIMEOUT);
-    while (!condition.holds()) {
+    while (true) {
+      try {
+        T answer = call.make();
+        if (wanted.test(answer)) {
+          return answer;
+        }
+      } catch (IOException e) {
+        if (e instanceof RefusedException refused && refused.status() != 503) {
+          throw e;
+        }
+      }
       for (ManagedProcess each : needed) {
         each.checkRunning();
       }
