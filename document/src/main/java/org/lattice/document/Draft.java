@@ -89,7 +89,7 @@ final class Draft {
         && delta.ops().getFirst().equals(new Op.SetParticipant(author, Role.OWNER))) {
       return Role.OWNER;
     }
-    throw notParticipant();
+    throw Refusal.notParticipant();
   }
 
   private void checkSequence() throws Refusal {
@@ -121,7 +121,7 @@ final class Draft {
 
   private Op stage(Op op, View view, boolean isLast) throws Refusal {
     if (authorRole == null) {
-      throw notParticipant();
+      throw Refusal.notParticipant();
     }
     if (authorRole == Role.READER
         && !(op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant)) {
@@ -248,9 +248,5 @@ final class Draft {
 
   static Refusal onlyReads() {
     return new Refusal(Refusal.FORBIDDEN, "You may only read this conversation.");
-  }
-
-  private static Refusal notParticipant() {
-    return new Refusal(Refusal.NOT_PARTICIPANT, "You are not a participant of this conversation.");
   }
 }

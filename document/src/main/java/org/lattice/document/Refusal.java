@@ -48,6 +48,11 @@ public final class Refusal extends Exception {
     this.code = code;
   }
 
+  /** The same for every outsider, whether or not the conversation exists. */
+  public static Refusal notParticipant() {
+    return new Refusal(NOT_PARTICIPANT, "You are not a participant of this conversation.");
+  }
+
   /** A stable name for programs, such as {@link #DOES_NOT_FIT}. */
   public String code() {
     return code;

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,8 @@ import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
+import org.lattice.domain.program.Write;
+import org.lattice.protocol.proto.ClientProto.Refused;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** What a write is told stays true, and its key stays its own. */
@@ -126,6 +129,55 @@ class FinalAnswersTest extends CallStory {
     assertThat(answer(write(ANN, "new").create("a.test/new", List.of()))).isEqualTo("ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {ANN, BOB})
+  void anEditThatDoesNotFitKeepsItsKey(String writer) {
+    assertThat(answer(write(writer, "k").apply(PAD, insertAt(1, 99)))).isEqualTo("does_not_fit");
+    assertThat(answer(post(writer, "k", "other"))).isEqualTo("key_reused");
+    assertThat(answer(write(writer, "k").apply(PAD, insertAt(1, 98)))).isEqualTo("key_reused");
+    assertThat(answer(write(writer, "k").apply(PAD, insertAt(1, 99)))).isEqualTo("does_not_fit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ANN, "stranger@a.test"})
+  void aCreationOfATakenNameKeepsItsKey(String writer) {
+    assertThat(answer(write(writer, "k").create(PAD, List.of()))).isEqualTo("exists");
+    assertThat(answer(post(writer, "k", "other"))).isEqualTo("key_reused");
+    assertThat(answer(write(writer, "k").create(PAD, List.of()))).isEqualTo("exists");
+  }
+
+  @Test
+  void theLoserOfTwoCreationsIsToldThatItExistsEveryTime() {
+    Write first = write(ALICE, "k");
+    Write second = write(ANN, "k");
+    var won = first.create("a.test/new", List.of());
+    var lost = second.create("a.test/new", List.of());
+    assertThat(answer(won)).isEqualTo("ok");
+    assertThat(answer(lost)).isEqualTo("exists");
+    assertThat(answer(write(ANN, "k").create("a.test/new", List.of()))).isEqualTo("exists");
+  }
+
+  @Test
+  void anAccountThatIsNewerThanItsInvitationIsRefusedAsAStrangerIs() {
+    String late = "late@b.test";
+    save(new Op.SetParticipant(late, Role.EDITOR));
+    federation.runFor(ofSeconds(3));
+    RawClient client = new RawClient(federation, late);
+
+    Refused absent = refusalOfFirstDelta(client, late, "a.test/absent");
+    assertThat(absent.getCode()).isEqualTo("not_participant");
+    assertThat(refusalOfFirstDelta(client, late, PAD))
+        .isEqualTo(absent.toBuilder().setConversation(PAD).build());
+    assertThat(kept(late)).extracting(RefusedTexts.Text::text).containsExactly("hi", "hi");
+
+    save(new Op.SetParticipant(late, Role.EDITOR));
+    federation.runFor(ofSeconds(3));
+    Refused again = refusalOfFirstDelta(new RawClient(federation, late), late, PAD);
+    assertThat(again.getCode()).isEqualTo("not_participant");
+    assertThat(alice.document().messageCount()).isEqualTo(1);
+    assertThat(answer(post(late, "k", "now"))).isEqualTo("ok");
+  }
+
   @Test
   void aReadMarkIsNotUndoneByALowerOneThatRacesIt() {
     typeUpTo(3);
@@ -137,6 +189,17 @@ class FinalAnswersTest extends CallStory {
     InboxPage page =
         await(new Inbox(nodeOf(ANN).domain(), ANN).list(new InboxQuery("", null, "", 1)));
     assertThat(page.conversations().getFirst().readVersion()).isEqualTo(3);
+  }
+
+  private Refused refusalOfFirstDelta(RawClient client, String author, String conversation) {
+    ByteString base = Conversation.firstHash(conversation);
+    client.submit(
+        conversation,
+        Delta.of(new WriterId(author, 7), 1, 0, base, ByteString.EMPTY, say(2, "hi")));
+    Predicate<ServerMessage> refusal =
+        message -> message.getRefused().getConversation().equals(conversation);
+    federation.await("it is refused", () -> !client.received(refusal).isEmpty());
+    return client.received(refusal).getFirst().getRefused();
   }
 
   private static Change prefix(long message) {

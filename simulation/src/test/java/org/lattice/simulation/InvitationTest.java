@@ -88,7 +88,9 @@ final class InvitationTest extends Story {
 
     assertThat(told.closings).containsExactly(Closed.Cause.NOT_FOUND);
     assertThat(inbox(TYPO)).isEmpty();
-    assertThat(raw.received(ServerMessage::hasDeferred)).hasSize(1);
+    assertThat(raw.received(ServerMessage::hasRefused))
+        .extracting(message -> message.getRefused().getCode())
+        .containsExactly("not_participant");
     assertThat(alice.document().attributes()).isEmpty();
     assertThat(absent(A)).containsOnlyKeys(TYPO);
 

@@ -5,7 +5,6 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import org.lattice.document.Attributes;
 import org.lattice.document.Ops;
-import org.lattice.document.Refusal;
 import org.lattice.document.VisibleEdit;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -14,16 +13,18 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Denial;
 
 /**
- * A node's own "no" to a write, where the reason could pass. It is logged before it is given, since
- * an earlier try of the same write may still be on its way through another node.
+ * A node's own "no" to a write. It is logged before it is given, since it uses up the key, and an
+ * earlier try of the same write may still be on its way through another node.
  */
 final class Denials {
   private static final String NO_VERSION = "bad_request";
 
   private Denials() {}
 
-  static boolean couldPass(Throwable cause) {
-    return Absence.isReason(cause) || DeniedException.hasCode(cause, Refusal.FORBIDDEN);
+  static boolean isDenial(Throwable cause) {
+    return cause instanceof NoSuchVersionException
+        || (cause instanceof DeniedException denied
+            && !denied.code().equals(DeniedException.KEY_REUSED));
   }
 
   /** The history has no delta of the writer up to {@code seen}. */

@@ -131,7 +131,7 @@ public final class Write {
         .exceptionallyCompose(
             failure -> {
               Throwable cause = Absence.cause(failure);
-              return caller.repeatable() && Denials.couldPass(cause)
+              return caller.repeatable() && Denials.isDenial(cause)
                   ? deny(conversation, change, cause)
                   : failedFuture(cause);
             })
@@ -194,7 +194,7 @@ public final class Write {
                   outcome -> {
                     if (outcome instanceof Outcome.Refused refused
                         && refused.code().equals(Refusal.EXISTS)) {
-                      throw exists(conversation);
+                      throw new Settled(exists(conversation));
                     }
                     return outcome;
                   });

@@ -56,9 +56,6 @@ final class Submissions {
         own < MOST_RUNS_PER_WRITER
             ? view.refusal(session.address())
             : "a writer's deltas must come in order";
-    if (parts.ledger().access().isBarred(view.copy(), session.address())) {
-      refusal = SubmittedRun.NOT_HERE;
-    }
     SubmittedRun run = new SubmittedRun(parts, quotas, view, session, delta.writer());
     runs.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(run);
     session.runs.add(run);

@@ -1,6 +1,7 @@
 package org.lattice.domain.session;
 
 import static org.lattice.document.Refusal.BAD_SEQUENCE;
+import static org.lattice.document.Refusal.notParticipant;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
@@ -50,7 +51,7 @@ final class SubmittedRun {
   /** Holding a delta reads the history that this node has not checked yet. */
   private static final int MOST_UNCHECKED = 2048;
 
-  static final String NOT_HERE = "this server does not hold the conversation";
+  private static final String NOT_HERE = "this server does not hold the conversation";
   private static final String TO_HELD = "submit_to_held";
   private static final String TO_SAVED = "submit_to_saved";
 
@@ -172,7 +173,9 @@ final class SubmittedRun {
       close();
       return;
     }
-    if (asStranger != null && parts.ledger().access().wasInvited(copy, writer.author())) {
+    // A barred account's writer may have saved deltas, from before a restore lost the account.
+    if (asStranger != null
+        && (parts.ledger().access().wasInvited(copy, writer.author()) || isBarred())) {
       String full = view.holders().refusal(writer.author());
       if (full != null) {
         defer(full);
@@ -287,22 +290,30 @@ final class SubmittedRun {
                 || first.baseVersion() > copy.version()
                 || !ledger.histories().hashAt(copy, first.baseVersion()).equals(first.baseHash()));
     if (lost && holdsAllOfHost()) {
-      Denial.Builder denial =
-          Denial.newBuilder()
-              .setSeenVersion(copy.version())
-              .setRefusal(
-                  Refusals.refusal(
-                      copy,
-                      first,
-                      BAD_SEQUENCE,
-                      "The edits before this one were lost when the server was restored."));
-      parts
-          .leadership()
-          .send(Command.newBuilder().setConversation(copy.id()).setDenial(denial).build());
+      deny(
+          first.number(),
+          copy.version(),
+          BAD_SEQUENCE,
+          "The edits before this one were lost when the server was restored.");
     }
     if (!lost || idleNanos > 2 * ORPHAN_NANOS) {
       handBack(first.number(), "the writer's earlier deltas are missing");
     }
+  }
+
+  /** Logs this domain's own refusal, unless the writer has a delta held, or after that version. */
+  private void deny(long number, long seenVersion, String code, String reason) {
+    Denial.Builder denial =
+        Denial.newBuilder()
+            .setSeenVersion(seenVersion)
+            .setRefusal(Refusals.refusal(copy, writer, number, code, reason));
+    parts
+        .leadership()
+        .send(Command.newBuilder().setConversation(copy.id()).setDenial(denial).build());
+  }
+
+  private boolean isBarred() {
+    return parts.ledger().access().isBarred(copy, writer.author());
   }
 
   /** Whether the copy is known to lack nothing that the host had when this was first called. */
@@ -376,6 +387,14 @@ final class SubmittedRun {
                 .refusal(copy, pending.higherEntry(from).getValue());
     if (full != null) {
       defer(from + 1, full);
+      return;
+    }
+    if (isBarred()) {
+      // The host lists the address, and would take the delta.
+      if (copy.outbox().lastNumber(writer) == 0 && holdsAllOfHost()) {
+        var refusal = notParticipant();
+        deny(known + 1, document.version(), refusal.code(), refusal.getMessage());
+      }
       return;
     }
     // The outbox's limits see only what has been committed, so little more may be on its way.

@@ -1,0 +1,17 @@
+# 43.2: An account that was newer than its invitation got no answer to a delta
+
+**Found by** the record tester, a model.
+
+**How it showed.** The delta was deferred 14 times in 20 s, while one to an unused name got `not_participant`. So the account could tell that the conversation exists.
+
+**Cause.** The host lists the address and would take the delta, so the account's own server must not pass it on. It only deferred it.
+
+**Fix.** After the same wait for the host as a stranger has, the server logs its own refusal, in the host's words, and keeps the text.
+It loads the document first. An account that a restore lost may repeat deltas that are saved, and those must not be refused.
+
+**Test.** `FinalAnswersTest.anAccountThatIsNewerThanItsInvitationIsRefusedAsAStrangerIs`, and `finds/record/delta_of_a_later_account_is_never_answered.py`.
+
+**Cost.** Such an account's unsent edits used to wait for a new invitation. Now they are refused, and listed under `/refused`.
+The look-up in a hash set that was made for each run of deltas is now made each time that deltas are passed on.
+
+**What remains.** The refusal comes one round trip to the host sooner than a stranger's, and the document counts towards the account's share of memory until then.
