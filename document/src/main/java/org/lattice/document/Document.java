@@ -64,6 +64,12 @@ public abstract sealed class Document
     return get(message).items.live();
   }
 
+  /** How many of its items have been deleted. */
+  public final int deletedCount(long message) {
+    ItemTree items = get(message).items;
+    return items.size() - items.live();
+  }
+
   public final String text(long message) {
     return text(message, 0, Integer.MAX_VALUE);
   }

@@ -40,6 +40,9 @@ final class Search {
 
   private int position;
 
+  /** The message's deleted items at its last piece. Each one since may have moved the rest back. */
+  private int deleted;
+
   /** The words in the pieces so far of the message that is being read. */
   private final Set<String> inMessage = new HashSet<>();
 
@@ -79,6 +82,9 @@ final class Search {
     unsearched = Math.min(unsearched, document.messageCount());
     for (int read = 0; read < CHARACTERS_PER_STEP && !isOver(); ) {
       long message = document.messageId(unsearched - 1);
+      int deletedNow = document.deletedCount(message);
+      position -= Math.clamp((long) deletedNow - deleted, 0, position);
+      deleted = deletedNow;
       String text = Snippets.text(document, message, position, CHARACTERS_PER_STEP + OVERLAP);
       look(message, text);
       position += CHARACTERS_PER_STEP;
