@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Leaves;
+import org.lattice.protocol.Signatures;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.export.ExportAudit;
 import org.lattice.trust.RootTrust;
@@ -55,27 +57,17 @@ final class AcknowledgeCommand extends IssuingCommand {
     List<Delta> own = new ArrayList<>();
     List<Version> heads = new ArrayList<>();
     String conversation;
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+    try {
       conversation =
-          ExportAudit.of(
-                  in,
-                  new RootTrust(folder.roots()),
-                  System.currentTimeMillis(),
-                  version ->
-                      !isOf(domain, version)
-                          || (isChosen(version) && own.add(version.entry().delta())),
-                  head ->
-                      head.domain().equals(domain)
-                          && isChosen(head.version())
-                          && heads.add(head.version()))
-              .document()
-              .id();
+          audit(
+              folder,
+              version -> isChosen(version) && own.add(version.entry().delta()),
+              head ->
+                  head.domain().equals(domain)
+                      && isChosen(head.version())
+                      && heads.add(head.version()));
     } catch (BadHistoryException e) {
       throw new KeysException(file + " would still fail: " + e.getMessage(), e);
-    } catch (KeysException e) {
-      throw e;
-    } catch (IOException e) {
-      throw new KeysException("cannot read " + file, e);
     }
     if (own.isEmpty() && heads.isEmpty()) {
       throw new KeysException("none of those versions is by a user of " + domain);
@@ -90,12 +82,44 @@ final class AcknowledgeCommand extends IssuingCommand {
       leaves.add(Leaves.head(conversation, heads.getLast().number(), heads.getLast().hash()));
     }
     issuer.acknowledge(leaves);
+    // Checked afterwards, since a history may need the word of two roots.
+    try {
+      var _ = audit(folder, _ -> false, _ -> false);
+    } catch (BadHistoryException e) {
+      throw new KeysException(
+          file
+              + " still fails: "
+              + e.getMessage()
+              + ". A root can own only to what its own keys signed. Run this in the earlier"
+              + " root's folder too, and import its revoked.pem here",
+          e);
+    }
     if (!heads.isEmpty()) {
       say("History acknowledged as its host, through version " + heads.getLast().number());
     }
     counts.forEach((author, count) -> say("Edits acknowledged of " + author + ": " + count));
     sayToCopy(folder.revokedFile());
     say("Send it to the operators of your peers, for \"lattice trust import\".");
+  }
+
+  /** Returns the conversation's id. {@code excused} is asked about this domain's versions. */
+  private String audit(
+      KeysFolder folder, Predicate<Version> excused, Predicate<Signatures.Claim> excusedHead)
+      throws KeysException, BadHistoryException {
+    String domain = folder.domain();
+    RootTrust trust = new RootTrust(folder.roots());
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      return ExportAudit.of(
+              in,
+              trust,
+              System.currentTimeMillis(),
+              version -> !isOf(domain, version) || excused.test(version),
+              excusedHead)
+          .document()
+          .id();
+    } catch (IOException e) {
+      throw new KeysException("cannot read " + file, e);
+    }
   }
 
   private boolean isChosen(Version version) {

@@ -159,6 +159,23 @@ class VerifyCommandTest {
   }
 
   @Test
+  void aNewRootIsToldThatOnlyTheEarlierOneCanAcknowledgeItsKeysEdits() {
+    run(0, "keys revoke --all-signing --since 2020-01-01T00:00:00Z --keys @a.test");
+    run(0, "keys init a.test --keys @again");
+    run(0, "trust add a.test @a.test/root.pem --keys @again");
+    run(0, "trust add b.test @b.test/root.pem --keys @again");
+    String take = "trust import @a.test/revoked.pem --keys @again";
+    run(0, take);
+    String acknowledge = "keys acknowledge @pad --from 1 --through 2 --keys ";
+
+    assertThat(run(1, acknowledge + "@again")).contains("still fails", "earlier root's folder");
+
+    run(0, acknowledge + "@a.test");
+    run(0, take);
+    run(0, "verify @pad --keys @again");
+  }
+
+  @Test
   void anAcknowledgementNeedsNoRootOfAnotherAuthor() throws Exception {
     run(0, "keys init c.test --keys @c.test");
     run(0, "trust add c.test @c.test/root.pem --keys @a.test");
