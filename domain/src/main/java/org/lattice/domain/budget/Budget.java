@@ -36,6 +36,11 @@ public record Budget(long heapBytes, int mostConnections) {
     return part(heapBytes / 12, 4);
   }
 
+  /** Of those, the reads of other hosts' conversations, which may wait for a silent host. */
+  public Part followedReads() {
+    return new Part(calls().totalBytes() - calls().shareBytes(), calls().shareBytes());
+  }
+
   /** The requests of calls that wait for their turn. */
   public Part waitingCalls() {
     return part(heapBytes / 24, 2);

@@ -34,8 +34,13 @@ final class CallQueue {
    *
    * @param bytes the memory for answering it
    * @param loadBytes the weight of the document that it would bring into memory
+   * @param followedBytes how much of the memory counts towards {@link Budget#followedReads}
    */
-  record Cost(long bytes, long loadBytes) {}
+  record Cost(long bytes, long loadBytes, long followedBytes) {
+    Cost(long bytes, long loadBytes) {
+      this(bytes, loadBytes, 0);
+    }
+  }
 
   /** Begins a call, which either has waited or is still in the turn in which it came. */
   interface Start {
@@ -43,10 +48,11 @@ final class CallQueue {
   }
 
   private record Waiting(
-      Supplier<Cost> cost, long sinceNanos, CompletableFuture<Pool.Claim> turn) {}
+      Supplier<Cost> cost, long sinceNanos, CompletableFuture<List<Pool.Claim>> turn) {}
 
   private final Loop loop;
   private final Pool running;
+  private final Pool followed;
   private final Pool waiting;
   private final Loads loads;
   private final Alarm retry;
@@ -55,6 +61,8 @@ final class CallQueue {
   CallQueue(Loop loop, Budget budget) {
     this.loop = loop;
     this.running = new Pool(loop::execute, budget.calls(), "calls");
+    this.followed =
+        new Pool(loop::execute, budget.followedReads(), "reads of other hosts' conversations");
     this.waiting = new Pool(loop::execute, budget.waitingCalls(), "waiting calls");
     this.loads = new Loads(loop);
     this.retry = new Alarm(loop, () -> List.copyOf(queues.keySet()).forEach(this::advance));
@@ -65,7 +73,7 @@ final class CallQueue {
     if (refusal != null) {
       throw HttpException.unavailable(refusal);
     }
-    var turn = new CompletableFuture<Pool.Claim>();
+    var turn = new CompletableFuture<List<Pool.Claim>>();
     Pool.Claim place =
         waiting.claim(
             account, reason -> turn.completeExceptionally(HttpException.unavailable(reason)));
@@ -76,14 +84,14 @@ final class CallQueue {
     boolean waited = !turn.isDone();
     return turn.whenComplete((_, _) -> place.set(0))
         .thenCompose(
-            claim ->
+            claims ->
                 CompletableFuture.completedFuture(waited)
                     .thenCompose(call::start)
-                    .whenComplete((_, _) -> finished(account, claim)));
+                    .whenComplete((_, _) -> finished(account, claims)));
   }
 
-  private void finished(String account, Pool.Claim claim) {
-    claim.set(0);
+  private void finished(String account, List<Pool.Claim> claims) {
+    claims.forEach(claim -> claim.set(0));
     if (queues.containsKey(account)) {
       loop.execute(() -> advance(account));
     }
@@ -113,16 +121,24 @@ final class CallQueue {
       } else if (refusal != null) {
         first.turn().completeExceptionally(HttpException.unavailable(refusal));
       } else if (!first.turn().isDone()) {
-        // A call that has begun cannot be taken back, and soon ends.
-        Pool.Claim claim = running.claim(account, _ -> {});
-        claim.set(cost.bytes());
-        first.turn().complete(claim);
+        Pool.Claim memory = claim(running, account, cost.bytes());
+        first.turn().complete(List.of(memory, claim(followed, account, cost.followedBytes())));
       }
     }
   }
 
+  /** A call that has begun cannot be taken back, and soon ends. */
+  private static Pool.Claim claim(Pool pool, String account, long bytes) {
+    Pool.Claim claim = pool.claim(account, _ -> {});
+    claim.set(bytes);
+    return claim;
+  }
+
   private @Nullable String refusal(String account, Cost cost) {
     String refusal = running.refusal(account, cost.bytes());
+    if (refusal == null && cost.followedBytes() > 0) {
+      refusal = followed.refusal(account, cost.followedBytes());
+    }
     return refusal != null || loads.take(account, cost.loadBytes()) ? refusal : LOADING;
   }
 }

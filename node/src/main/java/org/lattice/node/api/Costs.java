@@ -60,6 +60,6 @@ final class Costs {
             && (!route.path().endsWith("{id}") || !request.query("version", "").isEmpty());
     // A weight can count the content twice, and so be more than a busy node ever has room for.
     long held = Math.min(whole ? copy.documentWeight() : load, Limits.CONVERSATION_BYTES);
-    return new CallQueue.Cost(Math.max(bytes, held), load);
+    return new CallQueue.Cost(Math.max(bytes, held), load, reads && !copy.hosted() ? bytes : 0);
   }
 }

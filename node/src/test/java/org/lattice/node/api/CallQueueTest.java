@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +24,28 @@ class CallQueueTest {
       throw StorageException.unreadable("a row", new IOException());
     }
     return WHOLE_SHARE;
+  }
+
+  @Test
+  void readsThatWaitForOtherHostsLeaveRoomForALocalOne() {
+    try (var loop = new NettyLoop("test", NettyLoop::halt)) {
+      CallQueue queue = new CallQueue(loop, Budget.USUAL);
+      var followed = new CallQueue.Cost(2 << 20, 0, 2 << 20);
+      var local = new CallQueue.Cost(2 << 20, 0);
+      var host = new CompletableFuture<Response>();
+      CallQueue.Start atOnce = _ -> Response.empty(204).now();
+      List<Boolean> answered =
+          loop.call(
+              () -> {
+                for (int i = 0; i < 100; i++) {
+                  var _ = queue.run("user" + i, 0, () -> followed, _ -> host);
+                }
+                boolean meanwhile = queue.run("amy", 0, () -> local, atOnce).isDone();
+                host.complete(Response.empty(204));
+                return List.of(meanwhile, queue.run("bea", 0, () -> followed, atOnce).isDone());
+              });
+      assertThat(answered).containsExactly(true, true);
+    }
   }
 
   @Test
