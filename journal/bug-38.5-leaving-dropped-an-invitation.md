@@ -20,7 +20,7 @@ An invitation to a private reply must not be sent unchecked. It is stored as a r
 
 Storing only the addresses, and inviting again from the next page, was rejected: if the first page's edit had got through, that could add someone again after their removal.
 
-**What is left.** The same can happen if a tab dies after its edit is sent and before that one write ends.
+The same could still happen if a tab died after its edit was sent and before that one write ended. So a change of participants now waits for the write, unless the disk hangs (`stored-invitations.test.ts`).
 
 **Tests.** In `invitations.test.ts`: "the next page makes it", and "an unchecked invitation to a private reply".
 

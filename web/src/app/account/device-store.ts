@@ -215,7 +215,8 @@ export class DeviceStore implements SubmissionStore {
   /** Of all tabs, living or gone. It gives up on a disk that hangs. */
   private async unanswered(conversation: string): Promise<Submission[]> {
     const stored = await Promise.race([
-      this.db.getAll("unsaved"),
+      // A change is sent only after this, and so never while the disk has an invitation that it replaces.
+      this.written().then(() => this.db.getAll("unsaved")),
       new Promise<[]>((resolve) => setTimeout(resolve, HUNG_READ_MS, [])),
     ]);
     return stored.filter(
