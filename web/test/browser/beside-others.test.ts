@@ -143,7 +143,7 @@ test("dragged words take along what someone types among them", async () => {
   await mouse.down();
   await mouse.move(x + 40, y + 14, { steps: 4 });
   await aliceTypes(9, " NOT");
-  await bob.reads("NOT");
+  await bob.sees("Please do NOT delete it.\nThen: ");
   await mouse.move(x + 300, y + 35, { steps: 10 });
   await mouse.up();
   await becomes("\n\nThen: Please do NOT delete it.");
@@ -342,7 +342,7 @@ test("an address that two people edit at once leads where it says", async () => 
   alice.edit((edits) =>
     edits.insert(message, message.items.before(23), [{ text: "0", attributes: hers }]),
   );
-  await bob.reads("v100");
+  await bob.sees("https://example.org/v100/page47");
   const targets = await bob
     .editor(0)
     .locator("a")
