@@ -9,7 +9,7 @@
 **Fix.** After the same wait for the host as a stranger has, the server logs its own refusal, in the host's words, and keeps the text.
 It loads the document first. An account that a restore lost may repeat deltas that are saved, and those must not be refused.
 
-**Test.** `FinalAnswersTest.anAccountThatIsNewerThanItsInvitationIsRefusedAsAStrangerIs`, and `finds/record/delta_of_a_later_account_is_never_answered.py`.
+**Test.** `FinalAnswersTest.anAccountThatIsNewerThanItsInvitationIsRefusedAsAStrangerIs` and `aSavedDeltaIsNotRefusedThoughARestoreLostItsAccount`, and `finds/record/delta_of_a_later_account_is_never_answered.py`.
 
 **Cost.** Such an account's unsent edits used to wait for a new invitation. Now they are refused, and listed under `/refused`.
 The look-up in a hash set that was made for each run of deltas is now made each time that deltas are passed on.

@@ -18,6 +18,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.VisibleEdit;
 import org.lattice.document.WriterId;
+import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Change;
@@ -179,6 +180,33 @@ class FinalAnswersTest extends CallStory {
   }
 
   @Test
+  void aSavedDeltaIsNotRefusedThoughARestoreLostItsAccount() {
+    String lost = "lost@b.test";
+    ByteString backup = backUp(B);
+    RawClient before = new RawClient(federation, lost);
+    save(new Op.SetParticipant(lost, Role.EDITOR));
+    before.submit(PAD, firstDelta(lost, PAD));
+    federation.await("it is saved", () -> !before.received(ServerMessage::hasSaved).isEmpty());
+    federation.domain(B).restore(backup, 3);
+    federation.runFor(ofSeconds(30));
+    assertThat(answer(post(BOB, "k", "the history is back"))).isEqualTo("ok");
+    var account = new Accounts.NewAccount("lost", null, federation.account(lost).token());
+    federation.domain(B).call(domain -> domain.accounts().put(List.of(account)));
+    federation.runFor(ofSeconds(3));
+    federation.domain(B).nodes().forEach(SimulatedNode::kill);
+    federation.domain(B).nodes().forEach(SimulatedNode::restart);
+    federation.runFor(ofSeconds(30));
+    assertThat(answer(post(lost, "k", "barred"))).isEqualTo("not_found");
+
+    RawClient after = new RawClient(federation, lost);
+    after.submit(PAD, firstDelta(lost, PAD));
+    federation.runFor(ofSeconds(5));
+
+    assertThat(after.received(ServerMessage::hasRefused)).isEmpty();
+    assertThat(after.received(ServerMessage::hasSaved)).hasSize(1);
+  }
+
+  @Test
   void aReadMarkIsNotUndoneByALowerOneThatRacesIt() {
     typeUpTo(3);
     List<CompletableFuture<Void>> marks = new ArrayList<>();
@@ -192,14 +220,16 @@ class FinalAnswersTest extends CallStory {
   }
 
   private Refused refusalOfFirstDelta(RawClient client, String author, String conversation) {
-    ByteString base = Conversation.firstHash(conversation);
-    client.submit(
-        conversation,
-        Delta.of(new WriterId(author, 7), 1, 0, base, ByteString.EMPTY, say(2, "hi")));
+    client.submit(conversation, firstDelta(author, conversation));
     Predicate<ServerMessage> refusal =
         message -> message.getRefused().getConversation().equals(conversation);
     federation.await("it is refused", () -> !client.received(refusal).isEmpty());
     return client.received(refusal).getFirst().getRefused();
+  }
+
+  private static Delta firstDelta(String author, String conversation) {
+    ByteString base = Conversation.firstHash(conversation);
+    return Delta.of(new WriterId(author, 7), 1, 0, base, ByteString.EMPTY, say(2, "hi"));
   }
 
   private static Change prefix(long message) {
