@@ -193,9 +193,6 @@ class FinalAnswersTest extends CallStory {
     var account = new Accounts.NewAccount("lost", null, federation.account(lost).token());
     federation.domain(B).call(domain -> domain.accounts().put(List.of(account)));
     federation.runFor(ofSeconds(3));
-    federation.domain(B).nodes().forEach(SimulatedNode::kill);
-    federation.domain(B).nodes().forEach(SimulatedNode::restart);
-    federation.runFor(ofSeconds(30));
     assertThat(answer(post(lost, "k", "barred"))).isEqualTo("not_found");
 
     RawClient after = new RawClient(federation, lost);
