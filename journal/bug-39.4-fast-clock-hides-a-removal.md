@@ -19,3 +19,5 @@ If the clock was still ahead at the first restore, the removal was dated before 
 **Test.** `RoleSearchTest`, `WithdrawalSearchTest.descentOrdersTwoEpochsWhateverTheirClocksSaid` and `finds/operator/clock_put_back_after_a_restore_hides_a_removal.py`. All fail without it.
 
 **Cost.** One comparison for each hosted edit, and two numbers in the row. Clocks still order two epochs of which neither descends from the other, what an epoch took over from another, and two epochs' changes to one person's role.
+
+**Still open.** `WithdrawalSearchTest.aDisablingInALaterSiblingEpochCountsWhateverTheirClocksSaid` shows the first of those three, and is expected to fail: the later epoch passes for older, and its disabling is lost.

@@ -11,3 +11,5 @@
 **Test.** `WithdrawalSearchTest.ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept`, which failed before, and `finds/operator/list_revives_a_disabled_account_after_a_restore.py`.
 
 **Cost.** If some old data has such an account disabled and later data has it enabled, it must be enabled again.
+
+**Still open.** `WithdrawalSearchTest.aNewerAccountThatWasEnabledAgainDoesNotComeBackDisabled` shows that, and is expected to fail. Dropping the earlier finding on one node would not be enough, since a sibling that lagged may have only the disabling.

@@ -13,3 +13,5 @@
 **Test.** `WithdrawalSearchTest.anUndatedChangeInNewerDataFollowsADatedOne`, which failed before, and `finds/operator/restore_undoes_a_disabling_made_after_going_back.py`.
 
 **Cost.** One node must have both sets of old data. A dated change still wins if the restored backup itself has it, from the upgrade that was given up.
+
+**Still open.** `WithdrawalSearchTest.anUndatedDisablingInNewerDataFollowsTheBackupsDatedChange` shows that, and is expected to fail. The rule was not extended to the backup: epochs of 0.2.0 are ordered only by their counts of restores, so an old password could then undo a disabling that the backup has.

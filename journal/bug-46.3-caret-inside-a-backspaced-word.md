@@ -8,6 +8,6 @@
 
 **Fix.** Those count too, so the caret goes after the letters that come back.
 
-**What is left.** If nothing has been typed since the deletion, the caret stays on the left of those letters. The items do not say whether the key was Backspace or Delete.
+**What is left.** If nothing has been typed since the deletion, the caret stays on the left of those letters. The items do not say whether the key was Backspace or Delete. "with nothing typed" in `after-refusals.test.ts` shows it, and is expected to fail.
 
 **Test.** "the caret goes after" in `after-refusals.test.ts`, and `finds/clients/refusal_leaves_a_corrections_caret_inside_a_word.mjs`. **Cost.** None.

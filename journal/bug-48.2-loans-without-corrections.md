@@ -11,3 +11,5 @@
 **Test.** `RestoredFollowerTest.theCorrectionsOfTheHostsClockComeWithIt`, which failed before.
 
 **Cost.** The key that signed them must still count, as when they come from the host. Once it has ended, such an edit still waits for the host.
+
+**Still open.** `RestoredFollowerTest.theCorrectionsComeWithItThoughTheHostsKeyHasEnded` shows that, and is expected to fail.

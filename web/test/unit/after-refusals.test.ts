@@ -90,3 +90,14 @@ test("the caret goes after the letters that a refused correction had backspaced"
   const position = bob.tab.message.items.visiblePositionAfter(conversation.interruptedAt?.head);
   expect(bob.tab.message.text.slice(0, position)).toBe("To do\nPay rent");
 });
+
+// Known issue 46.3: the items do not say whether the key was Backspace or Delete.
+test.fails("the caret goes after a refused Backspace's letter, with nothing typed", async () => {
+  const { conversation, message } = bob.tab;
+  const caret = message.items.slice()["To do\nPay re".length];
+  bob.at("rent", "end").run(backspace);
+  conversation.moveCursor({ message, anchor: caret, head: caret });
+  await refuseBob();
+  const position = bob.tab.message.items.visiblePositionAfter(conversation.interruptedAt?.head);
+  expect(bob.tab.message.text.slice(0, position)).toBe("To do\nPay rent");
+});

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Tokens;
@@ -25,6 +27,7 @@ import org.lattice.replication.log.SettledMark;
 
 class WithdrawalSearchTest {
   private static final ByteString EPOCH = ByteString.copyFromUtf8("an epoch");
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
 
   @Test
   void passwordsThatAnEarlierReleaseSetAreOrderedByTheLengthOfTheLog() {
@@ -97,8 +100,7 @@ class WithdrawalSearchTest {
   @ParameterizedTest
   @CsvSource({"true, 1, true", "false, 2, true", "false, 1, false"})
   void anUndatedChangeInNewerDataFollowsADatedOne(boolean disabled, long generation, boolean wins) {
-    AccountRow dated =
-        AccountRow.newBuilder().setGeneration(2).setChangedMs(1_800_000_000_000L).build();
+    AccountRow dated = AccountRow.newBuilder().setGeneration(2).setChangedMs(NOW_MILLIS).build();
     AccountRow undated =
         found("second", 20).toBuilder().setDisabled(disabled).setGeneration(generation).build();
 
@@ -108,21 +110,100 @@ class WithdrawalSearchTest {
         .isEqualTo(wins);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "45.3: an enabled account that the backup lacks is passed over",
+      withExceptions = AssertionError.class)
+  void aNewerAccountThatWasEnabledAgainDoesNotComeBackDisabled() {
+    AccountRow erin =
+        erinAfterRestoring(
+            begun(1, NOW_MILLIS),
+            10,
+            storage(withErin(begun(1, NOW_MILLIS), true, NOW_MILLIS + 1), 20),
+            storage(
+                withErin(begun(2, NOW_MILLIS + 2), false, NOW_MILLIS + 3),
+                Position.RESTORE_GAP + 20));
+
+    assertThat(erin.getDisabled()).isFalse();
+  }
+
+  /** The backup is from an upgrade that was given up. Epoch 2 is 0.2.0's, which dates nothing. */
+  @Test
+  @ExpectedToFail(
+      value = "45.7: the backup's own dated change beats every undated one",
+      withExceptions = AssertionError.class)
+  void anUndatedDisablingInNewerDataFollowsTheBackupsDatedChange() {
+    AccountRow erin =
+        erinAfterRestoring(
+            withErin(begun(1, 0), false, NOW_MILLIS),
+            10,
+            storage(withErin(begun(2, 0), true, 0), Position.RESTORE_GAP + 20));
+
+    assertThat(erin.getDisabled()).isTrue();
+  }
+
+  /** Epochs 2 and 3 began from one backup, and the clock was put back between them. */
+  @Test
+  @ExpectedToFail(
+      value = "39.4: clocks order two epochs of which neither descends from the other",
+      withExceptions = AssertionError.class)
+  void aDisablingInALaterSiblingEpochCountsWhateverTheirClocksSaid() {
+    AccountRow erin =
+        erinAfterRestoring(
+            withErin(begun(2, NOW_MILLIS + 5000), false, 0),
+            Position.RESTORE_GAP + 10,
+            storage(
+                withErin(begun(3, NOW_MILLIS), true, NOW_MILLIS + 1), Position.RESTORE_GAP + 20));
+
+    assertThat(erin.getDisabled()).isTrue();
+  }
+
+  /** Searches the old data as a node does, oldest first, and gives the row that prevails. */
+  private static AccountRow erinAfterRestoring(Store.Batch rows, long index, Storage... olds) {
+    var restored = storage(rows, index).store();
+    restored.open();
+    var backup = new WithdrawalSearch.Moment(Restore.epoch(restored), index);
+    List<Withdrawal> all = new ArrayList<>();
+    for (Storage storage : olds) {
+      try (Leftovers old = new Leftovers(storage)) {
+        old.open();
+        List<Withdrawal> found = WithdrawalSearch.run("a.test", restored, backup, old);
+        all.addAll(WithdrawalSearch.datedAfter(all, found));
+      }
+    }
+    return all.stream()
+        .map(withdrawal -> withdrawal.getAccount().getLater())
+        .reduce(
+            Tokens.account(restored, "erin"),
+            (now, row) -> Withdrawals.isLater(row, now) ? row : now);
+  }
+
+  private static Store.Batch begun(long epoch, long millis) {
+    return new Store.Batch()
+        .put(
+            Keys.EPOCH.of(),
+            FederationProto.Position.newBuilder().setEpoch(epoch).build().toByteArray())
+        .put(Keys.BEGAN.of(), Longs.toByteArray(millis));
+  }
+
+  private static Store.Batch withErin(Store.Batch rows, boolean disabled, long changedMillis) {
+    AccountRow row =
+        AccountRow.newBuilder()
+            .setDisabled(disabled)
+            .setGeneration(disabled ? 1 : 0)
+            .setChangedMs(changedMillis)
+            .build();
+    return rows.put(Keys.ACCOUNT.of("erin"), row.toByteArray());
+  }
+
   private static List<Withdrawal> ofErin(AccountRow row) {
     var account = Withdrawal.Account.newBuilder().setName("erin").setLater(row);
     return List.of(Withdrawal.newBuilder().setAccount(account).build());
   }
 
   private static Store.Batch epochRows(long epoch, long accountChangedMillis) {
-    return new Store.Batch()
-        .put(
-            Keys.EPOCH.of(),
-            FederationProto.Position.newBuilder().setEpoch(epoch).build().toByteArray())
-        .put(Keys.LINEAGE.of(), epoch == 1 ? Keys.NOTHING : Longs.toByteArray(1))
-        .put(Keys.BEGAN.of(), Longs.toByteArray(epoch == 1 ? 5000 : 1000))
-        .put(
-            Keys.ACCOUNT.of("erin"),
-            AccountRow.newBuilder().setChangedMs(accountChangedMillis).build().toByteArray());
+    return withErin(begun(epoch, epoch == 1 ? 5000 : 1000), false, accountChangedMillis)
+        .put(Keys.LINEAGE.of(), epoch == 1 ? Keys.NOTHING : Longs.toByteArray(1));
   }
 
   private static AccountRow found(String password, long index) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
@@ -116,22 +117,21 @@ class RestoredFollowerTest {
 
   @Test
   void theCorrectionsOfTheHostsClockComeWithIt() {
-    List<SimulatedNode> wrong = new ArrayList<>(host.nodes());
-    wrong.addAll(federation.domain(C).nodes());
-    wrong.forEach(node -> node.moveClock(ofDays(1).toMillis()));
-    federation.runFor(ofSeconds(30));
-    OpenConversation carol = federation.user(CAROL).open(PAD);
-    type(carol, "c");
-    awaitSaved(carol);
-    wrong.forEach(node -> node.moveClock(-ofDays(1).toMillis()));
-    federation.runFor(ofMinutes(5));
-    var old = federation.trust().keyring(C).own();
-    federation.trust().rotate(C);
-    federation.trust().revoke(old, host.leader().process().wallMillis());
-    loseTheHost();
-    federation
-        .domains()
-        .forEach(all -> all.nodes().forEach(node -> node.moveClock(ofDays(2).toMillis())));
+    loseTheHostAfterItCorrectsItsClock();
+
+    restore();
+
+    assertThat(version(B)).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "48.2: corrections are taken only while the key that signed them counts",
+      withExceptions = AssertionError.class)
+  void theCorrectionsComeWithItThoughTheHostsKeyHasEnded() {
+    loseTheHostAfterItCorrectsItsClock();
+    Signer hostsKey = federation.trust().keyring(A).own();
+    federation.trust().revoke(hostsKey, host.leader().process().wallMillis());
 
     restore();
 
@@ -417,6 +417,25 @@ class RestoredFollowerTest {
     assertThat(writeOnVersionTwo())
         .isInstanceOfSatisfying(
             Outcome.Refused.class, refused -> assertThat(refused.code()).isEqualTo("bad_base"));
+  }
+
+  private void loseTheHostAfterItCorrectsItsClock() {
+    List<SimulatedNode> wrong = new ArrayList<>(host.nodes());
+    wrong.addAll(federation.domain(C).nodes());
+    wrong.forEach(node -> node.moveClock(ofDays(1).toMillis()));
+    federation.runFor(ofSeconds(30));
+    OpenConversation carol = federation.user(CAROL).open(PAD);
+    type(carol, "c");
+    awaitSaved(carol);
+    wrong.forEach(node -> node.moveClock(-ofDays(1).toMillis()));
+    federation.runFor(ofMinutes(5));
+    var old = federation.trust().keyring(C).own();
+    federation.trust().rotate(C);
+    federation.trust().revoke(old, host.leader().process().wallMillis());
+    loseTheHost();
+    federation
+        .domains()
+        .forEach(all -> all.nodes().forEach(node -> node.moveClock(ofDays(2).toMillis())));
   }
 
   private Outcome writeOnVersionTwo() {
