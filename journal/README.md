@@ -433,7 +433,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 44.9 | [Deleting the old summary unpinned someone's new one](bug-44.9-deleting-an-old-summary.md) |
 | 44.10 | [Styling a line selected with Shift+Down changed the next one too](bug-44.10-a-line-only-touched.md) |
 | 45.1 | [A recovery stopped at the first head of a revoked key](bug-45.1-recovery-stops-at-a-revoked-key.md) |
-| 45.2 | [After a restore, an account read what had listed its address before it existed](bug-45.2-restore-admits-a-later-account.md) |
+| 45.2, 52.1, 52.2 | [After a restore, an account read what had listed its address before it existed](bug-45.2-restore-admits-a-later-account.md) |
 | 45.4 | [Nodes whose keys folders differed raised no alert](bug-45.4-unlike-keys-raise-no-alert.md) |
 | 45.5 | [`keys acknowledge` needed a root for every author](bug-45.5-acknowledge-needs-every-root.md) |
 | 46.3 | [After a refusal, a correction made with Backspace went on inside the old word](bug-46.3-caret-inside-a-backspaced-word.md) |

@@ -1,4 +1,4 @@
-# 45.2: After a restore, an account read what had listed its address before it existed
+# 45.2, 52.1 and 52.2: After a restore, an account read what had listed its address before it existed
 
 **Found by** the operator tester, a model.
 
@@ -9,8 +9,11 @@
 **Fix.** `Invitations.recall` heeds the server's own statements in such history: `unknown` bars the address, and a later statement or invitation lifts that.
 A statement that is still in the outbox is passed over, since it may have crossed a new invitation, and the rows already know better.
 
-**Not chosen.** Comparing the entry's time with the restore's. Those are two domains' clocks, and a cut brings history back too.
+**What failed.** The first version heeded every such statement, so as to need no clock. The tester of the fix found two faults in it.
+In 52.1 a domain that had run empty for a moment called all its users unknown, and the right backup's accounts then lost those conversations. So a statement now counts only if it is dated before the restore, and only for an account that the backup lacks.
+In 52.2 a node that had admitted the account before the statement came remembered that, and kept admitting it. By reading, it could also remember an address that had no account yet.
 
-**What it does not reach.** The account can read what has come back until the statement has too, which as a rule is in the same segment or the next.
+**Open.** The account can read what has come back until the statement has too, and a socket that it opens then stays open. As a rule the statement is in the same segment.
+Barring every invitation from before the restore would lock out each account that was added again in good faith. `LostAccountsTest.theAccountIsBarredUntilThenToo` is expected to fail.
 
-**Test.** `LostAccountsTest.anAccountThatIsBackBeforeTheHistoryGetsOnlyTheAccessThatItHad`. `finds/operator/restore_admits_an_account_to_an_earlier_invitation.py` is right.
+**Tests.** Four more of `LostAccountsTest`, and the scripts of 45.2, 52.1 and 52.2.

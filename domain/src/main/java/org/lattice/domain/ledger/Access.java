@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
+import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 
 /** What this domain knows of its own accounts' right to a conversation, beyond the document. */
@@ -35,7 +36,10 @@ public final class Access {
       return false;
     }
     boolean barred = invitations.predatesAccount(address, copy.id());
-    if (!barred && copy.locals.contains(address)) {
+    // An address without an account is barred as soon as it gets one.
+    if (!barred
+        && copy.locals.contains(address)
+        && invitations.standing(address) != Standing.UNKNOWN) {
       copy.unbarred.add(address);
     }
     return barred;

@@ -102,9 +102,10 @@ public final class Invitations {
   }
 
   /**
-   * Comes after a segment's invitations have been noted. History that comes back, as after a
-   * restore, gives them later places than they had. What this server once stated there shows which
-   * of them met no account. A statement that it still holds may be out of date, and shows nothing.
+   * Comes after a segment's invitations have been noted. History that comes back after a restore
+   * gives them later places than they had, and than accounts that were added again meanwhile. What
+   * this server stated before the restore shows which of them met no account. For an account that
+   * the backup has, the rows know better.
    */
   void recall(String domain, ConversationCopy copy, Segment segment, long index) {
     Map<String, Long> places = new HashMap<>();
@@ -112,6 +113,7 @@ public final class Invitations {
       Delta delta = version.entry().delta();
       boolean forgotten =
           delta.writer().author().equals(Names.serverOf(domain))
+              && version.entry().timeMillis() < beganMillis()
               && copy.outbox.find(delta.writer(), delta.number()) == null;
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set) {
@@ -125,12 +127,19 @@ public final class Invitations {
     }
     if (!places.isEmpty()) {
       Store.Batch batch = new Store.Batch();
-      places.keySet().removeIf(address -> !wasInvited(address, copy.id()));
+      places
+          .keySet()
+          .removeIf(address -> !wasInvited(address, copy.id()) || isFromBackup(address, index));
+      copy.unbarred.removeAll(places.keySet());
       places.forEach(
           (address, place) ->
               batch.put(Keys.INBOX.of(address, copy.id()), Longs.toByteArray(place)));
       store.write(batch);
     }
+  }
+
+  private boolean isFromBackup(String address, long index) {
+    return existedBefore(address, index) && Restores.lieBetween(createdIndex(address), index);
   }
 
   /** Has the leader compare what the history states of an address with what is true. */

@@ -1,5 +1,6 @@
 package org.lattice.simulation.field;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -8,17 +9,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.type;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.relay.fault.Impairment;
 import org.lattice.simulation.Federation;
@@ -79,11 +83,7 @@ class LostAccountsTest {
   void anOwnerWhoBeganAsAnEditorStaysWhileTheHistoryComesBack() {
     ByteString backup = backUp();
     OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of(BOB));
-    Random random = new Random(1);
-    for (int i = 0; i < 45; i++) {
-      type(alice, random.ints(20_000, 'a', 'z').mapToObj(Character::toString).collect(joining()));
-      federation.await("it is saved", () -> alice.saveState() == SaveState.SAVED);
-    }
+    writeAtLength(alice);
     alice.edit(edit -> edit.setParticipant(BOB, Role.OWNER).setParticipant(ALICE, Role.EDITOR));
     federation.runFor(ofSeconds(10));
     federation.relay().change(faults -> faults.impair(thin(faults.impairment())));
@@ -129,6 +129,88 @@ class LostAccountsTest {
     assertThat(bobIsBarred()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAnEmptyStartStatedBarsNoAccountThatComesBack(boolean fromBackup) {
+    federation.user(ALICE).create("pad", ">", List.of(BOB));
+    federation.runFor(ofSeconds(5));
+    ByteString backup = backUp();
+    List<SimulatedStorage> disks = owners.nodes().stream().map(SimulatedNode::storage).toList();
+    startEmpty();
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+
+    if (fromBackup) {
+      owners.restore(backup, 3);
+    } else {
+      owners.nodes().forEach(SimulatedNode::kill);
+      owners.nodes().forEach(node -> node.restart(disks.get(node.number())));
+    }
+    federation.runFor(ofMinutes(1));
+
+    assertThat(bobIsBarred()).isFalse();
+    assertThat(absent()).isEmpty();
+  }
+
+  @Test
+  void askingAboutAnAddressWithoutAnAccountAdmitsNoLaterOne() {
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of());
+    alice.edit(edit -> edit.setParticipant(BOB, Role.EDITOR));
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+    var _ = bobIsBarred();
+
+    addBob();
+
+    assertThat(bobIsBarred()).isTrue();
+  }
+
+  @Test
+  void aStatementThatComesBackLateStillBars() {
+    assertThat(barsWhileALongHistoryComesBack().getLast()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "45.2: only the statement shows that the invitation met no account",
+      withExceptions = AssertionError.class)
+  void theAccountIsBarredUntilThenToo() {
+    assertThat(barsWhileALongHistoryComesBack()).containsOnly(true);
+  }
+
+  private List<Boolean> barsWhileALongHistoryComesBack() {
+    ByteString backup = backUp();
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of());
+    federation.linkDown("a.test");
+    alice.edit(edit -> edit.setParticipant(BOB, Role.EDITOR));
+    writeAtLength(alice);
+    federation.heal("a.test");
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+    federation.linkDown("a.test");
+    federation.relay().change(faults -> faults.impair(thin(faults.impairment())));
+    owners.restore(backup, 3);
+    addBob();
+    federation.heal("a.test");
+    List<Boolean> bars = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      federation.runFor(ofMillis(100));
+      if (ledger().conversation(PAD).version() > 1) {
+        bars.add(bobIsBarred());
+      }
+    }
+    return bars;
+  }
+
+  private void writeAtLength(OpenConversation alice) {
+    Random random = new Random(1);
+    for (int i = 0; i < 45; i++) {
+      type(alice, random.ints(20_000, 'a', 'z').mapToObj(Character::toString).collect(joining()));
+      federation.await("it is saved", () -> alice.saveState() == SaveState.SAVED);
+    }
+  }
+
+  private Ledger ledger() {
+    return requireNonNull(owners.leader().domain().services()).ledger();
+  }
+
   private void addBob() {
     var account = new Accounts.NewAccount("bob", null, null);
     owners.call(domain -> domain.accounts().put(List.of(account)));
@@ -141,8 +223,7 @@ class LostAccountsTest {
   }
 
   private boolean bobIsBarred() {
-    var ledger = requireNonNull(owners.leader().domain().services()).ledger();
-    return ledger.invitations().predatesAccount(BOB, PAD);
+    return ledger().access().isBarred(ledger().conversation(PAD), BOB);
   }
 
   private static Impairment thin(Impairment usual) {
