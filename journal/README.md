@@ -422,6 +422,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 41.4 | [An answer that the relay held through an outage made a copy `live`](bug-41.4-held-answer-made-a-copy-live.md) |
 | 42.1 | [Small formats in a long message held up keystrokes for half a minute](bug-42.1-small-formats-paced-as-long-work.md) |
 | 43.1 | [After an outage, copies said `live` before the host had listed what they missed](bug-43.1-live-before-the-listing.md) |
+| 43.2 | [An account that was newer than its invitation got no answer to a delta](bug-43.2-delta-of-a-later-account.md) |
+| 43.3 | [After `does_not_fit` or `exists`, the key took another request](bug-43.3-key-of-a-misfit-edit.md) |
 | 43.4 | [After a domain's pause, a socket was `live` on the host's word from before it](bug-43.4-grace-after-a-pause.md) |
 | 44.1, 46.1 | [Lines that came without a key deleted the rest of a list item](bug-44.1-lines-without-a-key.md) |
 | 44.2, 46.2 | [A link did not follow its address at the end, or in a composition](bug-44.2-links-behind-their-addresses.md) |
@@ -434,12 +436,20 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 44.10 | [Styling a line selected with Shift+Down changed the next one too](bug-44.10-a-line-only-touched.md) |
 | 45.1 | [A recovery stopped at the first head of a revoked key](bug-45.1-recovery-stops-at-a-revoked-key.md) |
 | 45.2, 52.1, 52.2 | [After a restore, an account read what had listed its address before it existed](bug-45.2-restore-admits-a-later-account.md) |
+| 45.3 | [A restore forgot a disabling if the account was newer than the backup](bug-45.3-restore-forgets-a-newer-disabled-account.md) |
 | 45.4 | [Nodes whose keys folders differed raised no alert](bug-45.4-unlike-keys-raise-no-alert.md) |
 | 45.5 | [`keys acknowledge` needed a root for every author](bug-45.5-acknowledge-needs-every-root.md) |
+| 45.6 | [A restore replaced the branch that the operator had chosen](bug-45.6-restore-undoes-the-choice-of-a-branch.md) |
+| 45.7 | [A restore undid a disabling that 0.2.0 made after the domain had gone back to it](bug-45.7-disabling-after-going-back.md) |
 | 46.3 | [After a refusal, a correction made with Backspace went on inside the old word](bug-46.3-caret-inside-a-backspaced-word.md) |
 | 47.1, 44.8 | [Deleted words came back across two moves, and undo doubled words](bug-47.1-deletion-across-two-moves.md) |
 | 48.1 | [A forged removal took a conversation out of the inbox for good](bug-48.1-cut-removal-empties-the-inbox.md) |
 | 48.2 | [A loan stopped at an edit that the host's clock had dated ahead](bug-48.2-loans-without-corrections.md) |
+| 50.1 | [One slow answer ended `lattice up`](bug-50.1-one-slow-answer-ended-up.md) |
+| 50.2 | [Words typed after a replacement landed inside what its undo brought back](bug-50.2-words-inside-an-undone-replacement.md) |
+| 51.1 | [A deletion during a search hid a match](bug-51.1-deletion-during-a-search.md) |
+| 51.2 | [`keys acknowledge` under a new root reported success and did nothing](bug-51.2-acknowledging-under-a-new-root.md) |
+| 51.3 | [Reads that waited for a silent host held up local ones](bug-51.3-reads-of-a-silent-host.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
