@@ -4,12 +4,10 @@
 
 **How it showed.** Dan was added after the backup, and disabled. After a restore over intact old data, the usual list of accounts gave him his password back.
 
-**Cause.** `WithdrawalSearch` looked only at the backup's accounts.
+**Cause.** `WithdrawalSearch` looks only at the backup's accounts. This is still open.
 
-**Fix.** An account that only the old data has, and that is disabled there, comes back disabled.
+**Tried.** An account that only the old data has, and that is disabled there, came back disabled. That caused [52.3](bug-52.3-lagging-node-disables-a-newer-owner.md), and was undone.
 
-**Test.** `WithdrawalSearchTest.ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept`, which failed before, and `finds/operator/list_revives_a_disabled_account_after_a_restore.py`.
+**What a fix needs.** A later enabling must overrule a lagging node's disabling, in either order, and create no account. So it needs a stored row of its own, and a mark on each such finding.
 
-**Cost.** If some old data has such an account disabled and later data has it enabled, it must be enabled again.
-
-**Still open.** `WithdrawalSearchTest.aNewerAccountThatWasEnabledAgainDoesNotComeBackDisabled` shows that, and is expected to fail. Dropping the earlier finding on one node would not be enough, since a sibling that lagged may have only the disabling.
+**Test.** `WithdrawalSearchTest.ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept`, expected to fail, and `finds/operator/list_revives_a_disabled_account_after_a_restore.py`.

@@ -193,19 +193,13 @@ public final class WithdrawalSearch {
 
   /** Only in data that {@code continues} the backup does every difference stand for a change. */
   private void findAccounts(boolean continues, long lastIndex) {
-    Set<String> names = new TreeSet<>(Stored.names(later, Keys.ACCOUNT.of()));
-    logged.keySet().stream()
-        .filter(key -> key[0] == Keys.ACCOUNT.of()[0])
-        .forEach(key -> names.add(Keys.name(key, 1)));
-    for (String name : names) {
+    for (String name : Stored.names(restored, Keys.ACCOUNT.of())) {
+      if (!isInBoth(name)) {
+        continue;
+      }
       AccountRow before = Tokens.account(restored, name);
       AccountRow after =
           Stored.parse(AccountRow.parser(), requireNonNull(laterRow(Keys.ACCOUNT.of(name))));
-      // Of the newer accounts only the disabled stay, or the usual list would let them in again.
-      boolean isNewer = restored.get(Keys.ACCOUNT.of(name)) == null;
-      if (isNewer ? !after.getDisabled() : !isInBoth(name)) {
-        continue;
-      }
       boolean changed =
           continues ? !after.equals(before) : after.getGeneration() > before.getGeneration();
       if (changed && after.getChangedMs() == 0) {

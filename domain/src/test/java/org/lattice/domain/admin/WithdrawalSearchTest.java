@@ -75,6 +75,9 @@ class WithdrawalSearchTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "45.3: only the backup's accounts are searched",
+      withExceptions = AssertionError.class)
   void ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept() {
     Storage restored = storage("first", 10);
     restored.store().open();
@@ -111,9 +114,6 @@ class WithdrawalSearchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "45.3: an enabled account that the backup lacks is passed over",
-      withExceptions = AssertionError.class)
   void aNewerAccountThatWasEnabledAgainDoesNotComeBackDisabled() {
     AccountRow erin =
         erinAfterRestoring(
