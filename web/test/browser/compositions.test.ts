@@ -2,6 +2,7 @@
 import { expect, test } from "vitest";
 import { ANCHOR_MARKER, attributesOf } from "../../src/client";
 import { BOB, startConversation } from "../support/federation";
+import { linesOn, markup } from "../support/markup";
 import { inputMethodOf } from "../support/neighbours";
 import { Person } from "../support/person";
 
@@ -154,6 +155,36 @@ test("lines that an extension inserts in a list item are all kept", async () => 
   keeps();
 });
 
+async function tickedItem(userAgent?: string) {
+  const alice = await startConversation([BOB], (edits) =>
+    edits.insert(edits.post(""), undefined, [
+      { text: "Do", attributes: attributesOf({}) },
+      { text: "\n", attributes: attributesOf({ line: "check", checked: "1" }) },
+      { text: "Drain db1", attributes: attributesOf({}) },
+    ]),
+  );
+  const bob = await Person.arrive(BOB, alice.id, { userAgent });
+  await bob.point(0, "Drain");
+  await bob.press("Home");
+  // The editor hears of a moved caret a moment later, and these inputs do not make it look.
+  await bob.page.evaluate(() => document.dispatchEvent(new Event("selectionchange")));
+  return { alice, bob };
+}
+
+test("on Android, Enter before a ticked item leaves it its tick", async () => {
+  const { alice, bob } = await tickedItem("Mozilla/5.0 (Linux; Android 10; K) Chrome/140.0.0.0");
+  await bob.press("Enter");
+  await expect.poll(() => markup(alice)).toBe("Do{check:\n}{check checked:\n}Drain db1");
+});
+
+test("a new paragraph with no key before a ticked item leaves it its tick", async () => {
+  const { alice, bob } = await tickedItem();
+  await bob.page.evaluate(`document.execCommand("insertParagraph")`);
+  await expect.poll(() => markup(alice)).toBe("Do{check:\n}{check checked:\n}Drain db1");
+  await bob.type("!");
+  await expect.poll(() => linesOn(bob)).toEqual(["Do", "check ", "check+ !Drain db1"]);
+});
+
 test.fails("lines that an extension inserts in code stay apart", async () => {
   const { bob, message } = await alicesMessage("Do", ["\n", { line: "code" }], "cd ");
   await bob.point(0, "cd ");
@@ -163,24 +194,28 @@ test.fails("lines that an extension inserts in code stay apart", async () => {
 });
 
 test.each([
-  ["org/", "lunch", "https://example.org/lunchmenu"],
-  ["menu", "s", "https://example.org/menus"],
-])("an address with %j and then %j composed leads to %s", async (words, text, link) => {
-  const { bob, compose, commit, message } = await alicesMessage("A ", [LINK.link, LINK], " z");
-  const links = () =>
-    message.runs.flatMap(({ text, attributes }) =>
-      attributes.has("link") ? Array.from(text, () => attributes.get("link")) : [],
-    );
-  const leadsTo = (href: string) => expect.poll(links).toEqual(Array.from(href, () => href));
-  await bob.point(0, words);
-  await compose(text);
-  await commit(text);
-  await expect.poll(() => message.text).toContain(words + text);
-  await leadsTo(link);
-  await bob.press("Control+z");
-  await expect.poll(() => message.text).toBe(`A ${LINK.link} z`);
-  await leadsTo(LINK.link);
-});
+  ["org/", "after", "lunch", "https://example.org/lunchmenu"],
+  ["menu", "select", "lunch", "https://example.org/lunch"],
+] as const)(
+  "an address with %j (%s) and then %j composed leads to %s",
+  async (words, how, text, link) => {
+    const { bob, compose, commit, message } = await alicesMessage("A ", [LINK.link, LINK], " z");
+    const links = () =>
+      message.runs.flatMap(({ text, attributes }) =>
+        attributes.has("link") ? Array.from(text, () => attributes.get("link")) : [],
+      );
+    const leadsTo = (href: string) => expect.poll(links).toEqual(Array.from(href, () => href));
+    await bob.point(0, words, how);
+    await compose(text);
+    await commit(text);
+    await expect.poll(() => message.text).toBe(`A ${link} z`);
+    await leadsTo(link);
+    if (how === "select") await bob.press("Control+z");
+    await bob.press("Control+z");
+    await expect.poll(() => message.text).toBe(`A ${LINK.link} z`);
+    await leadsTo(LINK.link);
+  },
+);
 
 test("only a safe link is read from the page", async () => {
   const { bob, becomes, message } = await alicesMessage("See");

@@ -136,10 +136,48 @@ test("a link takes in what continues its address, and not the sentence", async (
   await bob.type("https://example.org/412 x");
   await bob.press("Backspace", "Backspace", "Backspace");
   await bob.type("3.html. https://example.org/a x");
-  await bob.press("Backspace", "Backspace");
-  await bob.type("を");
+  await bob.press("Backspace", "Backspace", "Backspace");
+  await bob.type("aを");
   const [first, second] = ["https://example.org/413.html", "https://example.org/a"];
   await expect.poll(stored).toBe(`{link=${first}:${first}}. {link=${second}:${second}}を`);
+});
+
+const ISSUE = "https://example.org/412";
+
+test.each(["- it fails", ":-)", "...and more", "--see"])(
+  "%j after a pasted address stays outside its link, also after a correction",
+  async (words) => {
+    const { bob, stored } = await bobComposes();
+    await bob.paste({ "text/plain": ISSUE });
+    await bob.press("Backspace");
+    await bob.type(`2-b${words} `);
+    await bob.paste({ "text/plain": ISSUE });
+    await bob.type(words);
+    await expect
+      .poll(stored)
+      .toBe(`{link=${ISSUE}-b:${ISSUE}-b}${words} {link=${ISSUE}:${ISSUE}}${words}`);
+  },
+);
+
+test("a link takes in a word only while its end is being corrected", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.paste({ "text/plain": ISSUE });
+  await bob.press("Shift+ArrowLeft", "Shift+ArrowLeft");
+  await bob.type("12 ");
+  await bob.paste({ "text/plain": ISSUE });
+  await bob.type("is");
+  await expect.poll(stored).toBe(`{link=${ISSUE}:${ISSUE}} {link=${ISSUE}:${ISSUE}}is`);
+});
+
+test.each([
+  ["~~", `link=${ISSUE} strike`],
+  ["_", `italic link=${ISSUE}`],
+])("%s around a pasted address styles nothing after it", async (mark, style) => {
+  const { bob, stored } = await bobComposes();
+  await bob.type(`See ${mark}`);
+  await bob.paste({ "text/plain": ISSUE });
+  await bob.type(`${mark} now`);
+  await expect.poll(stored).toBe(`See {${style}:${ISSUE}} now`);
 });
 
 test("Ctrl+End reaches the end of a very long paragraph", async () => {

@@ -81,7 +81,23 @@ const PASTED: [html: string, lines: string[]][] = [
     wordItem("4.2", "a") + wordItem("c)", "b") + wordItem("(7)", "c"),
     ["4.2 a", "c) b", "number@7 c"],
   ],
-  ['<p style="display:flex"><b>db1</b><b>12</b>3<!-- -->4</p>', ["db1 12 34"]],
+  ['<p style="display:flex;gap:1em"><b>db1</b><b>12</b>3<!-- -->4</p>', ["db1 12 34"]],
+  ['<p style="display:flex;gap:var(--gap)"><b>1</b><b>2</b></p>', ["1 2"]],
+  ['<p style="display:flex;justify-content:space-between"><b>1</b><b>2</b></p>', ["1 2"]],
+  [
+    '<p style="display:flex"><b style="flex:1">1</b><b>2</b><b style="margin-left:auto">3</b></p>',
+    ["1 2 3"],
+  ],
+  ['<p style="display:flex"><b style="margin:0">12</b><b>.50</b> <b>each</b></p>', ["12.50 each"]],
+  [
+    '<p style="display:flex">db-<mark style="padding:2px">prod</mark>-7 max_<wbr>wal</p>',
+    ["db-prod-7 max_wal"],
+  ],
+  ['<code style="display:inline-flex;gap:1px"><b>db</b><b>.drop</b></code>', ["db.drop"]],
+  [
+    '(<i style="display:inline-flex;gap:4px"><svg><title>Icon</title></svg>docs<b hidden>new</b></i>)',
+    ["(docs)"],
+  ],
   ['(<i style="display:inline-grid"> <b>a</b><b>b</b> </i>)', ["(a b)"]],
   ['<p style="display:flex;flex-flow:column"><b>a</b><b>b</b></p>', ["a", "b"]],
   [

@@ -1,16 +1,20 @@
 // A link that shows its own address never leads elsewhere, so it follows an edit of that text.
 import { ReplaceStep, Transform } from "prosemirror-transform";
-import { linksInLine } from "./link-commands";
-import { addressIn, isAddress } from "./links";
+import { type LinkRange, linksInLine } from "./link-commands";
+import { addressIn, isAddress, MAX_LINK_LENGTH } from "./links";
 import { schema } from "./schema";
 
 /** What may go on from an address. In some scripts the sentence does, with no space. */
 const CONTINUATION =
   /^(?:(?![\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}])[\p{L}\p{N}._~/?#&=%+:@-])+/u;
+/** What an address could hold, but is likelier to be the sentence's or a Markdown rule's. */
+const PUNCTUATION = /[-_~:.]*(?:(?:\.\.|--).*)?$/;
 
 /** Redrawing a link would break off a composition, so its edits are followed once it has ended. */
 export class AddressEdits {
   private composed: Transform | undefined;
+  /** The address whose end was deleted and is being typed anew. Only its link takes in text. */
+  private corrected: string | undefined;
 
   get arePending(): boolean {
     return this.composed !== undefined;
@@ -24,25 +28,29 @@ export class AddressEdits {
     this.composed = isComposing ? composed : undefined;
     if (isComposing) return undefined;
     const steps = tr.steps.length;
-    if (composed) followEdit(tr, composed);
+    if (composed) this.followEdit(tr, composed);
     if (tr.steps.length > steps) return "composition";
-    followEdit(tr, tr);
+    this.followEdit(tr, tr);
     return tr.steps.length > steps ? "edit" : undefined;
   }
-}
 
-/** `edit` ends in the text that `tr` has. */
-function followEdit(tr: Transform, edit: Transform): void {
-  const step = edit.steps.find((it) => it instanceof ReplaceStep);
-  if (!step) return;
-  const before = edit.docs[edit.steps.indexOf(step)] ?? edit.before;
-  const mapping = edit.mapping.slice(edit.steps.indexOf(step));
-  const link = linksInLine(before.resolve(step.from)).find(
-    ({ from, to, href }) =>
-      from < step.to && step.from < to && before.textBetween(from, to) === href,
-  );
-  if (link) relink(tr, link.href, mapping.map(link.from, -1), mapping.map(link.to, 1));
-  extendOver(tr, mapping.map(step.from, -1), mapping.map(step.to, 1));
+  /** `edit` ends in the text that `tr` has. */
+  private followEdit(tr: Transform, edit: Transform): void {
+    const step = edit.steps.find((it) => it instanceof ReplaceStep);
+    if (!step) return;
+    const before = edit.docs[edit.steps.indexOf(step)] ?? edit.before;
+    const mapping = edit.mapping.slice(edit.steps.indexOf(step));
+    const link = linksInLine(before.resolve(step.from)).find(
+      ({ from, to, href }) =>
+        from < step.to && step.from < to && before.textBetween(from, to) === href,
+    );
+    if (link) relink(tr, link.href, mapping.map(link.from, -1), mapping.map(link.to, 1));
+    const [from, to] = [mapping.map(step.from, -1), mapping.map(step.to, 1)];
+    const address = addressBefore(tr, from, to);
+    const cutsEnd = link !== undefined && link.to <= step.to;
+    const isCorrected = address && (cutsEnd || address.href === this.corrected);
+    this.corrected = isCorrected ? extendOver(tr, address, from, to) : undefined;
+  }
 }
 
 /** What is left of a link to `href` leads where it says, or nowhere. */
@@ -56,13 +64,21 @@ function relink(tr: Transform, href: string, from: number, to: number): void {
   }
 }
 
-/** The link before some new text takes in as much of it as belongs to the address. */
-function extendOver(tr: Transform, from: number, to: number): void {
-  const link = linksInLine(tr.doc.resolve(to)).findLast((it) => it.from < to);
-  if (!link || from === to || link.from >= from || link.to >= to) return;
-  if (tr.doc.textBetween(link.from, link.to) !== link.href) return;
-  const [added = ""] = CONTINUATION.exec(tr.doc.textBetween(link.to, to, null, " ")) ?? [];
+/** The link that shows its address earlier in the word that an edit is in. */
+function addressBefore({ doc }: Transform, from: number, to: number): LinkRange | undefined {
+  const link = linksInLine(doc.resolve(to)).findLast((it) => it.from < to);
+  if (!link || link.from >= from || doc.textBetween(link.from, link.to) !== link.href)
+    return undefined;
+  return /\s/.test(doc.textBetween(link.from, from, null, " ")) ? undefined : link;
+}
+
+/** A link takes in as much of some new text as belongs to its address, which is returned. */
+function extendOver(tr: Transform, link: LinkRange, from: number, to: number): string {
+  if (from === to || link.to >= to) return link.href;
+  const [word = ""] = CONTINUATION.exec(tr.doc.textBetween(link.to, to, null, " ")) ?? [];
+  const added = word.slice(0, MAX_LINK_LENGTH).replace(PUNCTUATION, "");
   const href = link.to + added.length > from ? addressIn(link.href + added)?.href : undefined;
-  if (href && href.length > link.href.length)
-    tr.addMark(link.from, link.from + href.length, schema.marks.link.create({ href }));
+  if (!href || href.length <= link.href.length) return link.href;
+  tr.addMark(link.from, link.from + href.length, schema.marks.link.create({ href }));
+  return href;
 }

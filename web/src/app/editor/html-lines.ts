@@ -9,6 +9,7 @@ import {
   marksOf,
   partingOf,
   scriptOf,
+  standApart,
   styleOf,
 } from "./html-styles";
 import { columnSpanOf, columnsMergedBefore } from "./html-tables";
@@ -102,11 +103,17 @@ class Reader implements Pasted {
   constructor(private readonly classStyles: ClassStyles) {}
 
   children(parent: Node, context: Context): void {
+    const { parting } = context;
     let last: Node | undefined;
+    let lastShown: Node | undefined;
     for (const child of parent.childNodes) {
       const continuesText = last instanceof Text && child instanceof Text;
-      if (context.parting && !continuesText && !isLaidOut(child)) continue;
-      if (context.parting === "space" && last && !continuesText) this.gap(context);
+      if (parting && parting !== "boxes" && !continuesText && !isLaidOut(child)) continue;
+      if (parting && this.showsText(child)) {
+        if (lastShown && !continuesText && this.areApart(lastShown, child, context))
+          this.gap(context);
+        lastShown = child;
+      }
       last = child;
       if (child instanceof Text) this.text(child.data, context);
       else if (child instanceof HTMLElement) this.element(child, context);
@@ -117,6 +124,18 @@ class Reader implements Pasted {
   finish(): void {
     if (this.space && this.edgeSpace) this.content.push(this.space);
     this.endLine();
+  }
+
+  private showsText(node: Node): boolean {
+    if (node instanceof HTMLElement && isHidden(node, styleOf(node, this.classStyles)))
+      return false;
+    return isLaidOut(node) && !(node instanceof SVGElement) && Boolean(node.textContent?.trim());
+  }
+
+  private areApart(left: Node, right: Node, { parting, keepSpaces }: Context): boolean {
+    if (parting !== "boxes") return parting === "space";
+    if (keepSpaces || !(left instanceof HTMLElement && right instanceof HTMLElement)) return false;
+    return standApart(styleOf(left, this.classStyles), styleOf(right, this.classStyles));
   }
 
   /** With `evenEmpty`, ends a line that has no text too, and gives it those attributes. */
@@ -279,14 +298,15 @@ function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Cont
   const line = TAG_LINES[element.role === "heading" ? `h${element.ariaLevel ?? 2}` : tag];
   const spaces = style.getPropertyValue("white-space-collapse");
   const isListElement = /^(ul|ol|menu)$/.test(tag);
+  const marks = marksOf(element, style, outer.marks);
   return {
     attrs: line ? { ...PLAIN_LINE, line, indent: outer.attrs.indent } : outer.attrs,
-    marks: marksOf(element, style, outer.marks),
+    marks,
     lists: outer.lists + (isListElement ? 1 : 0),
     numbers: isListElement ? numbersOf(element) : outer.numbers,
     keepSpaces: tag === "pre" || (spaces ? spaces !== "collapse" : outer.keepSpaces),
     inCell: outer.inCell,
-    parting: partingOf(style, (line ?? outer.attrs.line) === "code"),
+    parting: partingOf(style, (line ?? outer.attrs.line) === "code", marks),
   };
 }
 

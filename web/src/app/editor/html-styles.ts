@@ -72,16 +72,37 @@ export function isHidden(element: HTMLElement, style: CSSStyleDeclaration): bool
   );
 }
 
-/** What parts the children of a flex or grid element. In code, a row's children are its tokens. */
+/**
+ * What parts the children of a flex or grid element. Those of a row touch, unless it or their own
+ * boxes keep them apart. In code, a row's children are its tokens.
+ */
 export function partingOf(
-  { display, flexDirection }: CSSStyleDeclaration,
-  isCode: boolean,
-): "line" | "space" | undefined {
+  style: CSSStyleDeclaration,
+  isCodeLine: boolean,
+  marks: readonly Mark[],
+): "line" | "space" | "boxes" | undefined {
+  const { display, flexDirection, justifyContent } = style;
   const [isFlex, isGrid] = [display.endsWith("flex"), display.endsWith("grid")];
   const isColumn = isFlex && flexDirection.startsWith("column");
-  if (isCode) return isColumn || isGrid ? "line" : undefined;
+  if (isCodeLine) return isColumn || isGrid ? "line" : undefined;
   if (isColumn && !display.startsWith("inline")) return "line";
-  return isFlex || isGrid ? "space" : undefined;
+  if (isColumn || isGrid) return "space";
+  if (!isFlex || schema.marks.code.isInSet(marks)) return undefined;
+  // A shorthand that holds a variable leaves its parts empty.
+  return takesRoom(style.columnGap || style.gap) || justifyContent.startsWith("space-")
+    ? "space"
+    : "boxes";
+}
+
+/** Whether two neighbours in a flex row have room between them, or are sized as columns. */
+export function standApart(left: CSSStyleDeclaration, right: CSSStyleDeclaration): boolean {
+  const between = [left.paddingRight, left.marginRight, right.marginLeft, right.paddingLeft];
+  const sizes = [left, right].flatMap((it) => [it.width, it.minWidth, it.flexBasis, it.flexGrow]);
+  return [...between, ...sizes].some(takesRoom) || between.includes("auto");
+}
+
+function takesRoom(length: string): boolean {
+  return parseFloat(length) > 0 || length.includes("(");
 }
 
 export function scriptOf(

@@ -33,7 +33,13 @@ import { Projection } from "./projection";
 import { RemoteCarets } from "./remote-carets";
 import { chooseCursors, selectionDecorations } from "./remote-cursors";
 import { schema } from "./schema";
-import { clearForComposition, partListItems, typeLines, typeOverSelection } from "./typing-over";
+import {
+  clearForComposition,
+  isNativeEnter,
+  partListItems,
+  typeLines,
+  typeOverSelection,
+} from "./typing-over";
 
 /** Typing is undone in one piece unless it pauses this long. */
 const UNDO_PAUSE_MS = 1500;
@@ -89,6 +95,8 @@ export class MessageEditor {
   private readonly projection: Projection;
   private readonly carets: RemoteCarets;
   private readonly addressEdits = new AddressEdits();
+  /** The last key, until an input follows it. */
+  private pressed: KeyboardEvent | undefined;
   private shownRevision: number;
   private shownCursors: readonly Peer[] = [];
   private decorations = DecorationSet.empty;
@@ -160,8 +168,13 @@ export class MessageEditor {
           },
           // Of the events for a composition's result, only this one can be cancelled.
           textInput: (view, event: InputEvent) => view.composing && typeLines(view, event),
-          input: partListItems,
-          keydown: (view, { key, ctrlKey, metaKey }) => {
+          input: (view, event) => {
+            if (!isNativeEnter(view, event, this.pressed)) partListItems(view);
+            this.pressed = undefined;
+          },
+          keydown: (view, event) => {
+            const { key, ctrlKey, metaKey } = event;
+            this.pressed = event;
             trustSelection(view);
             if (ctrlKey || metaKey || JUMPS.test(key)) this.catchUp();
           },

@@ -30,6 +30,16 @@ export function typeLines(view: EditorView, event: InputEvent): boolean {
 }
 
 /**
+ * Whether an input comes from an Enter key that was left to the browser, as on a phone. ProseMirror
+ * then drops the browser's change and runs the key's command, if it finds the page as the browser left it.
+ */
+export function isNativeEnter(view: EditorView, input: InputEvent, key?: KeyboardEvent): boolean {
+  if (key?.key !== "Enter" || key.altKey || key.ctrlKey || key.metaKey) return false;
+  const isComposing = key.isComposing || view.composing;
+  return !key.defaultPrevented && !isComposing && input.inputType === "insertParagraph";
+}
+
+/**
  * Gives each item that the browser has added to a line a list of its own, before ProseMirror reads it.
  * An extension's text comes with no event to cancel, and a dictated new paragraph with no key.
  */
@@ -38,13 +48,19 @@ export function partListItems(view: EditorView): void {
   const { focusNode, focusOffset } = selection ?? {};
   const list = focusNode?.parentElement?.closest("ul.line, ol.line");
   if (!focusNode || list?.parentNode !== view.dom || list.childElementCount < 2) return;
-  for (const item of [...list.querySelectorAll(":scope > li ~ li")].reverse()) {
+  const items = [...list.querySelectorAll(":scope > li")];
+  // A tick stays with the text, and a number with the first item.
+  const ticked = items.findIndex((it) => it.textContent && list.matches("[data-checked=true]"));
+  const kept = Math.max(ticked, 0);
+  const inOwnList = (item: Element) => {
     const own = list.cloneNode() as HTMLElement;
     delete own.dataset.checked;
     delete own.dataset.start;
     own.append(item);
-    list.after(own);
-  }
+    return own;
+  };
+  list.before(...items.slice(0, kept).map(inOwnList));
+  list.after(...items.slice(kept + 1).map(inOwnList));
   selection?.collapse(focusNode, focusOffset);
 }
 
