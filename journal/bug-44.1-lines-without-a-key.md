@@ -8,7 +8,7 @@
 
 **Fix.** `typeLines` cancels the input and inserts it as a plain paste does. Three relatives lost the same words:
 - A composition that ends in several lines. Its `beforeinput` cannot be cancelled, but its `textInput` can.
-- An extension's `execCommand("insertText")`, which has no event to cancel, and a new paragraph with no Enter key. For both, `partListItems` gives each added item its own list before ProseMirror reads the page.
+- An extension's `execCommand("insertText")`, which has no event to cancel, and a new paragraph with no Enter key. For both, `partListItems` gives each added item its own list before ProseMirror reads the page. It leaves a phone's Enter key to ProseMirror ([53.3](bug-53.1-fixes-that-reached-too-far.md)).
 
 **Still open.** In a code line, line breaks from `execCommand` become spaces, and so does a keyless `insertLineBreak` in a list. The screen shows what is saved, and no word is lost. The browser adds no item there, so `partListItems` does not help.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The children of a flex or grid element are blocks whatever their tags, and the reader took spans for inline text.
 
-**Fix.** A flex column, and a grid in code, give a line for each child. Other layouts put a space between children. A flex row in code gets none, because its children are the tokens of one line.
+**Fix.** A flex column, and a grid in code, give a line for each child. Other grids put a space between children, and so does a flex row whose styles keep them apart ([53.1](bug-53.1-fixes-that-reached-too-far.md)). A flex row in code gets none, because its children are the tokens of one line.
 
 **Test.** "pasted tables, lists and formulas keep their meaning" in `typed-and-pasted.test.ts`, and `finds/clients/paste_joins_the_cells_of_a_grid.mjs`.
 
-**Cost.** Children that touched on the page, such as "$" and "12", get a space too.
+**Cost.** Cells of a grid that touched on the page get a space too. A row whose spacing is not in the copied styles is still joined.

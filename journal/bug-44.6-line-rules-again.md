@@ -6,7 +6,7 @@
 
 **Cause.** A line rule asked only whether its mark began the line.
 
-**Fix.** A styled line takes one mark, which repeats its style or changes the kind of list. Only a box or a fence can follow that.
+**Fix.** A styled line takes one mark, which repeats its style or changes the kind of list or the level of a heading. Only a box or a fence can follow that.
 Allowing rules only in plain lines would have broken lists typed in Markdown, where each item has its mark although Enter has continued the list.
 
 **Test.** "a line takes one Markdown mark" in `typed-and-pasted.test.ts`, and `finds/clients/line_rules_fire_again_in_a_list.mjs`.

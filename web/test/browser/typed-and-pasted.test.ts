@@ -50,6 +50,14 @@ test("a line takes one Markdown mark, and what follows stays as typed", async ()
     ]);
 });
 
+test("a Markdown mark changes a heading's level", async () => {
+  const { bob } = await bobComposes();
+  await bob.press("Control+Alt+1");
+  await expect.poll(() => bob.page.locator(".line[data-line=h1]").count()).toBe(1);
+  await bob.type("## # of nodes");
+  await expect.poll(() => linesOn(bob)).toEqual(["h2 # of nodes"]);
+});
+
 test("a dash where a long paragraph wraps early starts no list", async () => {
   const [start, rest] = [`${"word ".repeat(399)}edge `, `next ${"more ".repeat(3000)}`];
   const { bob, message } = await neighbours(start + rest);

@@ -7,6 +7,7 @@ import { type Command, type EditorState, Plugin, type Transaction } from "prosem
 import { setLine } from "./commands";
 import { addressIn, linkFromInput } from "./links";
 import {
+  isHeading,
   isList,
   type LineAttrs,
   lineAttrs,
@@ -70,14 +71,15 @@ const lineIsMarked = new Plugin<boolean>({
 });
 
 /**
- * A line that has a style takes one mark, which repeats it or changes the kind of list, as when a
+ * A line that has a style takes one mark, which repeats it or changes the kind of list or heading, as when a
  * list is typed in Markdown. Only a box or a fence can follow that. Any other mark is text.
  */
 function takesStyle(state: EditorState, style: LineStyle = ""): boolean {
   const { line } = lineAttrs(state.selection.$from.parent);
   if (!line || style === "code" || (style === "check" && isList(line) && line !== style))
     return true;
-  return !lineIsMarked.getState(state) && (style === line || (isList(style) && isList(line)));
+  const isAkin = style === line || [isList, isHeading].some((is) => is(style) && is(line));
+  return isAkin && !lineIsMarked.getState(state);
 }
 
 function lineRule(pattern: RegExp, attrs: Partial<LineAttrs>): InputRule {

@@ -327,15 +327,22 @@ export class ItemList {
   inherit(from: ItemList): void {
     const copies: Item[] = [];
     // A replacement stands before or among the items that it replaces, but its heir is the last of them.
-    let replacement: Item[] = [];
+    const replacement: Item[] = [];
     let lastReplaced: Item | undefined;
+    // What stands before them all was typed after Backspace, and stays in its line.
+    const correction: Item[] = [];
+    const giveHeir = (items: Item[]) => {
+      if (lastReplaced) for (const item of items) heirs.set(item, lastReplaced);
+      items.length = 0;
+    };
     const endReplacement = () => {
-      if (lastReplaced) for (const item of replacement) heirs.set(item, lastReplaced);
-      [replacement, lastReplaced] = [[], undefined];
+      giveHeir(correction);
+      giveHeir(replacement);
+      lastReplaced = undefined;
     };
     for (const item of from.all()) {
       if (item.unsaved) {
-        replacement.push(item);
+        (lastReplaced ? replacement : correction).push(item);
       } else {
         const copy = new Item(item.char, item.masks?.saved ?? item.attributes);
         copy.deleted = item.deleted && item.deletion !== "unsaved";
@@ -343,6 +350,7 @@ export class ItemList {
         copy.author = item.author;
         copies.push(copy);
         this.restorations.inherit(from.restorations, item, copy);
+        if (!copy.deleted && item.char === LINE_MARKER) giveHeir(correction);
         if (!item.deleted) endReplacement();
         else if (!copy.deleted) lastReplaced = copy;
       }
