@@ -450,7 +450,9 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 51.1 | [A deletion during a search hid a match](bug-51.1-deletion-during-a-search.md) |
 | 51.2 | [`keys acknowledge` under a new root reported success and did nothing](bug-51.2-acknowledging-under-a-new-root.md) |
 | 51.3 | [Reads that waited for a silent host held up local ones](bug-51.3-reads-of-a-silent-host.md) |
+| 52.3 | [A lagging node's old data disabled an owner who was newer than the backup](bug-52.3-lagging-node-disables-a-newer-owner.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
 |  | [Two rebuilds waited for each other](bug-two-rebuilds-waited-for-each-other.md) |
+|  | [53.1-53.6: Five fixes of the editor reached too far](bug-53.1-fixes-that-reached-too-far.md) |
