@@ -6,6 +6,7 @@ import {
   ALICE,
   BOB,
   CAROL,
+  discardKeptText,
   freeze,
   homeOf,
   join,
@@ -207,6 +208,7 @@ test("unsent typing belongs to its account, and waits for it", async () => {
 });
 
 test("someone removed with unsent edits is told, and can copy them", async () => {
+  await discardKeptText(BOB);
   const conversation = await startWith(BOB);
   const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
   bob.linked = false;

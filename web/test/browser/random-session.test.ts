@@ -1,12 +1,12 @@
 // One person works through random outages and reloads. With even seeds, keystrokes gather.
 // Set LATTICE_SEEDS=1,2,3 to try others.
 import { expect, onTestFinished, test } from "vitest";
-import { type Conversation, HttpApi, NO_ATTRIBUTES } from "../../src/client";
+import { type Conversation, NO_ATTRIBUTES } from "../../src/client";
 import { randomFrom } from "../support/documents";
 import {
   ALICE,
   BOB,
-  credentialsOf,
+  discardKeptText,
   freeze,
   homeOf,
   saved,
@@ -175,13 +175,6 @@ class Session {
   }
 }
 
-/** Other tests share the account. */
-async function discardKeptText(conversation: string): Promise<void> {
-  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
-  for (const kept of await api.refused())
-    if (kept.conversation === conversation) await api.discardRefused(kept.id);
-}
-
 test.each(SEEDS)("every keystroke is saved in its place, or kept: seed %i", async (seed) => {
   const alice = await startConversation([BOB], (edits) => {
     edits.setAttribute("title", "Notes");
@@ -189,7 +182,7 @@ test.each(SEEDS)("every keystroke is saved in its place, or kept: seed %i", asyn
   });
   const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
   bob.gatherMs = seed % 2 === 0 ? 300 : 0;
-  onTestFinished(() => discardKeptText(alice.id));
+  onTestFinished(() => discardKeptText(BOB));
   const session = new Session(alice, bob, randomFrom(Math.imul(seed, 0x9e3779b1)));
   for (let step = 0; step < STEPS; step++) await session.step();
   await session.heal();

@@ -71,6 +71,12 @@ export async function join(address: string, id: string): Promise<Conversation> {
   return conversation;
 }
 
+/** Tests share accounts, and a server keeps an account's refused text until it is discarded. */
+export async function discardKeptText(address: string): Promise<void> {
+  const api = new HttpApi(() => homeOf(address).urls, (await credentialsOf(address)).token);
+  for (const { id } of await api.refused()) await api.discardRefused(id);
+}
+
 /** Freezes processes of the test federation. They wake when the test ends, if not before. */
 export function freeze(pids: readonly number[]): () => void {
   const wake = () => pids.forEach((pid) => process.kill(pid, "SIGCONT"));
