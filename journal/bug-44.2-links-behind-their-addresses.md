@@ -13,4 +13,4 @@ A sentence's punctuation stays outside the link. So does Chinese, Japanese, Kore
 
 **Cost.** Each edit lists its line's links twice instead of once. A word typed straight after such a correction, with no space, becomes part of the address, and each such key is undone by itself.
 
-**What is left.** A correction stops at a comma or a bracket, and leaves out a final `-`, `_` or `~`, since these are as likely to belong to the sentence. The underline shows where the link ends.
+**What is left.** A correction stops at a comma or a bracket, and leaves out a final `-`, `_` or `~`, since these are as likely to belong to the sentence. The underline shows where the link ends. "a corrected address keeps its closing bracket" is expected to fail.

@@ -180,6 +180,15 @@ test.each([
   await expect.poll(stored).toBe(`See {${style}:${ISSUE}} now`);
 });
 
+test.fails("a corrected address keeps its closing bracket", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.paste({ "text/plain": `${ISSUE}_(a)` });
+  await bob.press("Backspace", "Backspace");
+  await bob.type("b) now");
+  await expect.poll(stored).toContain(" now");
+  expect(stored()).toBe(`{link=${ISSUE}_(b):${ISSUE}_(b)} now`);
+});
+
 test("Ctrl+End reaches the end of a very long paragraph", async () => {
   const { bob, message } = await neighbours(`Start ${"word ".repeat(6000)}end`);
   await bob.point(0, "Start");
