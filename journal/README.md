@@ -422,7 +422,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 41.4 | [An answer that the relay held through an outage made a copy `live`](bug-41.4-held-answer-made-a-copy-live.md) |
 | 42.1 | [Small formats in a long message held up keystrokes for half a minute](bug-42.1-small-formats-paced-as-long-work.md) |
 | 43.1 | [After an outage, copies said `live` before the host had listed what they missed](bug-43.1-live-before-the-listing.md) |
-| 43.2 | [An account that was newer than its invitation got no answer to a delta](bug-43.2-delta-of-a-later-account.md) |
+| 43.2, 54.1 | [An account that was newer than its invitation got no answer to a delta](bug-43.2-delta-of-a-later-account.md) |
 | 43.3 | [After `does_not_fit` or `exists`, the key took another request](bug-43.3-key-of-a-misfit-edit.md) |
 | 43.4 | [After a domain's pause, a socket was `live` on the host's word from before it](bug-43.4-grace-after-a-pause.md) |
 | 44.1, 46.1 | [Lines that came without a key deleted the rest of a list item](bug-44.1-lines-without-a-key.md) |
@@ -451,8 +451,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 51.2 | [`keys acknowledge` under a new root reported success and did nothing](bug-51.2-acknowledging-under-a-new-root.md) |
 | 51.3 | [Reads that waited for a silent host held up local ones](bug-51.3-reads-of-a-silent-host.md) |
 | 52.3 | [A lagging node's old data disabled an owner who was newer than the backup](bug-52.3-lagging-node-disables-a-newer-owner.md) |
+| 53.1-53.6 | [Five fixes of the editor reached too far](bug-53.1-fixes-that-reached-too-far.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |
 |  | [Two rebuilds waited for each other](bug-two-rebuilds-waited-for-each-other.md) |
-|  | [53.1-53.6: Five fixes of the editor reached too far](bug-53.1-fixes-that-reached-too-far.md) |

@@ -1,4 +1,4 @@
-# 43.2: An account that was newer than its invitation got no answer to a delta
+# 43.2 and 54.1: An account that was newer than its invitation got no answer to a delta
 
 **Found by** the record tester, a model.
 
@@ -8,6 +8,8 @@
 
 **Fix.** After the same wait for the host as a stranger has, the server logs its own refusal, in the host's words, and keeps the text.
 It loads the document first. An account that a restore lost may repeat deltas that are saved, and those must not be refused.
+
+**What failed.** The tester of that fix showed (54.1) that a node which lagged gave the refusal though a new invitation was already saved. It now catches up first (`aLaggingNodeDoesNotRefuseSuchAnAccountOnceItIsInvitedAgain`).
 
 **Test.** `FinalAnswersTest.anAccountThatIsNewerThanItsInvitationIsRefusedAsAStrangerIs` and `aSavedDeltaIsNotRefusedThoughARestoreLostItsAccount`, and `finds/record/delta_of_a_later_account_is_never_answered.py`.
 

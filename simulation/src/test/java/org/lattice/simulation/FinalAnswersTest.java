@@ -204,6 +204,32 @@ class FinalAnswersTest extends CallStory {
   }
 
   @Test
+  void aLaggingNodeDoesNotRefuseSuchAnAccountOnceItIsInvitedAgain() {
+    String lost = "lost@a.test";
+    ByteString backup = backUp(A);
+    var account = new Accounts.NewAccount("lost", null, federation.account(lost).token());
+    save(new Op.SetParticipant(lost, Role.EDITOR));
+    federation.runFor(ofSeconds(5));
+    federation.domain(A).restore(backup, 3);
+    federation.runFor(ofSeconds(30));
+    federation.domain(A).call(domain -> domain.accounts().put(List.of(account)));
+    federation.runFor(ofSeconds(3));
+    assertThat(answer(post(lost, "k", "barred"))).isEqualTo("not_found");
+    int third = 3 - nodeOf(ALICE).number() - federation.domain(A).leader().number();
+    RawClient client = new RawClient(federation, lost, federation.domain(A).nodes().get(third));
+    federation.runFor(ofSeconds(1));
+
+    federation.domain(A).network().isolate(third);
+    save(new Op.SetParticipant(lost, Role.EDITOR));
+    client.submit(PAD, firstDelta(lost, PAD));
+    federation.domain(A).network().heal();
+    federation.runFor(ofSeconds(5));
+
+    assertThat(client.received(ServerMessage::hasRefused)).isEmpty();
+    assertThat(client.received(ServerMessage::hasSaved)).hasSize(1);
+  }
+
+  @Test
   void aReadMarkIsNotUndoneByALowerOneThatRacesIt() {
     typeUpTo(3);
     List<CompletableFuture<Void>> marks = new ArrayList<>();

@@ -88,6 +88,9 @@ final class SubmittedRun {
   /** What it takes while its author has never been invited, and so holds no document. */
   private Pool.@Nullable Claim asStranger;
 
+  /** Whether this node is known to have applied all that was committed before the run began. */
+  private boolean synced;
+
   private boolean searching;
   private boolean closed;
 
@@ -391,7 +394,13 @@ final class SubmittedRun {
     }
     if (isBarred()) {
       // The host lists the address, and would take the delta.
-      if (copy.outbox().lastNumber(writer) == 0 && holdsAllOfHost()) {
+      if (!synced) {
+        parts.barrier(
+            () -> {
+              synced = true;
+              pump();
+            });
+      } else if (copy.outbox().lastNumber(writer) == 0 && holdsAllOfHost()) {
         var refusal = notParticipant();
         deny(known + 1, document.version(), refusal.code(), refusal.getMessage());
       }
