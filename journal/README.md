@@ -452,6 +452,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 51.3 | [Reads that waited for a silent host held up local ones](bug-51.3-reads-of-a-silent-host.md) |
 | 52.3 | [A lagging node's old data disabled an owner who was newer than the backup](bug-52.3-lagging-node-disables-a-newer-owner.md) |
 | 53.1-53.6 | [Five fixes of the editor reached too far](bug-53.1-fixes-that-reached-too-far.md) |
+| 54.2 | [A restore repeated a removal that had been denied](bug-54.2-restore-repeats-a-denied-removal.md) |
+| 54.3 | [Repeats of a lost account's saved writes were denied for good](bug-54.3-repeat-of-a-lost-account.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |

@@ -17,7 +17,7 @@ await run(async (federation) => {
     if (!control) await page.getByLabel(`Role of ${carol.address}`).selectOption("reader");
     federation.relay("SIGCONT");
     await until("the link", async () => (await page.locator("main").innerText()).includes("Now that Carol is out"));
-    await until("Bob's change", async () => (await page.locator(".save-status").innerText()).trim() === "Saved");
+    await until("an answer to Bob", async () => /^(Saved|Not all saved)$/.test((await page.locator(".save-status").innerText()).trim()));
     const { status, messages } = await carol.api("GET", `conversations/${id}`);
     console.log(`Carol's read: ${status} ${show(messages?.map(({ text }) => text))}`);
     if (status === 200) return "lowering a role undid a saved removal";

@@ -23,6 +23,7 @@ import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.program.Write;
 import org.lattice.protocol.proto.ClientProto.Refused;
@@ -206,15 +207,7 @@ class FinalAnswersTest extends CallStory {
   @Test
   void aLaggingNodeDoesNotRefuseSuchAnAccountOnceItIsInvitedAgain() {
     String lost = "lost@a.test";
-    ByteString backup = backUp(A);
-    var account = new Accounts.NewAccount("lost", null, federation.account(lost).token());
-    save(new Op.SetParticipant(lost, Role.EDITOR));
-    federation.runFor(ofSeconds(5));
-    federation.domain(A).restore(backup, 3);
-    federation.runFor(ofSeconds(30));
-    federation.domain(A).call(domain -> domain.accounts().put(List.of(account)));
-    federation.runFor(ofSeconds(3));
-    assertThat(answer(post(lost, "k", "barred"))).isEqualTo("not_found");
+    loseAndAddAgain(lost);
     int third = 3 - nodeOf(ALICE).number() - federation.domain(A).leader().number();
     RawClient client = new RawClient(federation, lost, federation.domain(A).nodes().get(third));
     federation.runFor(ofSeconds(1));
@@ -230,6 +223,18 @@ class FinalAnswersTest extends CallStory {
   }
 
   @Test
+  void itsSavedWriteGetsItsFirstAnswerThenThoughItWasRepeatedBefore() {
+    String lost = "lost@a.test";
+    Outcome first = loseAndAddAgain(lost);
+    assertThat(answer(post(lost, "new", "unsaved"))).isEqualTo("not_found");
+
+    save(new Op.SetParticipant(lost, Role.EDITOR));
+
+    assertThat(await(post(lost, "k", "saved"))).isEqualTo(first);
+    assertThat(answer(post(lost, "new", "unsaved"))).isEqualTo("not_found");
+  }
+
+  @Test
   void aReadMarkIsNotUndoneByALowerOneThatRacesIt() {
     typeUpTo(3);
     List<CompletableFuture<Void>> marks = new ArrayList<>();
@@ -240,6 +245,21 @@ class FinalAnswersTest extends CallStory {
     InboxPage page =
         await(new Inbox(nodeOf(ANN).domain(), ANN).list(new InboxQuery("", null, "", 1)));
     assertThat(page.conversations().getFirst().readVersion()).isEqualTo(3);
+  }
+
+  /** An account of the host's posts, and is then barred by a restore. Returns its answer. */
+  private Outcome loseAndAddAgain(String lost) {
+    ByteString backup = backUp(A);
+    var account = new Accounts.NewAccount("lost", null, federation.account(lost).token());
+    save(new Op.SetParticipant(lost, Role.EDITOR));
+    Outcome first = await(post(lost, "k", "saved"));
+    federation.runFor(ofSeconds(5));
+    federation.domain(A).restore(backup, 3);
+    federation.runFor(ofSeconds(30));
+    federation.domain(A).call(domain -> domain.accounts().put(List.of(account)));
+    federation.runFor(ofSeconds(3));
+    assertThat(answer(post(lost, "k", "saved"))).isEqualTo("not_found");
+    return first;
   }
 
   private Refused refusalOfFirstDelta(RawClient client, String author, String conversation) {

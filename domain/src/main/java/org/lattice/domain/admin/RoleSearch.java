@@ -13,9 +13,11 @@ import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.WriterId;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Members;
+import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -24,6 +26,7 @@ import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /** Finds, in data that was set aside, how each participant of a hosted conversation last stood. */
 final class RoleSearch {
@@ -37,6 +40,9 @@ final class RoleSearch {
 
   /** By conversation, the changes that only the log has. */
   private final Map<String, List<Logged>> logged = new HashMap<>();
+
+  /** By conversation and writer, the denials that the log has. */
+  private final Map<Map.Entry<String, WriterId>, Refusal> denied = new HashMap<>();
 
   /**
    * @param decided it came back in a recovery, so the host had taken it
@@ -70,6 +76,10 @@ final class RoleSearch {
   /** In the log's order, each command that came after the backup. */
   void read(Command command, long index, int format) {
     String id = command.getConversation();
+    if (command.hasDenial()) {
+      Refusal refusal = command.getDenial().getRefusal();
+      denied.putIfAbsent(Map.entry(id, Refusals.writer(refusal)), refusal);
+    }
     if (!(command.hasOrder() || command.hasAppend()) || !Names.isHostedBy(id, domain)) {
       return;
     }
@@ -85,10 +95,23 @@ final class RoleSearch {
             new Logged(version.entry().delta(), version.entry().timeMillis(), index, true, true));
       }
     }
-    changes.removeIf(change -> !LostParticipants.areChangedBy(change.delta()));
+    changes.removeIf(
+        change ->
+            !LostParticipants.areChangedBy(change.delta())
+                || (!change.decided() && isRefused(id, change.delta())));
     if (!changes.isEmpty() && index > row(later, id).getAppliedIndex()) {
       logged.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(changes);
     }
+  }
+
+  /** A refused delta is logged too, so that its text is kept. */
+  private boolean isRefused(String id, Delta delta) {
+    byte[] row = later.get(Keys.REFUSAL.of(id, delta.writer()));
+    Refusal refusal =
+        row != null
+            ? Stored.parse(Refusal.parser(), row)
+            : denied.get(Map.entry(id, delta.writer()));
+    return refusal != null && refusal.getNumber() <= delta.number();
   }
 
   List<Row> rows() {

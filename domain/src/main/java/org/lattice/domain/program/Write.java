@@ -22,6 +22,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
+import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
@@ -132,7 +133,9 @@ public final class Write {
             failure -> {
               Throwable cause = Absence.cause(failure);
               return caller.repeatable() && Denials.isDenial(cause)
-                  ? deny(conversation, change, cause)
+                  ? isSavedButBarred(conversation)
+                      .thenCompose(
+                          saved -> saved ? failedFuture(cause) : deny(conversation, change, cause))
                   : failedFuture(cause);
             })
         .exceptionallyCompose(
@@ -141,6 +144,15 @@ public final class Write {
               return failedFuture(
                   cause instanceof Settled ? requireNonNull(cause.getCause()) : cause);
             });
+  }
+
+  /** A restore may have lost the account since. Its first answer then awaits a new invitation. */
+  private CompletableFuture<Boolean> isSavedButBarred(String conversation) {
+    return domain.call(
+        services ->
+            services.ledger().invitations().predatesAccount(caller.address(), conversation)
+                ? new Inspector(domain).read(conversation, this::isSaved)
+                : completedFuture(false));
   }
 
   private CompletableFuture<Outcome> deny(String conversation, Change change, Throwable cause) {

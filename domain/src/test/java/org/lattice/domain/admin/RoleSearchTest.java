@@ -19,6 +19,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LastRoleProto.LastRole;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -26,6 +27,7 @@ import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
+import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.testing.TestFederation;
 
 class RoleSearchTest {
@@ -108,6 +110,27 @@ class RoleSearchTest {
     assertThat(search.rows())
         .map(found -> Stored.parse(LastRole.parser(), found.getValue().toByteArray()).getAddress())
         .isEqualTo(counts ? List.of(BOB) : List.of());
+  }
+
+  /** Such a delta is logged so that its text is kept. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovalThatWasDeniedIsNotRepeated(boolean stored) {
+    MemoryStore store = MemoryStore.opened();
+    RoleSearch search = new RoleSearch("a.test", store, store, true, 0, 3, (_, _) -> true);
+    var refusal = Refusal.newBuilder().setAuthor(ALICE).setWriter(2).setNumber(1).build();
+
+    search.read(order(ALICE, 0, new Op.SetParticipant(ALICE, Role.OWNER)), 1, 3);
+    if (stored) {
+      byte[] key = Keys.REFUSAL.of(PAD, new WriterId(ALICE, 2));
+      store.write(new Store.Batch().put(key, refusal.toByteArray()));
+    } else {
+      var denial = Denial.newBuilder().setRefusal(refusal);
+      search.read(Command.newBuilder().setConversation(PAD).setDenial(denial).build(), 2, 3);
+    }
+    search.read(order(ALICE, 1, new Op.RemoveParticipant(BOB)), 3, 3);
+
+    assertThat(search.rows()).isEmpty();
   }
 
   private static void apply(Ledger ledger, long index, Command command) {
