@@ -31,7 +31,7 @@ await run(async (federation) => {
     }
     await page.locator("dialog").waitFor();
     federation.relay("SIGCONT");
-    await says("Saved");
+    await says(control ? "Saved" : "Not all saved");
     await sleep(1000);
     // An app that closes the dialog at the refusal has confirmed nothing.
     if (!(await page.locator("dialog").isVisible())) return;
@@ -39,7 +39,7 @@ await run(async (federation) => {
     await page.locator("dialog").getByRole("button", { name: isLink ? "Apply" : "Delete" }).click();
     await sleep(1500);
     const said = (await page.locator(".toast").allInnerTexts()).filter((it) => !before.includes(it));
-    await says("Saved");
+    await says(control ? "Saved" : "Not all saved");
     await sleep(2000);
     const { messages } = await alice.api("GET", `conversations/${id}`);
     const isDone = isLink ? show(messages).includes("example.org/door") : !show(messages).includes("4711");

@@ -24,10 +24,10 @@ await run(async (federation) => {
     await page.locator("article").first().getByRole("textbox").click();
     await page.locator("article").first().getByRole("button", { name: "Reply" }).click();
     federation.relay("SIGCONT");
-    await says("Saved");
+    await says(control ? "Saved" : "Not all saved");
     await page.keyboard.type("Yes, go ahead", { delay: 50 });
     await sleep(1500);
-    await says("Saved");
+    await says(control ? "Saved" : "Not all saved");
     const { messages } = await alice.api("GET", `conversations/${id}`);
     const answer = messages.find((it) => it.text === "Yes, go ahead");
     if (answer?.parent !== messages[0].id) return `the reply to the first message was saved as ${show(messages.map(({ text, parent }) => ({ text, parent })))}`;
