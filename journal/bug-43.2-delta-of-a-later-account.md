@@ -16,4 +16,4 @@ It loads the document first. An account that a restore lost may repeat deltas th
 **Cost.** Such an account's unsent edits used to wait for a new invitation. Now they are refused, and listed under `/refused`.
 The look-up in a hash set that was made for each run of deltas is now made each time that deltas are passed on.
 
-**What remains.** The refusal comes one round trip to the host sooner than a stranger's, and the document counts towards the account's share of memory until then.
+**What remains.** The refusal comes sooner than a stranger's (390 ms against 514 in the simulation), and the document counts towards the account's share of memory until then. `itsRefusalTakesAsLongAsAStrangers` is expected to fail. No fix was tried.

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
@@ -178,6 +179,25 @@ class FinalAnswersTest extends CallStory {
     assertThat(again.getCode()).isEqualTo("not_participant");
     assertThat(alice.document().messageCount()).isEqualTo(1);
     assertThat(answer(post(late, "k", "now"))).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "43.2: a stranger's delta goes to the host, and this one must not",
+      withExceptions = AssertionError.class)
+  void itsRefusalTakesAsLongAsAStrangers() {
+    String late = "late@b.test";
+    save(new Op.SetParticipant(late, Role.EDITOR));
+    setRelay(100, Double.POSITIVE_INFINITY);
+    federation.runFor(ofSeconds(10));
+    RawClient client = new RawClient(federation, late);
+
+    long start = federation.scheduler().nanos();
+    var _ = refusalOfFirstDelta(client, late, "a.test/absent");
+    long between = federation.scheduler().nanos();
+    var _ = refusalOfFirstDelta(client, late, PAD);
+
+    assertThat(federation.scheduler().nanos() - between).isGreaterThan((between - start) * 9 / 10);
   }
 
   @Test
