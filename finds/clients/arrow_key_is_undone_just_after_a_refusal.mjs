@@ -27,7 +27,7 @@ await run(async (federation) => {
     await sleep(500);
     await page.keyboard.press("Delete");
     await sleep(1000);
-    await says(control ? "Saved" : "Not all saved");
+    await says("Not all saved");
     const [text] = await alice.texts(id);
     if (text !== "1000 euros") return `Bob deleted the 9, and Alice reads ${show(text)}`;
   });

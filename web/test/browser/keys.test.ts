@@ -180,6 +180,15 @@ test.each([
   await expect.poll(stored).toBe(`See {${style}:${ISSUE}} now`);
 });
 
+test("the correction of an address goes on after an undo", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.paste({ "text/plain": `${ISSUE}2` });
+  await bob.press("Backspace", "3", "Control+z");
+  await bob.type("4 now");
+  await expect.poll(stored).toContain(" now");
+  expect(stored()).toMatch(/^\{link=(.*4):\1\} now$/);
+});
+
 test.fails("a corrected address keeps its closing bracket", async () => {
   const { bob, stored } = await bobComposes();
   await bob.paste({ "text/plain": `${ISSUE}_(a)` });

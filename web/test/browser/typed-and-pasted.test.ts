@@ -101,6 +101,16 @@ const PASTED: [html: string, lines: string[]][] = [
     '<p style="display:flex">db-<mark style="padding:2px">prod</mark>-7 max_<wbr>wal</p>',
     ["db-prod-7 max_wal"],
   ],
+  ['<p style="display:flex"><b style="padding-inline:16px">12</b><b>3</b></p>', ["12 3"]],
+  [
+    '<p style="display:flex"><b>1</b><i style="flex:1"></i><b>2</b><svg></svg><b>3</b></p>',
+    ["1 2 3"],
+  ],
+  ['<p style="display:flex">12<b style="margin-left:auto">3</b></p>', ["12 3"]],
+  [
+    '<p style="display:flex;white-space:pre-wrap"><b style="width:9em">12</b><b>3</b></p>',
+    ["12 3"],
+  ],
   ['<code style="display:inline-flex;gap:1px"><b>db</b><b>.drop</b></code>', ["db.drop"]],
   [
     '(<i style="display:inline-flex;gap:4px"><svg><title>Icon</title></svg>docs<b hidden>new</b></i>)',

@@ -48,7 +48,7 @@ export class AddressEdits {
     const [from, to] = [mapping.map(step.from, -1), mapping.map(step.to, 1)];
     const address = addressBefore(tr, from, to);
     const cutsEnd = link !== undefined && link.to <= step.to;
-    const isCorrected = address && (cutsEnd || address.href === this.corrected);
+    const isCorrected = address && (cutsEnd || this.corrected?.startsWith(address.href));
     this.corrected = isCorrected ? extendOver(tr, address, from, to) : undefined;
   }
 }

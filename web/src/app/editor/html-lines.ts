@@ -132,10 +132,25 @@ class Reader implements Pasted {
     return isLaidOut(node) && !(node instanceof SVGElement) && Boolean(node.textContent?.trim());
   }
 
-  private areApart(left: Node, right: Node, { parting, keepSpaces }: Context): boolean {
+  private areApart(left: Node, right: Node, { parting }: Context): boolean {
     if (parting !== "boxes") return parting === "space";
-    if (keepSpaces || !(left instanceof HTMLElement && right instanceof HTMLElement)) return false;
-    return standApart(styleOf(left, this.classStyles), styleOf(right, this.classStyles));
+    for (
+      let between = left.nextSibling;
+      between && between !== right;
+      between = between.nextSibling
+    )
+      if (this.isSpacer(between)) return true;
+    const [before, after] = [left, right].map((it) =>
+      it instanceof HTMLElement ? styleOf(it, this.classStyles) : undefined,
+    );
+    if (before && after) return standApart(before, after);
+    return before?.marginRight === "auto" || after?.marginLeft === "auto";
+  }
+
+  private isSpacer(node: Node): boolean {
+    if (!(node instanceof HTMLElement)) return node instanceof SVGElement;
+    const style = styleOf(node, this.classStyles);
+    return !isHidden(node, style) && standApart(style, style);
   }
 
   /** With `evenEmpty`, ends a line that has no text too, and gives it those attributes. */

@@ -96,7 +96,16 @@ export function partingOf(
 
 /** Whether two neighbours in a flex row have room between them, or are sized as columns. */
 export function standApart(left: CSSStyleDeclaration, right: CSSStyleDeclaration): boolean {
-  const between = [left.paddingRight, left.marginRight, right.marginLeft, right.paddingLeft];
+  const between = [
+    left.paddingRight,
+    left.marginRight,
+    right.marginLeft,
+    right.paddingLeft,
+    left.paddingInlineEnd,
+    left.marginInlineEnd,
+    right.marginInlineStart,
+    right.paddingInlineStart,
+  ];
   const sizes = [left, right].flatMap((it) => [it.width, it.minWidth, it.flexBasis, it.flexGrow]);
   return [...between, ...sizes].some(takesRoom) || between.includes("auto");
 }

@@ -155,6 +155,13 @@ final class Admission {
       return;
     }
     boolean admitted = creating || access.admits(copy, document, address);
+    if (admitted
+        && !viewer.resumes()
+        && !access.lists(copy, address)
+        && document.version() < copy.version()) {
+      viewer.needs = copy.version(); // A departure leaves the outbox before the document has it.
+      return;
+    }
     if (!admitted && !viewer.resumed) {
       turnAway(viewer, document.version());
     } else if (document.version() < viewer.open.getVersion()) {
