@@ -456,6 +456,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [fi
 | 54.3 | [Repeats of a lost account's saved writes were denied for good](bug-54.3-repeat-of-a-lost-account.md) |
 | 55.1 | [After a departure was held, an open got a snapshot while the copy caught up](bug-55.1-snapshot-after-a-held-departure.md) |
 | 56.1, 56.2 | [Two fixes of the editor had been narrowed too far](bug-56.1-fixes-that-were-too-narrow.md) |
+| 57.1 | [On a thin link, a follower stopped a conversation for a key that it had hardly asked for](bug-57.1-patience-for-a-signer.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](bug-removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](bug-restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](bug-token-revoked-unseen.md) |

@@ -57,9 +57,7 @@ final class SignerWait {
     for (Signatures.Claim claim : claims) {
       ByteString id = claim.proof().getSigner();
       String fault = signerGate.turnedDown(link.peer(), id);
-      if (fault == null
-          && now - since > PATIENCE_NANOS + 2 * link.roundTripNanos()
-          && !link.isLost()) {
+      if (fault == null && now - since > patienceNanos() && !link.isLost()) {
         fault = "a key that " + link.peer() + " does not supply";
       }
       if (fault != null) {
@@ -99,6 +97,12 @@ final class SignerWait {
   private void overdue() {
     asked.clear();
     takeBlocked().forEach(++asks % ASKS_PER_SEGMENT == 0 ? wantAgain : retry);
+  }
+
+  /** However slow the link, it covers the requests for a segment and for its second copy. */
+  private long patienceNanos() {
+    long asking = 2 * ASKS_PER_SEGMENT * 2 * link.timeoutNanos();
+    return Math.max(PATIENCE_NANOS, asking) + 2 * link.roundTripNanos();
   }
 
   private List<Fetch> takeBlocked() {

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomRunTest {
   /** Never swap a failing seed for another: fix the system. */
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 30);
+    long signerOverAThinLink = 41_007_585;
+    return LongStream.concat(LongStream.rangeClosed(1, 30), LongStream.of(signerOverAThinLink));
   }
 
   @ParameterizedTest
