@@ -20,4 +20,4 @@ builds `Last-Event-ID` from a version gets `diverged` there when nothing was los
 
 `after=` stays a plain version of today's history, or a program could never start again.
 
-Later: a second restore did need more, and so did followers and overrides. See [bug 1.12](bug-1.12-streams-skip-renumbered-versions.md).
+Later: a second restore did need more, and so did followers and overrides. See [bug 1.12](bugs/1.12-streams-skip-renumbered-versions.md).

@@ -37,8 +37,8 @@ Those in `planted/log/` need a fault within a disk write of a commit. 1,500 fede
 | A barrier waits only for the leader's commit index | 1 | A barrier ran before an entry that a follower had applied. |
 | A follower commits before its own disk has the entry | 213 | A barrier ran before an entry that had been applied. |
 | A follower commits by an earlier leader's word | 3,814 | The same. |
-| After a failed read, any store will do ([1.2](bug-1.2-passing-read-errors.md)) | 29 | A node served without entries that had been committed. |
-| An override hides a restore ([1.5](bug-1.5-override-of-a-lone-restore.md)) | 2 | A store had a gap. |
+| After a failed read, any store will do ([1.2](bugs/1.2-passing-read-errors.md)) | 29 | A node served without entries that had been committed. |
+| An override hides a restore ([1.5](bugs/1.5-override-of-a-lone-restore.md)) | 2 | A store had a gap. |
 
 One more bug, applying the log again without skipping what a conversation already holds, passed
 1,000 seeds. Orders and appends ignore repeats by themselves, so that skip is a second guard, which the

@@ -23,7 +23,7 @@ If a delta is sent before it is on the disk, a dead page may have sent one more 
 So the newest stored delta may carry `last`, which promises that no later one was sent, and only such a writer is carried on.
 
 At first the page set it only when it was hidden for good, or after a second with no typing, to keep the disk out of
-each keystroke's path. That failed [after a crash](bug-6.5-after-a-refusal.md), and now every delta that follows an unsaved one is stored first.
+each keystroke's path. That failed [after a crash](bugs/6.5-after-a-refusal.md), and now every delta that follows an unsaved one is stored first.
 
 ## A snapshot has no stamps
 
