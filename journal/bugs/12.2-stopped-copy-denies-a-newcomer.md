@@ -10,6 +10,6 @@ The length of a history that disagrees with the copy no longer settles who takes
 
 **What failed first.** Leaving a newcomer's `Open` to wait brought 9.6 back, and `AbsenceTest` caught it. A socket has no "unavailable", so it is told `STOPPED`, with the reason, and then `NOT_FOUND`: "not on your server".
 
-**Test.** `StoppedCopyTest`, and `finds/record/stopped_copy_denies_a_new_participant.py`.
+**Test.** `StoppedCopyTest`, and `7bc1dc8d:finds/record/stopped_copy_denies_a_new_participant.py`.
 
 **Cost.** One optional field in the federation's packets. An outsider's call to a stopped copy takes a round trip. A host of 0.2.0 does not answer, so that call gets 503 until the host is upgraded.

@@ -14,4 +14,4 @@ A page that closed before it heard of the replacement made no correction. Now th
 
 **Still open.** No correction is made if the page that sends the deltas closes without showing the conversation, or no page returns, or the edit was answered as saved before its page closed, or 20,000 versions have passed. No placement avoids that, and the merge rule is frozen. A test marked to fail shows it.
 
-**Test.** crossings.test.ts, left-edits.test.ts, "the next page" in crossing-edits.test.ts, beside-others.test.ts, "words added after", and finds/clients/correction_lands_after_words_added_meanwhile.mjs. **Cost.** A weak map entry for each key, and a look at the neighbour of each incoming insert. A page that shows a conversation for which it has adopted edits reads the changes since their base once.
+**Test.** crossings.test.ts, left-edits.test.ts, "the next page" in crossing-edits.test.ts, beside-others.test.ts, "words added after", and tests/system/clients/correction_lands_after_words_added_meanwhile.mjs. **Cost.** A weak map entry for each key, and a look at the neighbour of each incoming insert. A page that shows a conversation for which it has adopted edits reads the changes since their base once.

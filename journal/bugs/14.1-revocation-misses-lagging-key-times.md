@@ -17,7 +17,7 @@ Judging every entry at its shown time: one wrong clock would then spoil stored h
 **What failed first.** `WrongClockTest` exports before any peer has agreed with the corrected clock. An export now also has the correction if the clock is back at the proven time.
 
 **Tests.** The simulation's `LaggingKeyTimeTest`, six of whose nine cases failed before. It replaces a unit test that asked for a key time without lag, which 1.16 rules out.
-`ExportAuditTest.aCorrectionOfTheClockNeedsTheHostsSignatureAndStopsAtTheKeyTime`, and `finds/operator/backdated_revocation_misses_lagging_key_times.py`.
+`ExportAuditTest.aCorrectionOfTheClockNeedsTheHostsSignatureAndStopsAtTheKeyTime`, and `7bc1dc8d:finds/operator/backdated_revocation_misses_lagging_key_times.py`.
 
 **Cost.** While key time lags, shown times are rounded to 10 ms, and the leader logs a row a minute. Followers and `verify` of 0.2.0 still judge at the lagging key time.
 An export from before a correction lacks it, as does a host restored from before the wrong clock, and fails as under 0.2.0. So does one in 600,000 of the entries that 0.2.0 stored under one wrong clock, which bears the mark [by chance](34.1-a-mark-by-chance.md). Both need a key that ended before the shown time, and can be [acknowledged](1.7-slow-clock-revoked-key.md).

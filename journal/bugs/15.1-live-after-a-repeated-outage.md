@@ -9,6 +9,6 @@ The tester also saw entries `live` for a moment between a segment's proposal and
 
 **What was not done.** Ending the connection would have been simpler, but one large frame on a thin link looks like an outage, and 3.1 would have come back.
 
-**Test.** `CopyStateTest.aConnectionThatOutlastsAnOutageDoesNotMakeWhatItHeldUpLive`, and `finds/record/copies_say_live_after_a_repeated_outage.py`.
+**Test.** `CopyStateTest.aConnectionThatOutlastsAnOutageDoesNotMakeWhatItHeldUpLive`, and `7bc1dc8d:finds/record/copies_say_live_after_a_repeated_outage.py`.
 
 **Cost.** One listing after each such stall. A host of 0.2.0 ignores the second subscription, so the follower starts a new connection after a minute. No new field.

@@ -6,4 +6,4 @@
 
 **Fix.** Carets are drawn in a layer over the editor, so the editable text has no element for them and no browser can treat one specially. They are placed between layout and paint, when the text or its size has changed.
 
-**Test.** beside-others.test.ts, "adds nothing to the editor", in Chromium, and finds/clients/firefox_loses_keys_at_anothers_caret.mjs in Firefox. The tests that looked at a caret's neighbouring nodes now look at where it is drawn. Safari was not tried. **Cost.** Up to 12 positions are measured in each frame in which a message with others' carets changes.
+**Test.** beside-others.test.ts, "adds nothing to the editor", in Chromium, and tests/system/clients/firefox_loses_keys_at_anothers_caret.mjs in Firefox. The tests that looked at a caret's neighbouring nodes now look at where it is drawn. Safari was not tried. **Cost.** Up to 12 positions are measured in each frame in which a message with others' carets changes.

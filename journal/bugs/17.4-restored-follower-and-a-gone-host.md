@@ -13,7 +13,7 @@ The promises say that a restored domain gets back every version that some domain
 - A domain that the host has blocked sees the host as gone, and could have read on through a lender. Hosts told their peers of such roots, which was [not enough](37.1-blocked-domain-borrows.md).
 - The lender may hold a branch that the host gave up. As a fork, that would have stopped for good a copy that used to catch up. So borrowed versions are provisional, and the host's answer keeps or cuts them (`Verdict`).
 
-**Test.** `RestoredFollowerTest`, `DishonestLoanTest`, and `finds/operator/restored_follower_is_not_helped_by_other_followers.py`.
+**Test.** `RestoredFollowerTest`, `DishonestLoanTest`, and `7bc1dc8d:finds/operator/restored_follower_is_not_helped_by_other_followers.py`.
 
 **Not chosen.** Holding up the recovery for loans: a host that is gone makes the operator end it anyway. Wants and a `Fetcher`: their failures stop a conversation, which no lender may do.
 

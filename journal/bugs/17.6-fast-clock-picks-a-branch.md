@@ -9,7 +9,7 @@ If the spans overlap, or the times deny the hallmarks, the recovery waits for th
 
 **Not chosen.** Key time alone: it lags after a restore, and is up to two minutes ahead under a wrong clock.
 
-**Test.** `SecondRestoreTest.aClockThatWasAheadDoesNotMakeTheAbandonedBranchTheLater`, and `finds/operator/fast_clock_makes_a_restore_take_an_abandoned_branch.py`.
+**Test.** `SecondRestoreTest.aClockThatWasAheadDoesNotMakeTheAbandonedBranchTheLater`, and `7bc1dc8d:finds/operator/fast_clock_makes_a_restore_take_an_abandoned_branch.py`.
 
 **Cost.** Some recoveries wait that used to guess.
 
@@ -36,6 +36,6 @@ No rule can choose here. The host sees the same bytes whether 0.2.0 wrote before
 
 **Not chosen.** A hallmark on every head of an upgraded domain. Fewer recoveries would wait, but each keystroke would pay.
 
-**Test.** `SecondRestoreTest.aLaterBranchWithoutAHallmarkIsNotGivenUpForItsSlowClock` and `finds/operator/slow_clock_after_going_back_loses_a_branch.py`. Both failed before.
+**Test.** `SecondRestoreTest.aLaterBranchWithoutAHallmarkIsNotGivenUpForItsSlowClock` and `tests/system/servers/slow_clock_after_going_back_loses_a_branch.py`. Both failed before.
 
 **Cost.** If an upgraded domain gives up a branch at its first restore, later recoveries wait for the operator for as long as a follower holds that branch.

@@ -24,7 +24,7 @@ They took 10 to 20 s and 4,400 tries to get in, where 0.2.0 took under 5 s and o
 and all of it again after a minute in which the port was never full. Handshakes that have begun take turns with new ones, and work for a peer that got in does not count against the strangers' half of the thread.
 The places, and what each may hold, are as before.
 
-| `finds/operator/returning_nodes_displace_each_other.py`: 1,000 nodes, 312 places, four shared cores | Tries | Seconds |
+| `tests/system/servers/returning_nodes_displace_each_other.py`: 1,000 nodes, 312 places, four shared cores | Tries | Seconds |
 |---|---|---|
 | 0.2.0, three runs | 1,000 | 3.6-4.0 |
 | Before, two | 2,754-3,179 | 8.1-11.2 |

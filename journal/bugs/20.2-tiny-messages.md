@@ -8,7 +8,7 @@ Left over from [11.3](11.3-nameless-opens.md). Under 4 MiB frames of empty opens
 All of an account's backlogs have one place in the background work, and go about 1 KiB at a time. A message's fields are counted before it is parsed.
 The same script then saw a median of 18 ms, and at most 97 ms.
 
-**Tests.** `ClientFramesTest` in `simulation`; `finds/clients/tiny_messages_delay_other_accounts.py`.
+**Tests.** `ClientFramesTest` in `simulation`; `tests/system/servers/tiny_messages_delay_other_accounts.py`.
 
 **Cost.** A keystroke reads the clock once more. A frame of over 16 KiB waits for a turn in the background. A message of over about 7,000 fields, which no client sends, ends its connection.
 What still waits when a connection closes is dropped, unanswered.

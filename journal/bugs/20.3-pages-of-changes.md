@@ -6,6 +6,6 @@ Found by reading. Four accounts asked for 16 pages each of a history of fine for
 
 **Fix.** A page ends once it has 256 KiB of entries. Counting the call higher would have made every program that polls wait for the few that catch up.
 
-**Tests.** `ChangesPageTest`; `finds/clients/pages_of_changes_exhaust_the_heap.py`.
+**Tests.** `ChangesPageTest`; `tests/system/servers/pages_of_changes_exhaust_the_heap.py`.
 
 **Cost.** A long history takes more calls. A page could always be shorter than its limit.

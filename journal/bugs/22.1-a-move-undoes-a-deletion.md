@@ -13,4 +13,4 @@ The first idea was that the mover always deletes its copy. That loses text when 
 
 **Left.** So if the move is first, and the deleter is a program, a page of 0.2.0, or a page that closes before it hears of the move, the words stay. No typing is lost by that. `open-bugs.test.ts` shows it.
 
-**Test.** `crossings.test.ts`: "a deletion crosses a move", "two tabs", and the seeded "over slow links"; `finds/clients/move_undoes_a_crossing_deletion.mjs`. **Cost.** One more operation for each move.
+**Test.** `crossings.test.ts`: "a deletion crosses a move", "two tabs", and the seeded "over slow links"; `tests/system/clients/move_undoes_a_crossing_deletion.mjs`. **Cost.** One more operation for each move.

@@ -18,4 +18,4 @@ The store's own mark would not do: it is flushed every 16 MB of log, which is we
 a second's entries, or as many as the kernel had not written back at a power cut. That used to be a wait. It is the case that [1.2](1.2-passing-read-errors.md) leaves, where only one page was hidden.
 If the mark cannot be read either, the node still waits.
 
-**Test.** `finds/operator/unreadable_log_and_a_power_cut_stop_a_domain.py`, and `UnreadableLogTest.aLogThatIsLostAltogetherIsRepairedAfterAllThreeHaveRestarted`. Both failed before. `theLastHolderWaits…` hold the other side.
+**Test.** `tests/system/servers/unreadable_log_and_a_power_cut_stop_a_domain.py`, and `UnreadableLogTest.aLogThatIsLostAltogetherIsRepairedAfterAllThreeHaveRestarted`. Both failed before. `theLastHolderWaits…` hold the other side.

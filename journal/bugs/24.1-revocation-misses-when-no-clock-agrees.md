@@ -17,7 +17,7 @@ An expiry, or a revocation from now, spans nothing, so [1.16](1.16-key-times-ahe
 The list's own date cannot end the span, since each later revocation moves it.
 
 **Tests.** Six cases of `LaggingKeyTimeTest` fail without the mark, and three more guard a wrong clock's entries. `FileKeyringTest.aBackdatedRevocationKeepsItsSpanThroughLaterLists`.
-`finds/operator/revocation_misses_edits_of_a_peer_whose_clock_is_off.py` and `revocation_misses_edits_of_a_lone_host.py` showed it on real processes, and are now right.
+`7bc1dc8d:finds/operator/revocation_misses_edits_of_a_peer_whose_clock_is_off.py` and `revocation_misses_edits_of_a_lone_host.py` showed it on real processes, and are now right.
 
 **Cost.** About 35 bytes for each backdated certificate in `revoked.pem`. Release 0.2.0 passes over them and writes none. While a host doubts its clock, shown times are rounded to 10 ms and the leader logs a row a minute.
 An honest entry that one wrong clock dated into such a span fails until it is corrected or acknowledged. So can one that 0.2.0 stored, by the chance of [34.1](34.1-a-mark-by-chance.md).

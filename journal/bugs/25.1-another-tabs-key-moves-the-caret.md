@@ -10,6 +10,6 @@ The sibling's next copy brings the text back, but nothing brings the caret back.
 
 **Fix.** The sharing of typing between tabs [was undone](4.12-takeovers-between-tabs.md).
 
-**Test.** `finds/clients/another_tabs_key_moves_the_caret.mjs`. Without the sharing it cannot be set up.
+**Test.** `tests/system/clients/another_tabs_key_moves_the_caret.mjs`. Without the sharing it cannot be set up.
 
 **Cost.** A second tab again sees typing only once it is saved.

@@ -12,6 +12,6 @@ then kept the old deltas and ignored every later copy. Its next keys reused the 
 
 **Fix.** The sharing of typing between tabs [was undone](4.12-takeovers-between-tabs.md).
 
-**Test.** `finds/clients/tab_adopts_typing_that_another_has_taken.mjs`. Without the sharing it cannot be set up.
+**Test.** `tests/system/clients/tab_adopts_typing_that_another_has_taken.mjs`. Without the sharing it cannot be set up.
 
 **Cost.** A second tab again sees typing only once it is saved.

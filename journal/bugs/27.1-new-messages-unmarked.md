@@ -6,6 +6,6 @@ Found by the tester of the limits' fixes. After three pastes of 100,000 letters,
 
 **Fix.** It reads on, up to 16 pages and the same 5,000 versions.
 
-**Tests.** `web/test/unit/unread.test.ts`; `finds/clients/messages_after_a_paste_are_not_marked_new.mjs`.
+**Tests.** `web/test/unit/unread.test.ts`; `tests/system/clients/messages_after_a_paste_are_not_marked_new.mjs`.
 
 **Cost.** Up to 16 calls on opening a conversation with much that is unread.

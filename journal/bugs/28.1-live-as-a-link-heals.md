@@ -21,7 +21,7 @@ The copies of a host that returns are unconfirmed until the leader has answered 
 
 **What was not done.** Doubting every copy whenever its host lacks anything would be simpler. But one late fetch, or a failover during typing, would then flash a notice in all of that host's open conversations.
 
-**Test.** `CopyStateTest`, from `aSocketIsToldLiveOnlyAfterAllThatAnOutageHeldUp` to `aConversationInWhichPeopleAreTypingIsLive`. In `finds/record/`: `read_during_a_catch_up_is_stale_but_live.py`, `inbox_entry_from_before_a_catch_up_says_live.py`, `open_conversation_says_live_as_a_link_heals.py` and `read_as_a_link_heals_says_live.py`.
+**Test.** `CopyStateTest`, from `aSocketIsToldLiveOnlyAfterAllThatAnOutageHeldUp` to `aConversationInWhichPeopleAreTypingIsLive`. In `7bc1dc8d:finds/record/`: `read_during_a_catch_up_is_stale_but_live.py`, `inbox_entry_from_before_a_catch_up_says_live.py`, `open_conversation_says_live_as_a_link_heals.py` and `read_as_a_link_heals_says_live.py`.
 
 **Cost.** One more round trip within the domain for a read that had to ask, and before a socket hears `live` again. A page of the inbox is made twice if a copy that had to be asked about changed meanwhile.
 A read that began during a catch-up says `catching_up` even if it has everything. On a keystroke's path there are two more tests of a flag.

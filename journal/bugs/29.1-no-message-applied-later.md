@@ -11,6 +11,6 @@ A request that makes no delta, under a key that has made one, is `key_reused`.
 
 **The other local denials.** `does_not_fit` and a delta's size depend only on the request and its base version. `exists` and `key_reused` never pass. The rest were logged already.
 
-**Test.** `FinalAnswersTest.anEditOfAMessageThatWasNotThereIsNotAppliedOnceItIs` and `aMessageThatTheHostMayHaveIsNotDenied`, and `finds/clients/write_denied_no_message_is_applied_later.mjs`.
+**Test.** `FinalAnswersTest.anEditOfAMessageThatWasNotThereIsNotAppliedOnceItIs` and `aMessageThatTheHostMayHaveIsNotDenied`, and `7bc1dc8d:finds/clients/write_denied_no_message_is_applied_later.mjs`.
 
 **Cost.** At a follower, that 404 takes a round trip to the host. With a key it takes a log entry, and the key keeps the answer.

@@ -6,4 +6,4 @@
 
 **Fix.** All three have rules. A link is read only if its scheme is safe, and an anchor only with a number. Pasted HTML does not come this way. Playback's author mark needs no rule, since playback takes no edits.
 
-**Test.** `compositions.test.ts`, `finds/clients/firefox_key_before_a_link_removes_it.mjs` and `composition_in_a_link_removes_it.mjs`. The rules for lines and anchors have no case that fails without them. **Cost.** None.
+**Test.** `compositions.test.ts`, `tests/system/clients/firefox_key_before_a_link_removes_it.mjs` and `composition_in_a_link_removes_it.mjs`. The rules for lines and anchors have no case that fails without them. **Cost.** None.

@@ -6,4 +6,4 @@
 
 **Fix.** The mark holds an empty picture, which takes no room and is left out of what is copied. An empty `span` or `svg` inside did not help, and a character would have become part of the page's text.
 
-**Test.** "a cancelled composition keeps" in `compositions.test.ts`, and `finds/clients/cancelled_composition_deletes_an_anchor.mjs`. **Cost.** None.
+**Test.** "a cancelled composition keeps" in `compositions.test.ts`, and `7bc1dc8d:finds/clients/cancelled_composition_deletes_an_anchor.mjs`. **Cost.** None.

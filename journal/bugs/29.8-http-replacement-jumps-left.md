@@ -16,6 +16,6 @@ Looking the first delta up beforehand would have missed a try that was still on 
 The Java client has no call that replaces. A `delete` and then an `insert` at its position do give "resolvednot ", as does a `Splice` given to `LocalConversation.edit`, which no program here makes and `Editor` does not offer.
 That is left, since it is the documented place of an insert. [Client libraries](../../docs/clients.md) gives the order that comes out right.
 
-**Test.** `ReplacementTest`, and `finds/clients/http_replacement_jumps_over_anothers_word.mjs`.
+**Test.** `ReplacementTest`, and `7bc1dc8d:finds/clients/http_replacement_jumps_over_anothers_word.mjs`.
 
 **Cost.** One more step for each replacement, and a second walk of the message. A node that lacks this fix answers `key_reused` to the repeat of a replacement that a fixed node made.

@@ -6,6 +6,6 @@
 
 **Fix.** It is a list.
 
-**Tests.** `VerifyCommandTest.trustsEveryRootThatItIsGivenForOneDomain`, and `finds/operator/verify_drops_a_domains_other_root.py`.
+**Tests.** `VerifyCommandTest.trustsEveryRootThatItIsGivenForOneDomain`, and `7bc1dc8d:finds/operator/verify_drops_a_domains_other_root.py`.
 
 **Cost.** None.

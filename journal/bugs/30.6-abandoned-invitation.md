@@ -8,6 +8,6 @@
 
 **Fix.** [31.1's](31.1-second-restore-undoes-a-removal.md) fix makes no invitation again, and only the latest change of each participant counts.
 
-**Test.** `LoweringsTest`, and the script in finds/.
+**Test.** `LoweringsTest`, and the script in 7bc1dc8d:finds/.
 
 **Cost.** None beyond [31.1's](31.1-second-restore-undoes-a-removal.md).

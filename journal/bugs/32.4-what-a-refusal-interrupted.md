@@ -9,6 +9,6 @@
 | 32.2: a confirmed deletion or link was dropped under "Saved" | The dialog held the old document, which takes no edits. | It acts on the current one. If it cannot, as when the selected words were refused, it says so. |
 | Undo forgot the saved edits | Its history named the old items. | Each old item knows its copy, and the saved part of the history is carried over. Redo is not. |
 
-**Test.** `interruptions.test.ts`, and in `finds/clients`: `keys_go_nowhere_after_a_refusal_in_a_deleted_message.mjs`, `reply_leaves_its_thread_at_a_refusal.mjs` and `confirmed_deletion_is_dropped_after_a_refusal.mjs`.
+**Test.** `interruptions.test.ts`, and in `7bc1dc8d:finds/clients`: `keys_go_nowhere_after_a_refusal_in_a_deleted_message.mjs`, `reply_leaves_its_thread_at_a_refusal.mjs` and `confirmed_deletion_is_dropped_after_a_refusal.mjs`.
 
 **Cost.** A refusal copies the items of the messages that have been shown. Where the document must be loaded anew, undo still starts empty.

@@ -8,4 +8,4 @@
 
 That passed the test, but the script still failed now and then. ProseMirror also puts the caret back after 20 ms if it is where the focus left it, which was the start. Now the caret is in its place before ProseMirror hears of the focus.
 
-**Test.** "an arrow key to the start" in `interruptions.test.ts` for the first cause, and `finds/clients/arrow_key_is_undone_just_after_a_refusal.mjs` for both. **Cost.** None.
+**Test.** "an arrow key to the start" in `interruptions.test.ts` for the first cause, and `tests/system/clients/arrow_key_is_undone_just_after_a_refusal.mjs` for both. **Cost.** None.

@@ -9,6 +9,6 @@ After a restore or an override it already stopped at once.
 
 **Fix.** A follower also compares them when the host's first position on a connection is before the one that it subscribed from (`HostPosition.isRewoundTo`).
 
-**Test.** `EndedRecoveryTest.soIsOneWhoseDisksWereAllRolledBack`, whose three cases failed before, and `finds/operator/rolled_back_host_goes_unnoticed.py`.
+**Test.** `EndedRecoveryTest.soIsOneWhoseDisksWereAllRolledBack`, whose three cases failed before, and `7bc1dc8d:finds/operator/rolled_back_host_goes_unnoticed.py`.
 
 **Cost.** None on the wire. A follower that is away until the host's log has grown past its old length still notices only at the next edit, as the promises allow.

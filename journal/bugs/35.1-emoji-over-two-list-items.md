@@ -6,4 +6,4 @@
 
 **Fix.** The editor replaces such a selection itself.
 
-**Test.** "an emoji over the end of" in `compositions.test.ts`, and `finds/clients/emoji_over_two_list_items_deletes_words.mjs`. **Cost.** One check for each key.
+**Test.** "an emoji over the end of" in `compositions.test.ts`, and `7bc1dc8d:finds/clients/emoji_over_two_list_items_deletes_words.mjs`. **Cost.** One check for each key.

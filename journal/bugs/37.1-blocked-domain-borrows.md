@@ -12,7 +12,7 @@ In 37.1 it had been set up again under a root that only the lender knew. In 37.2
 **Fix.** The list is now of those who *may* read, by name and root (`Audiences`), and without one nothing is lent. Each packet of history has the number of the list that held when it left.
 A follower that lacks that list empties its own before it logs the history. Borrowed copies are not lent.
 
-**Test.** Four cases of `RestoredFollowerTest`, and `finds/operator/blocked_domain_borrows_under_a_new_root.py` and `restored_lender_forgets_a_block.py`.
+**Test.** Four cases of `RestoredFollowerTest`, and `tests/system/servers/blocked_domain_borrows_under_a_new_root.py` and `restored_lender_forgets_a_block.py`.
 
 **Cost.** Three bytes in each packet of history, and 16 for each trusted root on each connection. Peers that know a root can tell whether the host trusts it.
 Nothing is lent of a host on 0.2.0, or to a domain whose new root the host never added. A restored follower that has borrowed some of a conversation lends none of it until the host returns.

@@ -10,7 +10,7 @@
 
 **Not chosen.** Lowering the rows in the cut. A restart replays rows but not a stored cut, which would bring the old mark back.
 
-**Test.** `RestoredFollowerTest.whatTakesThePlaceOfSuchABranchIsUnread`, and `finds/operator/disowned_loan_marks_new_posts_read.py`.
+**Test.** `RestoredFollowerTest.whatTakesThePlaceOfSuchABranchIsUnread`, and `7bc1dc8d:finds/operator/disowned_loan_marks_new_posts_read.py`.
 
 **Cost.** Eight more bytes for each mark. A lost mark that was not in a loan falls back to the conversation's first restore or cut, so some that was read can show as unread.
 A mark of an earlier release has no hash, and is believed once the history is that long.

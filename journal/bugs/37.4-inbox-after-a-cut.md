@@ -8,6 +8,6 @@
 
 **Fix.** The ledger announces every cut, with those who took part before it, and `Inboxes` moves the conversation for them and for those who take part now.
 
-**Test.** `RestoredFollowerTest.inboxesHearThatSuchABranchHasGone`, and `finds/operator/disowned_loan_leaves_the_inbox_stale.py`.
+**Test.** `RestoredFollowerTest.inboxesHearThatSuchABranchHasGone`, and `7bc1dc8d:finds/operator/disowned_loan_leaves_the_inbox_stale.py`.
 
 **Cost.** None.

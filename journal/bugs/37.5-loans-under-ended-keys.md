@@ -10,6 +10,6 @@ In 37.6 it had revoked its keys on closing down, and an author's root rested on 
 **Fix.** At a head whose key does not count, `Borrowing` reads ahead along the hashes. If it comes to a head that counts, it takes the segments on the way. A lent vouching must hold at its entries' time, and not now.
 
 **Test.** `RestoredFollowerTest.headsOfARevokedKeyAreTakenOnlyUnderALaterOneThatCounts` and `theHostsWordForARootComesWithIt`.
-`finds/operator/loan_stops_at_heads_of_a_revoked_key.py` and `loan_refuses_the_word_of_an_ended_key.py`.
+`7bc1dc8d:finds/operator/loan_stops_at_heads_of_a_revoked_key.py` and `loan_refuses_the_word_of_an_ended_key.py`.
 
 **Cost.** Such segments cross the relay twice, and at most 262,144 in a row are read ahead. A domain whose last participant was removed under the revoked key gets no later head, and so none of them.

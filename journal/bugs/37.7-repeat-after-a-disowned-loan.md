@@ -8,6 +8,6 @@
 
 **Fix.** If the base may have been cut, and the key's delta is held on a lost base or was refused with `bad_base`, the repeat gets that answer (`Write.onLostBase`).
 
-**Test.** `RestoredFollowerTest.theRepeatOfAWriteOnSuchABranchSaysThatItWasRefused`, and `finds/operator/disowned_loan_calls_a_repeat_another_request.py`.
+**Test.** `RestoredFollowerTest.theRepeatOfAWriteOnSuchABranchSaysThatItWasRefused`, and `7bc1dc8d:finds/operator/disowned_loan_calls_a_repeat_another_request.py`.
 
 **Cost.** In that case another request under the same key gets the first one's answer too, and not `key_reused`. Nothing of it is applied.

@@ -8,6 +8,6 @@
 
 **Fix.** The entry lists each span with its own start (`Backdatings`).
 
-**Test.** `FileKeyringTest.aLaterRevocationDisownsOnlyItsOwnSpan`, and `finds/operator/later_revocation_widens_an_earlier_one.py`.
+**Test.** `FileKeyringTest.aLaterRevocationDisownsOnlyItsOwnSpan`, and `7bc1dc8d:finds/operator/later_revocation_widens_an_earlier_one.py`.
 
 **Cost.** Ten more bytes for a backdated certificate, and 16 for each further span.

@@ -12,7 +12,7 @@ It does not store, delete, show or carry on those deltas, so a writer still has 
 
 **Rejected.** Adopting the deltas: their tab may wake and type on. Trying the failed deletion again: it would end 38.1 alone, and the row goes with the tab's next write.
 
-**Tests.** In the unit `role-changes.test.ts`, the four about "a stopped tab's" changes. `finds/clients/full_disk_leaves_a_turn_that_never_ends.mjs` and `stopped_tab_holds_typing_behind_a_saved_change.mjs`.
+**Tests.** In the unit `role-changes.test.ts`, the four about "a stopped tab's" changes. `tests/system/clients/full_disk_leaves_a_turn_that_never_ends.mjs` and `stopped_tab_holds_typing_behind_a_saved_change.mjs`.
 
 **Cost.** About 2.5 s for each change that must be repeated in turn. While the host is away, the server gets one more copy of those deltas from each waiting tab.
 A tab that is looking for a delta that the server called malformed repeats nothing.

@@ -10,6 +10,6 @@
 
 **Rejected.** Waiting in shared mode: a stopped tab would hold that too. A second lock for adoption: a tab of an earlier release would not know it, and two could adopt one writer.
 
-**Tests.** In the browser, "a stopped tab does not keep a closed tab's typing from the next one". `finds/clients/idle_stopped_tab_strands_a_closed_tabs_typing.mjs`.
+**Tests.** In the browser, "a stopped tab does not keep a closed tab's typing from the next one". `7bc1dc8d:finds/clients/idle_stopped_tab_strands_a_closed_tabs_typing.mjs`.
 
 **Cost.** A takeover starts up to 250 ms later, or a second in a hidden tab. A stopped tab of an earlier release still queues, and a tab that stops after it has adopted typing keeps it, like its own.

@@ -8,6 +8,6 @@
 
 **Fix.** An entry that has nothing unread counts only if it is as new as the version shown. Otherwise the page asks the server, before it moves the read mark.
 
-**Tests.** In the browser, "what is new is marked in a conversation whose entry in the list is out of date". `finds/clients/opening_during_an_outage_marks_nothing_new.mjs`.
+**Tests.** In the browser, "what is new is marked in a conversation whose entry in the list is out of date". `7bc1dc8d:finds/clients/opening_during_an_outage_marks_nothing_new.mjs`.
 
 **Cost.** One more request when a conversation is opened ahead of its entry.

@@ -9,7 +9,7 @@ So the conversation was released, or the last write was made, before the invitat
 
 **Fix.** `route.ts` adds the window's first listeners for these events when it loads, and the dialog subscribes to those.
 
-**Tests.** In the browser, "it is also made when the page goes elsewhere with the dialog open". `finds/clients/leaving_the_page_drops_a_waiting_invitation.mjs`.
+**Tests.** In the browser, "it is also made when the page goes elsewhere with the dialog open". `7bc1dc8d:finds/clients/leaving_the_page_drops_a_waiting_invitation.mjs`.
 
 ## A tab that closes, or goes to another site
 

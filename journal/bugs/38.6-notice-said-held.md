@@ -8,6 +8,6 @@
 
 **Fix.** While one waits, the notice says that it and the typing after it stay on this device, and for what.
 
-**Tests.** In the browser, "the notice says that a change which waits its turn is not held". `finds/clients/notice_says_the_server_holds_waiting_typing.mjs`.
+**Tests.** In the browser, "the notice says that a change which waits its turn is not held". `7bc1dc8d:finds/clients/notice_says_the_server_holds_waiting_typing.mjs`.
 
 **Cost.** With the host away, a change that need not wait may show these words until the server holds it.

@@ -8,6 +8,6 @@
 
 **Fix.** Without the server, only an inbox that lists the parent can vouch for anyone.
 
-**Tests.** In the browser, "a private reply whose parent the inbox lacks takes nobody without the server". `finds/clients/private_reply_to_an_unlisted_parent_takes_an_outsider.mjs`.
+**Tests.** In the browser, "a private reply whose parent the inbox lacks takes nobody without the server". `7bc1dc8d:finds/clients/private_reply_to_an_unlisted_parent_takes_an_outsider.mjs`.
 
 **Cost.** Offline, a conversation that names a parent which the account cannot read takes nobody, and says so. Online it does, as before.

@@ -16,7 +16,7 @@ If the clock was still ahead at the first restore, the removal was dated before 
 
 **Fix.** What the later epoch ordered itself counts, whatever its date. A hosted conversation's row names the first such version. Of two epochs, one that descends from the other is the later.
 
-**Test.** `RoleSearchTest`, `WithdrawalSearchTest.descentOrdersTwoEpochsWhateverTheirClocksSaid` and `finds/operator/clock_put_back_after_a_restore_hides_a_removal.py`. All fail without it.
+**Test.** `RoleSearchTest`, `WithdrawalSearchTest.descentOrdersTwoEpochsWhateverTheirClocksSaid` and `tests/system/servers/clock_put_back_after_a_restore_hides_a_removal.py`. All fail without it.
 
 **Cost.** One comparison for each hosted edit, and two numbers in the row. Clocks still order two epochs of which neither descends from the other, what an epoch took over from another, and two epochs' changes to one person's role.
 

@@ -10,7 +10,7 @@
 | 40.4: undo passed over words that someone deleted before a refusal and restored after it | The new document forgot that it was looking for their copies, and took a leap, which does not name them. | It inherits what the old one was looking for. |
 | 40.6: keys went nowhere after a cancelled link dialog | The dialog gave the focus back to an editor that had gone. | It puts the caret into the current editor when it closes. |
 
-**Test.** `interruptions.test.ts`, `after-refusals.test.ts`, and in `finds/clients`: `refusal_puts_the_caret_inside_a_word.mjs`, `undo_after_a_refusal_takes_anothers_edit.mjs` and `keys_go_nowhere_after_a_refusal_under_a_dialog.mjs`.
+**Test.** `interruptions.test.ts`, `after-refusals.test.ts`, and in `7bc1dc8d:finds/clients`: `refusal_puts_the_caret_inside_a_word.mjs`, `undo_after_a_refusal_takes_anothers_edit.mjs` and `keys_go_nowhere_after_a_refusal_under_a_dialog.mjs`.
 
 **Cost.** Two counts for each item with an unsaved style. The first fix of 40.4 looked only at the items, and so also dropped the undo of an earlier, saved change of the same style.
 

@@ -15,5 +15,5 @@ The first tests failed because `FakeHost` dropped a repeated delete when it reba
 
 **Still open.** As in [13.5](13.5-correction-after-added-words.md), nothing is corrected if no page that gets the deltas shows the conversation, or the copy was answered as saved before its page closed.
 
-**Test.** `left-edits.test.ts`, with a seeded comparison to a page that stays open. The last two tests of `web/test/unit/open-bugs.test.ts` show what is left, and are expected to fail. In `finds/clients`: `move_of_a_closed_page_doubles_words.mjs` and `undo_of_a_closed_page_doubles_words.mjs`.
+**Test.** `left-edits.test.ts`, with a seeded comparison to a page that stays open. The last two tests of `web/test/unit/open-bugs.test.ts` show what is left, and are expected to fail. In `7bc1dc8d:finds/clients`: `move_of_a_closed_page_doubles_words.mjs` and `undo_of_a_closed_page_doubles_words.mjs`.
 **Cost.** One more pass over history that was read anyway.

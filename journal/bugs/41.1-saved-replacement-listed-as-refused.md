@@ -11,6 +11,6 @@ The text was saved once and later repeats got the first answer, but `/v1/refused
 
 **Not chosen.** Not keeping the delta, which was the first idea. The log brings entries whose signatures have yet to be checked, so a host could have made held text disappear by forging a like one. Nor would it have helped with text that is kept already.
 
-**Test.** `ReplacementTest.aRepeatThatIsHeldAfterARestoreIsNotListedAsRefused`, whose two cases failed before, and `finds/operator/restore_calls_a_saved_replacement_refused.py`.
+**Test.** `ReplacementTest.aRepeatThatIsHeldAfterARestoreIsNotListedAsRefused`, whose two cases failed before, and `tests/system/servers/restore_calls_a_saved_replacement_refused.py`.
 
 **Cost.** The row stays, so each listing for that account loads that conversation.

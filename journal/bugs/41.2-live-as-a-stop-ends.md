@@ -12,7 +12,7 @@ The leader fetches them when the stop ends, but a fetch counts as behind only on
 **Fix.** Whenever a followed copy's stop or loan ends, each node asks the host how far it is, as for a first read (`Views.stopChanged`, `Glances.doubt`). The copy is `catching_up` until it has that much.
 Every such end passes through that one place: roots that agree, a host that agrees after `lattice resume`, a good copy, and a loan that is kept or dropped. The log and the protocol are unchanged.
 
-**Test.** `EndedStopTest`, `finds/operator/copy_says_live_once_roots_agree.py` and `finds/record/copy_says_live_as_its_stop_ends.py`. The cases of the roots and of `lattice resume` fail without the fix.
+**Test.** `EndedStopTest`, `7bc1dc8d:finds/operator/copy_says_live_once_roots_agree.py` and `7bc1dc8d:finds/record/copy_says_live_as_its_stop_ends.py`. The cases of the roots and of `lattice resume` fail without the fix.
 That of a good copy passes either way, so only the second script shows 41.3. A dropped loan has no new test: `RestoredFollowerTest` covers it, and passes either way too.
 
 **Cost.** Each node makes one inquiry for each stop or loan that ends, and its readers hear `live` a round trip and up to half a second later. Nothing changes on a keystroke's path.

@@ -8,6 +8,6 @@
 
 **Fix.** `HostSubscription` notes the last want that was sent while the connection was silent. Only the answer to a later one confirms a copy.
 
-**Test.** `HeldAnswerTest`, and `finds/record/stream_says_live_on_a_held_answer.py`. A first form of the test, with five rounds and one length of outage, did not show the bug.
+**Test.** `HeldAnswerTest`, and `7bc1dc8d:finds/record/stream_says_live_on_a_held_answer.py`. A first form of the test, with five rounds and one length of outage, did not show the bug.
 
 **Cost.** A copy that was asked about during an outage stays `catching_up` until it is asked about again, or the host has listed all its changes. Nothing changes on a keystroke's path.

@@ -8,6 +8,6 @@
 
 **What failed.** Two simulated copies of the tester's story, with pastes at five link speeds, never made the position overtake. The test has a scripted host send the packets in that order.
 
-**Test.** `LateListingTest`, and `finds/record/copy_says_live_before_its_host_has_listed.py`.
+**Test.** `LateListingTest`, and `7bc1dc8d:finds/record/copy_says_live_before_its_host_has_listed.py`.
 
 **Cost.** After a change of leader at a busy host, copies can say `catching_up` until that page comes.

@@ -11,7 +11,7 @@ It loads the document first. An account that a restore lost may repeat deltas th
 
 **What failed.** The tester of that fix showed (54.1) that a node which lagged gave the refusal though a new invitation was already saved. It now catches up first (`aLaggingNodeDoesNotRefuseSuchAnAccountOnceItIsInvitedAgain`).
 
-**Test.** `FinalAnswersTest.anAccountThatIsNewerThanItsInvitationIsRefusedAsAStrangerIs` and `aSavedDeltaIsNotRefusedThoughARestoreLostItsAccount`, and `finds/record/delta_of_a_later_account_is_never_answered.py`.
+**Test.** `FinalAnswersTest.anAccountThatIsNewerThanItsInvitationIsRefusedAsAStrangerIs` and `aSavedDeltaIsNotRefusedThoughARestoreLostItsAccount`, and `7bc1dc8d:finds/record/delta_of_a_later_account_is_never_answered.py`.
 
 **Cost.** Such an account's unsent edits used to wait for a new invitation. Now they are refused, and listed under `/refused`.
 The look-up in a hash set that was made for each run of deltas is now made each time that deltas are passed on.

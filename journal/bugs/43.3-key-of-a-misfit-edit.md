@@ -8,7 +8,7 @@
 
 **Fix.** Every denial of a write with a key is logged (`Denials.isDenial`), except `key_reused`. The host's own `exists`, for the loser of two creations, is in the log already.
 
-**Test.** `FinalAnswersTest.anEditThatDoesNotFitKeepsItsKey` and `aCreationOfATakenNameKeepsItsKey`, and `finds/record/key_of_a_misfit_edit_is_used_again.py`.
+**Test.** `FinalAnswersTest.anEditThatDoesNotFitKeepsItsKey` and `aCreationOfATakenNameKeepsItsKey`, and `7bc1dc8d:finds/record/key_of_a_misfit_edit_is_used_again.py`.
 
 **Cost.** Those answers take a log entry. A program that corrects such an edit needs a new key, which it did not in 0.2.0.
 

@@ -8,4 +8,4 @@
 
 **Not chosen.** No grace at all after a stale note. An ordinary failover can outlast a note by a moment.
 
-**Test.** `CopyStateTest.aHostsWordFromBeforeALongTimeWithoutALeaderGetsNoGrace`, and `finds/record/resume_after_a_domains_pause_is_live.py`.
+**Test.** `CopyStateTest.aHostsWordFromBeforeALongTimeWithoutALeaderGetsNoGrace`, and `7bc1dc8d:finds/record/resume_after_a_domains_pause_is_live.py`.

@@ -12,6 +12,6 @@
 
 **Still open.** In a code line, line breaks from `execCommand` become spaces, and so does a keyless `insertLineBreak` in a list. The screen shows what is saved, and no word is lost. The browser adds no item there, so `partListItems` does not help.
 
-**Test.** "dictated after composing" and "lines that an extension inserts" in `compositions.test.ts`; the one for a code line is expected to fail. In `finds/clients`: `lines_without_a_key_delete_the_rest_of_an_item.mjs` and `dictated_lines_in_a_list_are_lost.mjs`.
+**Test.** "dictated after composing" and "lines that an extension inserts" in `compositions.test.ts`; the one for a code line is expected to fail. In `7bc1dc8d:finds/clients`: `lines_without_a_key_delete_the_rest_of_an_item.mjs` and `dictated_lines_in_a_list_are_lost.mjs`.
 
 **Cost.** Each key's text is searched for a line break, and the items of the caret's list are counted.

@@ -8,4 +8,4 @@
 
 **Fix.** That line is left out, for styles, indents, ticks and the toolbar's state.
 
-**Test.** "styles no line that it only touches" in the unit tests' `editor.test.ts`, and `finds/clients/selected_line_takes_the_next_ones_tick.mjs`.
+**Test.** "styles no line that it only touches" in the unit tests' `editor.test.ts`, and `tests/system/clients/selected_line_takes_the_next_ones_tick.mjs`.

@@ -9,7 +9,7 @@
 
 A sentence's punctuation stays outside the link. So does Chinese, Japanese, Korean and Thai text, which follows an address with no space.
 
-**Test.** "a link takes in what continues its address" in `keys.test.ts`, and "composed leads to" in `compositions.test.ts`. In `finds/clients`: `corrected_address_leads_to_its_beginning.mjs` and `composition_leaves_a_link_at_its_old_address.mjs`.
+**Test.** "a link takes in what continues its address" in `keys.test.ts`, and "composed leads to" in `compositions.test.ts`. In `7bc1dc8d:finds/clients`: `corrected_address_leads_to_its_beginning.mjs` and `composition_leaves_a_link_at_its_old_address.mjs`.
 
 **Cost.** Each edit lists its line's links twice instead of once. A word typed straight after such a correction, with no space, becomes part of the address, and each such key is undone by itself.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The field is given a space for a line break. The stored title changes only when someone edits it.
 
-**Test.** "a line break in a title" in `keys.test.ts`, and `finds/clients/line_break_in_a_title_moves_the_caret.mjs`.
+**Test.** "a line break in a title" in `keys.test.ts`, and `7bc1dc8d:finds/clients/line_break_in_a_title_moves_the_caret.mjs`.

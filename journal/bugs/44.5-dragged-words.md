@@ -8,4 +8,4 @@
 
 **Fix.** A message cancels that event, since it makes its own moves. The title cancels it unless the words were dropped in the title.
 
-**Test.** "words dragged to the search" in `clipboard.test.ts`, and `finds/clients/dragging_words_to_the_search_deletes_them.mjs`.
+**Test.** "words dragged to the search" in `clipboard.test.ts`, and `7bc1dc8d:finds/clients/dragging_words_to_the_search_deletes_them.mjs`.

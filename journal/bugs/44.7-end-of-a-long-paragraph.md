@@ -8,4 +8,4 @@
 
 **Fix.** The editor makes the move for Ctrl+End and ⌘↓, with and without Shift.
 
-**Test.** "Ctrl+End reaches the end" in `keys.test.ts`, and `finds/clients/end_of_a_long_paragraph_is_missed.mjs`.
+**Test.** "Ctrl+End reaches the end" in `keys.test.ts`, and `7bc1dc8d:finds/clients/end_of_a_long_paragraph_is_missed.mjs`.

@@ -8,6 +8,6 @@
 
 **Fix.** The attribute is left alone. The banner and transcripts already pass over a summary that has gone.
 
-**Test.** "deleting the old summary" in `beside-others.test.ts`, and `finds/clients/deleting_an_old_summary_unpins_the_new.mjs`.
+**Test.** "deleting the old summary" in `beside-others.test.ts`, and `7bc1dc8d:finds/clients/deleting_an_old_summary_unpins_the_new.mjs`.
 
 **Cost.** `summary` may name a deleted message. If typing brings that message back, it is the summary again.

@@ -12,6 +12,6 @@ Loans now use the same class. It also refuses a cover that is dated before what 
 
 **A relative.** After a restore straight after the revocation, no follower has a good head, and nothing tells the history from a thief's. `keys acknowledge` now owns to the last head of a hosted conversation.
 
-**Tests.** `RestoreAfterRevocationTest` and `VerifyCommandTest.aHostAcknowledgesItsOwnHeadsAndNoLaterOnes`. `finds/operator/recovery_stops_at_heads_of_a_revoked_key.py` is right.
+**Tests.** `RestoreAfterRevocationTest` and `VerifyCommandTest.aHostAcknowledgesItsOwnHeadsAndNoLaterOnes`. `7bc1dc8d:finds/operator/recovery_stops_at_heads_of_a_revoked_key.py` is right.
 
 **Cost.** Those segments cross the relay twice. History that no head covers is read again about once a minute, while the recovery waits.

@@ -10,4 +10,4 @@
 
 **What a fix needs.** A later enabling must overrule a lagging node's disabling, in either order, and create no account. So it needs a stored row of its own, and a mark on each such finding.
 
-**Test.** `WithdrawalSearchTest.ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept`, expected to fail, and `finds/operator/list_revives_a_disabled_account_after_a_restore.py`.
+**Test.** `WithdrawalSearchTest.ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept`, expected to fail, and `tests/system/servers/list_revives_a_disabled_account_after_a_restore.py`.

@@ -11,4 +11,4 @@
 **What failed.** The first test never saw it, because the nodes of a local federation share one keys folder. So the existing test of the command's warning had passed only while their timers happened to read that folder at different moments.
 One test now replaces both, and gives a node a folder of its own.
 
-**Test.** `OperationsTest.statusAndTheNodesSayWhenAChangeOfTrustHasNotReachedThemAll`. `finds/operator/unlike_keys_raise_no_alert.py` is right.
+**Test.** `OperationsTest.statusAndTheNodesSayWhenAChangeOfTrustHasNotReachedThemAll`. `tests/system/servers/unlike_keys_raise_no_alert.py` is right.

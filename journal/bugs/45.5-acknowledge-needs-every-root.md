@@ -8,4 +8,4 @@
 
 **Fix.** It passes over those roots too. The signatures are still checked, and the host's head covers the entries.
 
-**Test.** `VerifyCommandTest.anAcknowledgementNeedsNoRootOfAnotherAuthor`. `finds/operator/acknowledge_needs_every_authors_root.py` is right.
+**Test.** `VerifyCommandTest.anAcknowledgementNeedsNoRootOfAnotherAuthor`. `7bc1dc8d:finds/operator/acknowledge_needs_every_authors_root.py` is right.

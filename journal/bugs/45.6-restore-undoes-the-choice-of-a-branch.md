@@ -8,6 +8,6 @@
 
 **Fix.** If the backup's own epoch began with a restore, hallmarks choose only if one of the two was written in that epoch or the next (`BranchEnd.supersedes`). Otherwise the recovery waits for the operator.
 
-**Test.** `SecondRestoreTest.aBranchThatTheOperatorWentBackToIsNotCutOutOfALaterBackup`, which failed before, and `finds/operator/restore_undoes_the_choice_of_a_branch.py`.
+**Test.** `SecondRestoreTest.aBranchThatTheOperatorWentBackToIsNotCutOutOfALaterBackup`, which failed before, and `7bc1dc8d:finds/operator/restore_undoes_the_choice_of_a_branch.py`.
 
 **Cost.** More recoveries wait. A backup from before the choice knows nothing of it, and takes the branch that was written last.

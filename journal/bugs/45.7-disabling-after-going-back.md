@@ -10,7 +10,7 @@
 
 **Not chosen.** Counting every one so. A password that merely came back with 0.2.0's backup would then undo a later disabling.
 
-**Test.** `WithdrawalSearchTest.anUndatedChangeInNewerDataFollowsADatedOne`, which failed before, and `finds/operator/restore_undoes_a_disabling_made_after_going_back.py`.
+**Test.** `WithdrawalSearchTest.anUndatedChangeInNewerDataFollowsADatedOne`, which failed before, and `tests/system/servers/restore_undoes_a_disabling_made_after_going_back.py`.
 
 **Cost.** One node must have both sets of old data. A dated change still wins if the restored backup itself has it, from the upgrade that was given up.
 

@@ -10,4 +10,4 @@
 
 **What is left.** If nothing has been typed since the deletion, the caret stays on the left of those letters. The items do not say whether the key was Backspace or Delete. "with nothing typed" in `after-refusals.test.ts` shows it, and is expected to fail.
 
-**Test.** "the caret goes after" in `after-refusals.test.ts`, and `finds/clients/refusal_leaves_a_corrections_caret_inside_a_word.mjs`. **Cost.** None.
+**Test.** "the caret goes after" in `after-refusals.test.ts`, and `tests/system/clients/refusal_leaves_a_corrections_caret_inside_a_word.mjs`. **Cost.** None.

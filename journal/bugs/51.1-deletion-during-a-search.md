@@ -8,6 +8,6 @@
 
 **Fix.** Before each piece it goes back by as many items as were deleted from the message since the last. Items are never deleted twice, so it still ends. Messages keep their order, and so the place among them needs no such care.
 
-**Test.** `SearchTest`, and `finds/record/deletion_during_a_search_hides_a_match.py`.
+**Test.** `SearchTest`, and `7bc1dc8d:finds/record/deletion_during_a_search_hides_a_match.py`.
 
 **Cost.** Some text is read twice.

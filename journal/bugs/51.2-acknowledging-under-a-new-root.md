@@ -9,6 +9,6 @@
 **Fix.** It checks the export again after it has written the list, with no excuse for the domain's own keys. If that fails, so does the command, and it says to use the earlier root's folder.
 A check before writing would let neither root go first in a history that needs both.
 
-**Test.** `VerifyCommandTest.aNewRootIsToldThatOnlyTheEarlierOneCanAcknowledgeItsKeysEdits`, and `finds/operator/acknowledgement_under_a_new_root_does_nothing.py`.
+**Test.** `VerifyCommandTest.aNewRootIsToldThatOnlyTheEarlierOneCanAcknowledgeItsKeysEdits`, and `7bc1dc8d:finds/operator/acknowledgement_under_a_new_root_does_nothing.py`.
 
 **Cost.** The export is read twice. A run that fails this way leaves its entries in the new root's list. Without the earlier root's key, nobody can acknowledge those edits.

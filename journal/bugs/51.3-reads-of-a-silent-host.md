@@ -9,7 +9,7 @@ With a conversation that the node did have, it did not show.
 
 **Fix.** Reads of other hosts' conversations may have three quarters of it (`Budget.followedReads`), under the same rules of shares.
 
-**Test.** `CallQueueTest.readsThatWaitForOtherHostsLeaveRoomForALocalOne`, and `finds/record/reads_of_a_silent_host_hold_up_local_ones.py`.
+**Test.** `CallQueueTest.readsThatWaitForOtherHostsLeaveRoomForALocalOne`, and `tests/system/servers/reads_of_a_silent_host_hold_up_local_ones.py`.
 
 **Cost.** A node with the usual heap runs 48 such reads at once, where it ran 64.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone. Dropping the earlier finding on each node would not be enough, since the lagging node has only the disabling.
 
-**Test.** `WithdrawalSearchTest.aNewerAccountThatWasEnabledAgainDoesNotComeBackDisabled`, which failed before, and `finds/operator/lagging_node_disables_a_newer_owner.py`.
+**Test.** `WithdrawalSearchTest.aNewerAccountThatWasEnabledAgainDoesNotComeBackDisabled`, which failed before, and `tests/system/servers/lagging_node_disables_a_newer_owner.py`.
 
 **Cost.** 45.3 is open again. It takes an operator who adds the account anew, and another `disable` ends it.

@@ -13,6 +13,6 @@
 
 **What failed.** Taking the tick's attribute off the line's own list left both items ticked, so the empty item is moved out instead. 53.3 was not run on a phone.
 
-**Test.** "pasted tables" and "a heading's level" in `typed-and-pasted.test.ts`, "a pasted address" and "being corrected" in `keys.test.ts`, "a ticked item" in `compositions.test.ts`, and `interrupted-caret.test.ts`. [finds/README.md](../../finds/README.md) names the scripts.
+**Test.** "pasted tables" and "a heading's level" in `typed-and-pasted.test.ts`, "a pasted address" and "being corrected" in `keys.test.ts`, "a ticked item" in `compositions.test.ts`, and `interrupted-caret.test.ts`. `7bc1dc8d:finds/README.md` names the scripts.
 
 **Cost.** Letters added to a whole address stay outside its link, as they did before 44.2. Each edit after a link reads the text between them.

@@ -8,4 +8,4 @@
 
 **Fix.** It passes over a delta that a logged denial or a stored refusal covers.
 
-**Test.** `RoleSearchTest.aRemovalThatWasDeniedIsNotRepeated`, and `finds/record/restore_applies_a_barred_accounts_removal.py`.
+**Test.** `RoleSearchTest.aRemovalThatWasDeniedIsNotRepeated`, and `tests/system/servers/restore_applies_a_barred_accounts_removal.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The node looks in the real document first, and logs no denial for a write that is there. The answer is still a stranger's until the new invitation.
 
-**Test.** `FinalAnswersTest.itsSavedWriteGetsItsFirstAnswerThenThoughItWasRepeatedBefore`, and `finds/operator/repeat_of_a_lost_account_is_denied_for_good.py`.
+**Test.** `FinalAnswersTest.itsSavedWriteGetsItsFirstAnswerThenThoughItWasRepeatedBefore`, and `7bc1dc8d:finds/operator/repeat_of_a_lost_account_is_denied_for_good.py`.
 
 **Cost.** Such an account's write with a key loads the document.

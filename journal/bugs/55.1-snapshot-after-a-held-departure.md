@@ -8,4 +8,4 @@
 
 **What failed.** A simulated version, with 5,000 versions of backlog and opens every 5 ms on all three nodes, passed without the fix, so it was not kept.
 
-**Test.** Only `finds/record/open_after_a_held_leave_gets_a_snapshot.py`, which CI does not run.
+**Test.** Only `tests/system/servers/open_after_a_held_leave_gets_a_snapshot.py`, which CI does not run.

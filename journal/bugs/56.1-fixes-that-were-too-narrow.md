@@ -9,4 +9,4 @@
 
 A row that is marked as code is still joined even if it has a gap, since its children are as a rule the tokens of one word.
 
-**Tests.** Four rows in `typed-and-pasted.test.ts`, "the correction of an address goes on after an undo", and both scripts in `finds/clients`.
+**Tests.** Four rows in `typed-and-pasted.test.ts`, "the correction of an address goes on after an undo", and both scripts in `7bc1dc8d:finds/clients`.

@@ -4,7 +4,7 @@
 
 ## Stalls
 
-**Shown** by `finds/operator/keystrokes_wait_on_a_link_that_stalls.py`. A proxy holds the host's frames for 60 ms at a time, and for two thirds of all time. Pastes go to eight peers over 1 Gbit/s.
+**Shown** by `tests/system/servers/keystrokes_wait_on_a_link_that_stalls.py`. A proxy holds the host's frames for 60 ms at a time, and for two thirds of all time. Pastes go to eight peers over 1 Gbit/s.
 The pace fell to 257 kB/s, and keystrokes waited up to 7.5 s. With one peer it did not show, in four tries: that peer reports only the least delay of the frames that a stall lets go.
 
 **Cause.** A few long reports in a row were a queue. The frames of a low pace, or of one among many links, can each meet another stall. Every false cut made them sparser still.
@@ -26,7 +26,7 @@ The same script then gave 1.3-1.7 MB/s, and waits of at most 0.4 s.
 
 ## One slow peer
 
-**Shown** by `finds/operator/one_slow_peer_holds_up_keystrokes_to_others.py`, while looking for relatives. One peer caught up over 256 kbit/s, and a keystroke to another waited 7.6 s behind two pastes.
+**Shown** by `tests/system/servers/one_slow_peer_holds_up_keystrokes_to_others.py`, while looking for relatives. One peer caught up over 256 kbit/s, and a keystroke to another waited 7.6 s behind two pastes.
 
 **Cause.** That peer's queue cut the pace that all links share. One peer's reports cannot tell whose link is full.
 
@@ -37,7 +37,7 @@ That last case showed only in the model. On the old programs, frames held for 12
 
 ## Two slow peers
 
-**Shown** by `finds/operator/two_slow_peers_hold_up_keystrokes_to_others.py`. Each confirmed the other's queue, and a keystroke to a third waited 4.7 s.
+**Shown** by `tests/system/servers/two_slow_peers_hold_up_keystrokes_to_others.py`. Each confirmed the other's queue, and a keystroke to a third waited 4.7 s.
 
 **Fix.** While the pace is below its first, a link that has not met the queue in 30 s is not held up for it. The cut is divided among those that have, if they are at most eight. The wait was then at most 1.3 s, in four runs.
 `SharedPaceTest` had asked that two witnesses hold up all. It now asks that of nine, and of a third that has met the queue too.

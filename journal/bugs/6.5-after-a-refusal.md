@@ -20,7 +20,7 @@ Where the positions cannot be known, no letter is dropped, as before: if a base 
 A discard leaves an empty row to say so, since a delta without text has no row either. Discards from before this fix left none. A test in `RefusedAcrossBasesTest` shows the letter that a discard leaves, and is expected to fail.
 
 **Tests.** `client.test.ts`: "takes keys" (two) and "refused text lacks a letter". `placement.test.ts`: "after a crash", "are all saved", "a failed store", "stored typing reads as it stood", and the seeded cases, which compare the stored text with the document's.
-`refusals.test.ts`: "leaves the caret". `RefusedAcrossBasesTest`, and `finds/clients/refused_text_regains_a_deleted_letter.mjs`.
+`refusals.test.ts`: "leaves the caret". `RefusedAcrossBasesTest`, and `tests/system/clients/refused_text_regains_a_deleted_letter.mjs`.
 
 **Cost.** In the browser, a key that is typed before the last one is saved waits for one synced write before it is sent, or 2 s if the disk hangs. The screen does not wait. On four busy cores, key to socket took a median of 11 ms (p95 41, 60 keys), against 5 ms (p95 7, 40 keys) for keys that did not wait. If saved edits never come back, a refusal is told 10 s late.
 Stored deltas have a new optional field. Each refusal copies the document. A listing of text with several bases loads its conversation's document, and reads the history between them.

@@ -1,0 +1,36 @@
+"""A restore forgets that an account was disabled, if the account is newer than the backup.
+
+Dan is added by the usual list, and disabled. After a restore over intact old data, the same list
+must still give him nothing. In the control he is added before the backup.
+
+Tags: known issue
+"""
+
+from access import back_up, restore, signs_in
+from rig import CONTROL, Rig, main, need
+
+PASSWORD = "the password in the list"
+
+
+def story(rig: Rig) -> str | None:
+    alpha = rig.domain("alpha.test", 1)
+    rig.federate()
+
+    def post_list() -> None:
+        listed = [{"name": "dan", "password": PASSWORD}]
+        print("the list gets", alpha.serving().admin("POST", "/accounts", listed))
+
+    if CONTROL:
+        post_list()
+    backup = back_up(alpha)
+    post_list()
+    alpha.serving().cli("accounts", "disable", "dan")
+    post_list()
+    need(not signs_in(alpha, "dan", PASSWORD), "dan signs in before the restore")
+    restore(alpha, backup)
+    post_list()
+    return "dan was disabled, and signs in again" if signs_in(alpha, "dan", PASSWORD) else None
+
+
+if __name__ == "__main__":
+    main(story)
