@@ -22,6 +22,10 @@ groups:
       - alert: LatticeConversationStopped
         expr: max by (job) (lattice_stopped_conversations) > 0 or max by (job, peer) (lattice_peer_stopped_copies) > 0
         for: 1m
+      # Time enough to try a release, and go back.
+      - alert: LatticeUpgradeUnfinished
+        expr: max by (job) (lattice_upgrading) > 0
+        for: 7d
       - alert: LatticeCertificateExpiring
         expr: lattice_certificate_expiry_timestamp_seconds - time() < 14 * 86400
       # Compaction may need the size of the store again.

@@ -22,6 +22,7 @@ import org.lattice.load.peers.PeersCommand;
 import org.lattice.load.replay.ReplayCommand;
 import org.lattice.load.support.BenchException;
 import org.lattice.network.config.ConfigException;
+import org.lattice.node.Release;
 import org.lattice.simulation.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,7 +33,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lattice",
     description = "Federated, live conversations.",
-    version = "Lattice 0.3.0",
+    version = "Lattice " + Release.NUMBER,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",

@@ -117,7 +117,7 @@ public final class Backup implements AutoCloseable {
       state.save();
       files.create(base, origin);
     }
-    SettledMark.write(storage.store(), base);
+    SettledMark.write(storage.store(), base, head.getFormat());
     storage.store().flush();
   }
 

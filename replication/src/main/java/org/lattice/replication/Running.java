@@ -14,6 +14,7 @@ import org.lattice.replication.log.CommitMark;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.log.NodeState;
 import org.lattice.replication.log.Position;
+import org.lattice.replication.log.SettledMark;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.raft.Member;
@@ -156,6 +157,7 @@ final class Running implements Member.Owner, Donor.Owner {
         .setSettledIndex(applier.settled().index())
         .setSettledTerm(applier.settled().term())
         .setAppliedIndex(applier.applied())
+        .setFormat(SettledMark.format(scope.storage().store()))
         .setEra(state.era())
         .setOrigin(state.origin())
         .build();

@@ -88,8 +88,27 @@ record DomainStatus(String domain, List<Answer> nodes) {
                       "The nodes hold different keys or trust files (",
                       "). Only the leader's apply: update them all.\n")));
     }
+    describeUpgrade(text);
     leader().ifPresent(leader -> describeFederation(leader, text));
     return text.toString();
+  }
+
+  private void describeUpgrade(StringBuilder text) {
+    if (statuses().anyMatch(NodeStatus::upgrading)) {
+      text.append(
+          statuses()
+              .map(
+                  status ->
+                      "node %d runs %s"
+                          .formatted(
+                              status.node(),
+                              Objects.requireNonNullElse(status.release(), "an earlier release")))
+              .collect(
+                  joining(
+                      ", ",
+                      "The upgrade is not finished: ",
+                      ".\nAny node can still go back. Once all are upgraded, run lattice finish-upgrade.\n")));
+    }
   }
 
   private Stream<NodeStatus> statuses() {

@@ -48,11 +48,13 @@ public final class Inspector {
   /**
    * One node's state. Only the leader knows the peers.
    *
+   * @param upgrading whether the domain still writes an earlier release's formats
    * @param unreported the peers that a recovery from backup still waits for
    * @param untrusted some of the domains that were invited, but have no trusted root
    */
   public record Status(
       ReplicatedLog.Status log,
+      boolean upgrading,
       Counters counters,
       List<PeerStatus> peers,
       List<Stopped> stopped,
@@ -86,6 +88,7 @@ public final class Inspector {
     if (services == null) {
       return new Status(
           domain.logStatus(),
+          false,
           new Counters(0, 0, 0, 0, 0),
           List.of(),
           List.of(),
@@ -103,6 +106,7 @@ public final class Inspector {
     Leader leader = services.leadership().leader();
     return new Status(
         domain.logStatus(),
+        ledger.format() < Stored.FORMAT && !ledger.isBlank(),
         new Counters(
             ledger.appliedIndex(),
             ledger.entries(),

@@ -78,6 +78,14 @@ public final class Operator {
         });
   }
 
+  /**
+   * Has the domain write this release's formats, after which no node can go back. Completes with
+   * the nodes that prevent that, as they are silent or run an earlier release.
+   */
+  public CompletableFuture<List<Integer>> finishUpgrade() {
+    return domain.call(Services::finishUpgrade);
+  }
+
   /** Follows a stopped conversation again. It stops again if the host's history still conflicts. */
   public CompletableFuture<Void> resume(String conversation) {
     checkArgument(Names.isConversation(conversation), "a conversation's id is host-domain/name");

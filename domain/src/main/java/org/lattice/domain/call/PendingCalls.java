@@ -73,6 +73,21 @@ public final class PendingCalls {
     return result;
   }
 
+  /** Another's result, unless the store is replaced first. */
+  public <T> CompletableFuture<T> follow(CompletableFuture<T> other) {
+    CompletableFuture<T> result = start();
+    var _ =
+        other.whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result;
+  }
+
   /** For a call's later steps. One that throws fails the call, and nothing else. */
   public ScopedLoop loopOf(CompletableFuture<?> call) {
     return scope.attempting(

@@ -68,7 +68,8 @@ public final class Leader implements Ledger.Listener {
     this.relay = environment.relay();
     this.ledger = ledger;
 
-    Rounds rounds = new Rounds(scope, environment.log(), settings.roundNanos());
+    int format = ledger.isBlank() ? settings.firstFormat() : ledger.format();
+    Rounds rounds = new Rounds(scope, environment.log(), settings.roundNanos(), format);
     ledger
         .cache()
         .restores()
@@ -146,6 +147,9 @@ public final class Leader implements Ledger.Listener {
     if (term.rounds().overloaded()
         || (!command.getToken().isEmpty() && !accountCheck.admits(command.getToken()))) {
       return;
+    }
+    if (command.getRaisedFormat() > 0) {
+      term.rounds().raiseFormat(command.getRaisedFormat());
     }
     switch (command.getKindCase()) {
       case ORDER ->

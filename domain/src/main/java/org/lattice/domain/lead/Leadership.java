@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.call.NodeCalls;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Fitness;
 import org.lattice.domain.proto.LedgerProto.Health;
@@ -46,6 +46,7 @@ public final class Leadership implements Ledger.Listener {
   private final Watches watches;
   private final DomainPressure pressure;
   private final Succession succession;
+  private final NodeCalls calls;
   private final Map<Long, CompletableFuture<Boolean>> requests = new HashMap<>();
 
   private final List<Command> awaitingLeader = new ArrayList<>();
@@ -84,6 +85,9 @@ public final class Leadership implements Ledger.Listener {
     this.healthCheck = new Alarm(loop, this::checkHealth);
     this.watches = new Watches(loop, this::opened, this::watched);
     this.succession = new Succession(environment, ledger);
+    this.calls =
+        new NodeCalls(
+            loop, settings.node(), (node, call) -> tell(node, Note.newBuilder().setCall(call)));
     this.pressure =
         new DomainPressure(
             loop,
@@ -100,6 +104,16 @@ public final class Leadership implements Ledger.Listener {
   /** Null unless this node leads. */
   public @Nullable Leader leader() {
     return leader;
+  }
+
+  /** For questions to any of the three. An answer from an earlier term does not count. */
+  public NodeCalls calls() {
+    return calls;
+  }
+
+  /** The node that leads as far as this one knows, or {@link NodeCalls#NOBODY}. */
+  public int leaderNode() {
+    return leaderNode == ReplicatedLog.NO_LEADER ? NodeCalls.NOBODY : leaderNode;
   }
 
   public Health health() {
@@ -191,7 +205,7 @@ public final class Leadership implements Ledger.Listener {
 
   /** Returns the note as it was sent. */
   public Note tellSiblings(Note.Builder builder) {
-    Note note = builder.setFormat(Stored.FORMAT).setTerm(term).build();
+    Note note = stamped(builder);
     byte[] bytes = note.toByteArray();
     for (int node = 0; node < settings.nodeUrls().size(); node++) {
       if (node != settings.node()) {
@@ -234,6 +248,7 @@ public final class Leadership implements Ledger.Listener {
       List.copyOf(awaitingLeader).forEach(this::send);
       awaitingLeader.clear();
       watches.repeat();
+      calls.repeatAll();
       listeners.forEach(Listener::newLeader);
     }
   }
@@ -245,7 +260,11 @@ public final class Leadership implements Ledger.Listener {
     if (note.hasFitness() && note.getTerm() == term && succession.heard(note.getFitness())) {
       tellSiblings(Note.newBuilder().setFitter(true));
     }
-    if (note.hasGatherMs()) {
+    if (note.hasCall()) {
+      if (note.getCall().hasQuestion() || note.getTerm() >= term) {
+        calls.receive(sibling, note.getCall());
+      }
+    } else if (note.hasGatherMs()) {
       pressure.heard(sibling, note.getGatherMs());
     } else if (note.getFitter()) {
       if (leader != null && note.getTerm() == term) {
@@ -341,6 +360,14 @@ public final class Leadership implements Ledger.Listener {
     }
   }
 
+  private void tell(int sibling, Note.Builder builder) {
+    environment.siblings().send(sibling, stamped(builder).toByteArray());
+  }
+
+  private Note stamped(Note.Builder builder) {
+    return builder.setFormat(ledger.format()).setTerm(term).build();
+  }
+
   private void broadcast(Note.Builder builder) {
     Note note = tellSiblings(builder);
     loop.execute(() -> receive(note));
@@ -359,7 +386,7 @@ public final class Leadership implements Ledger.Listener {
     if (nextBytes == 0) {
       return;
     }
-    Note note = next.setFormat(Stored.FORMAT).setTerm(term).build();
+    Note note = stamped(next);
     next = Note.newBuilder();
     nextBytes = 0;
     if (leaderNode == settings.node()) {

@@ -25,6 +25,9 @@ import org.lattice.protocol.Version;
  * <p>A copy may leave the {@link ConversationCache} between turns of the loop, unless it is pinned.
  */
 public final class ConversationCopy {
+  /** The format that last changed the meaning of its row. */
+  private static final int ROW_FORMAT = 3;
+
   private static final int EMPTY_WEIGHT = 700;
 
   private final String id;
@@ -67,7 +70,7 @@ public final class ConversationCopy {
   long exactFromVersion;
 
   // What the store has of it.
-  int storedFormat = Stored.FORMAT;
+  int storedFormat = ROW_FORMAT;
   long storedIndex;
   long storedChangedIndex;
   long storedDocumentVersion;
@@ -327,7 +330,7 @@ public final class ConversationCopy {
   ConversationRow row() {
     ConversationRow.Builder row =
         ConversationRow.newBuilder()
-            .setFormat(Stored.FORMAT)
+            .setFormat(ROW_FORMAT)
             .setVersion(version)
             .setHash(hash)
             .setTimeMs(timeMillis)

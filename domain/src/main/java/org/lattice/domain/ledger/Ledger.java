@@ -23,6 +23,8 @@ import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Counter;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Refusal;
+import org.lattice.replication.log.SettledMark;
+import org.lattice.replication.log.StoreFormat;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Trust;
 
@@ -56,6 +58,7 @@ public final class Ledger {
   /** The copies whose outbox is not empty. They stay in memory. */
   private final Set<ConversationCopy> outboxes = new LinkedHashSet<>();
 
+  private int format = StoreFormat.UNRAISED;
   private long outboxBytes;
   private long appliedIndex;
   private long entries;
@@ -123,6 +126,7 @@ public final class Ledger {
   /** Starts from a store that is complete up to a log index. */
   public void open(long index) {
     appliedIndex = index;
+    format = SettledMark.format(store);
     cache.restores().open();
     splits.open();
     cache.applied(index, List.of());
@@ -135,6 +139,10 @@ public final class Ledger {
   public void apply(long index, byte[] entry) {
     Round round = Stored.parse(Round.parser(), entry);
     Stored.checkFormat(round.getFormat());
+    if (round.getFormat() > format) {
+      format = round.getFormat();
+      SettledMark.raiseFormat(store, format);
+    }
     listeners.forEach(listener -> listener.applying(round));
     List<Command> commands = round.getCommandsList();
     ConversationCopy[] named = copies(commands);
@@ -183,6 +191,21 @@ public final class Ledger {
 
   public String domain() {
     return domain;
+  }
+
+  /**
+   * The active format: the highest that any applied entry had. Until it has risen, a sibling may
+   * run the release before, and this node may go back to it, so nothing of a later format is
+   * written, logged or sent. What an entry does goes by its own format instead, since the store may
+   * be ahead of it.
+   */
+  public int format() {
+    return format;
+  }
+
+  /** Whether no leader has logged anything yet, here or before a backup that was restored. */
+  public boolean isBlank() {
+    return store.get(Keys.EPOCH.of()) == null && store.get(Keys.RESTORED.of()) == null;
   }
 
   public long appliedIndex() {

@@ -48,6 +48,7 @@ public final class Rounds {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposed> unapplied = new ArrayDeque<>();
   private final List<Source> sources = new ArrayList<>();
+  private int format;
   private long waitingBytes;
   private long commitNanos;
   private long gapNanos;
@@ -63,7 +64,8 @@ public final class Rounds {
     boolean addSlice();
   }
 
-  public Rounds(Loop loop, ReplicatedLog log, long leastGapNanos) {
+  public Rounds(Loop loop, ReplicatedLog log, long leastGapNanos, int format) {
+    this.format = format;
     this.loop = loop;
     this.log = log;
     this.leastGapNanos = leastGapNanos;
@@ -71,6 +73,12 @@ public final class Rounds {
     this.load = new Load(loop);
     this.unhurried = new Alarm(loop, this::request);
     this.batcher = new Batcher(loop, gapNanos, SAVED_GAPS, this::propose);
+  }
+
+  /** Gives the next rounds a later format, which becomes the active one when they are applied. */
+  public void raiseFormat(int later) {
+    Stored.checkFormat(later);
+    format = Math.max(format, later);
   }
 
   public void register(Source source) {
@@ -195,7 +203,7 @@ public final class Rounds {
         callbacks.add(next.applied());
       }
     }
-    if (bytes > 0 && log.propose(Stored.round(commands, loop.wallMillis()))) {
+    if (bytes > 0 && log.propose(Stored.round(format, commands, loop.wallMillis()))) {
       unapplied.add(new Proposed(loop.nanos(), callbacks));
       waitingBytes -= bytes;
       Stage waits = loop.meters().stage("wait_for_round");

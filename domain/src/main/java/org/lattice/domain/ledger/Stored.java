@@ -21,14 +21,18 @@ import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.Rows;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
+import org.lattice.replication.log.StoreFormat;
 
 /**
  * Reads and writes what this domain's own nodes logged or stored. Those bytes are checksummed and
  * were valid when written, so a failure to parse them is a bug.
  */
 public final class Stored {
-  /** The version of the log's entries, the store's rows and the siblings' notes. */
-  public static final int FORMAT = 3;
+  /**
+   * The newest version of the log's entries, the store's rows and the siblings' notes. What is
+   * written has the {@linkplain Ledger#format active} one.
+   */
+  public static final int FORMAT = StoreFormat.NEWEST;
 
   private static final int OLDEST_FORMAT = 1;
 
@@ -83,9 +87,9 @@ public final class Stored {
   }
 
   /** A log entry of commands that are already encoded. */
-  static byte[] round(List<ByteString> commands, long timeMillis) {
+  static byte[] round(int format, List<ByteString> commands, long timeMillis) {
     int size =
-        computeUInt32Size(Round.FORMAT_FIELD_NUMBER, FORMAT)
+        computeUInt32Size(Round.FORMAT_FIELD_NUMBER, format)
             + computeUInt64Size(Round.TIME_MS_FIELD_NUMBER, timeMillis);
     for (ByteString command : commands) {
       size += computeBytesSize(Round.COMMANDS_FIELD_NUMBER, command);
@@ -93,7 +97,7 @@ public final class Stored {
     byte[] entry = new byte[size];
     CodedOutputStream out = CodedOutputStream.newInstance(entry);
     try {
-      out.writeUInt32(Round.FORMAT_FIELD_NUMBER, FORMAT);
+      out.writeUInt32(Round.FORMAT_FIELD_NUMBER, format);
       for (ByteString command : commands) {
         out.writeBytes(Round.COMMANDS_FIELD_NUMBER, command);
       }

@@ -7,6 +7,7 @@ import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.lead.Upgrade;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerPrechecks;
@@ -40,6 +41,7 @@ public final class Services {
   private final Standings standings;
   private final BackgroundWork background;
   private final Agreement agreement;
+  private final Upgrade upgrade;
 
   public Services(Settings settings, Environment environment) {
     scope = new ScopedLoop(environment.loop());
@@ -52,6 +54,7 @@ public final class Services {
             environment.keyring(),
             environment.log()::settled);
     leadership = new Leadership(settings, environment.on(scope), ledger);
+    upgrade = new Upgrade(settings.nodeUrls().size(), ledger, leadership);
     background = new BackgroundWork(scope, BACKGROUND_SHARE);
     calls = new PendingCalls(scope, environment.log(), background);
     SessionParts parts = new SessionParts(scope, ledger, environment.log(), leadership, background);
@@ -124,6 +127,11 @@ public final class Services {
 
   public Leadership leadership() {
     return leadership;
+  }
+
+  /** See {@link Upgrade#finish}. */
+  public CompletableFuture<List<Integer>> finishUpgrade() {
+    return calls.follow(upgrade.finish());
   }
 
   public Views views() {

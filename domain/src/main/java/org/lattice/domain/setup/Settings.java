@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.List;
 import org.lattice.domain.budget.Budget;
+import org.lattice.replication.log.StoreFormat;
 
 /**
  * Who a node is, and how it trades time for work.
@@ -16,6 +17,7 @@ import org.lattice.domain.budget.Budget;
  * @param cacheBytes the memory for conversations that nobody has open
  * @param crowd the fewest clients of the domain that are worth spreading over its nodes
  * @param socketThreads how many other threads write to clients, or 0 if the loop does
+ * @param firstFormat that of a new domain. An earlier one than the newest stands for an upgrade
  */
 public record Settings(
     String domain,
@@ -26,7 +28,8 @@ public record Settings(
     long cacheBytes,
     int crowd,
     int socketThreads,
-    Budget budget) {
+    Budget budget,
+    int firstFormat) {
 
   public static Settings of(String domain, int node, List<String> nodeUrls) {
     return new Settings(
@@ -38,7 +41,8 @@ public record Settings(
         Budget.USUAL.cacheBytes(),
         200,
         0,
-        Budget.USUAL);
+        Budget.USUAL,
+        StoreFormat.NEWEST);
   }
 
   /** How many of one node's clients its siblings can take by handshake in a second or two. */
@@ -48,12 +52,30 @@ public record Settings(
 
   public Settings withRoundNanos(long nanos) {
     return new Settings(
-        domain, node, nodeUrls, nanos, flushNanos, cacheBytes, crowd, socketThreads, budget);
+        domain,
+        node,
+        nodeUrls,
+        nanos,
+        flushNanos,
+        cacheBytes,
+        crowd,
+        socketThreads,
+        budget,
+        firstFormat);
   }
 
   public Settings withCache(long bytes, long flushAfterNanos) {
     return new Settings(
-        domain, node, nodeUrls, roundNanos, flushAfterNanos, bytes, crowd, socketThreads, budget);
+        domain,
+        node,
+        nodeUrls,
+        roundNanos,
+        flushAfterNanos,
+        bytes,
+        crowd,
+        socketThreads,
+        budget,
+        firstFormat);
   }
 
   public Settings withBudget(Budget other) {
@@ -66,16 +88,49 @@ public record Settings(
         other.cacheBytes(),
         crowd,
         socketThreads,
-        other);
+        other,
+        firstFormat);
   }
 
   public Settings withCrowd(int clients) {
     return new Settings(
-        domain, node, nodeUrls, roundNanos, flushNanos, cacheBytes, clients, socketThreads, budget);
+        domain,
+        node,
+        nodeUrls,
+        roundNanos,
+        flushNanos,
+        cacheBytes,
+        clients,
+        socketThreads,
+        budget,
+        firstFormat);
   }
 
   public Settings withSocketThreads(int threads) {
     return new Settings(
-        domain, node, nodeUrls, roundNanos, flushNanos, cacheBytes, crowd, threads, budget);
+        domain,
+        node,
+        nodeUrls,
+        roundNanos,
+        flushNanos,
+        cacheBytes,
+        crowd,
+        threads,
+        budget,
+        firstFormat);
+  }
+
+  public Settings withFirstFormat(int format) {
+    return new Settings(
+        domain,
+        node,
+        nodeUrls,
+        roundNanos,
+        flushNanos,
+        cacheBytes,
+        crowd,
+        socketThreads,
+        budget,
+        format);
   }
 }

@@ -39,7 +39,8 @@ class ScreeningTest {
   private final ReplicatedLog unusedLog =
       Reflection.newProxy(ReplicatedLog.class, (_, _, _) -> false);
   private final SignerGate gate =
-      new SignerGate(loop, ledger, trust.keyring("a.test"), new Rounds(loop, unusedLog, 1));
+      new SignerGate(
+          loop, ledger, trust.keyring("a.test"), new Rounds(loop, unusedLog, 1, ledger.format()));
   private final Signer hostKey = trust.keyring("b.test").own();
   private final Segment segment =
       new ScriptedHistory(ID, trust::keyring, loop::wallMillis)

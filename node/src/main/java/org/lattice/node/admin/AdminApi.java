@@ -54,6 +54,7 @@ public final class AdminApi {
         .add("POST", "/admin/step-down", _ -> control.stepDown())
         .add("POST", "/admin/proceed-without", control::proceedWithout, "node")
         .add("POST", "/admin/end-recovery", _ -> control.endRecovery())
+        .add("POST", "/admin/finish-upgrade", _ -> control.finishUpgrade())
         .add("POST", "/admin/resume", control::resume, "conversation")
         .add("POST", "/admin/cut", _ -> control.setCut(true))
         .add("POST", "/admin/heal", _ -> control.setCut(false));

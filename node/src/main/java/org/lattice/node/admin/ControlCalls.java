@@ -1,6 +1,9 @@
 package org.lattice.node.admin;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.concurrent.CompletableFuture;
+import org.lattice.node.Release;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -34,6 +37,23 @@ final class ControlCalls {
 
   CompletableFuture<Response> endRecovery() {
     return node.domain().operator().overrideRecovery().thenApply(_ -> done("ended the recovery"));
+  }
+
+  CompletableFuture<Response> finishUpgrade() {
+    return node.domain()
+        .operator()
+        .finishUpgrade()
+        .thenApply(
+            unready -> {
+              if (!unready.isEmpty()) {
+                throw HttpException.conflict(
+                    "Every node must run release %s. These are down, rebuilding or older: %s."
+                        .formatted(
+                            Release.NUMBER,
+                            unready.stream().map(one -> "node " + one).collect(joining(", "))));
+              }
+              return done("finished the upgrade");
+            });
   }
 
   CompletableFuture<Response> resume(Request request) {

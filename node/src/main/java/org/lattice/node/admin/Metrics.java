@@ -57,6 +57,7 @@ final class Metrics implements Router.Handler {
     page.add("lattice_leading", "1 if the node leads its domain.", status.leading());
     page.add("lattice_term", "Rises with each election.", status.term());
     page.add("lattice_problems", "Problems that lattice status shows.", status.problems().size());
+    page.add("lattice_upgrading", "1 until lattice finish-upgrade is run.", status.upgrading());
     page.add("lattice_log_applied_index", "The last entry applied.", status.log().appliedIndex());
     page.add("lattice_log_bytes", "The replicated log on disk.", status.log().logBytes());
     page.add("lattice_versions_total", "Edits added to histories.", status.counters().entries());

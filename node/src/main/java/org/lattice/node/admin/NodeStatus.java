@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.network.monitor.Problem;
+import org.lattice.node.Release;
 import org.lattice.replication.Replica;
 
 /**
  * One node's view of its domain. Only the leader knows the peers.
  *
+ * @param release null from a node of 0.3.0 or before
+ * @param upgrading whether the domain still writes an earlier release's formats
  * @param leader -1 if the node knows of none
  * @param problems what an operator should look into
  * @param saveWaitSeconds by host, the longest that an edit has waited in the last 15 to 30 seconds
@@ -23,6 +27,8 @@ import org.lattice.replication.Replica;
 public record NodeStatus(
     String domain,
     int node,
+    @Nullable String release,
+    boolean upgrading,
     long term,
     int leader,
     boolean leading,
@@ -40,7 +46,7 @@ public record NodeStatus(
     List<String> untrusted,
     List<String> split) {
 
-  /** During an upgrade a sibling may still run release 0.2.0, which sends no {@code split}. */
+  /** Release 0.2.0 sends no {@code split}. */
   public NodeStatus {
     split = requireNonNullElse(split, List.of());
   }
@@ -50,6 +56,8 @@ public record NodeStatus(
     return new NodeStatus(
         node.config().domain(),
         node.config().index(),
+        Release.NUMBER,
+        status.upgrading(),
         status.log().term(),
         status.log().leader(),
         status.log().leading(),

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.lattice.platform.DurableStore;
+import org.lattice.replication.log.StoreFormat;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 
 /** A view of a store, read as a dump. One thread at a time may use it, and its calls block. */
@@ -23,7 +24,8 @@ public final class Dump implements AutoCloseable {
   public Dump(DurableStore.View view, DumpBlock.Head head) {
     this.view = view;
     this.head = head;
-    ByteBuffer format = ByteBuffer.allocate(Integer.BYTES).putInt(DumpFormat.FORMAT).flip();
+    ByteBuffer format =
+        ByteBuffer.allocate(Integer.BYTES).putInt(StoreFormat.tag(head.getFormat())).flip();
     unread = DumpFormat.MAGIC.concat(unsafeWrap(format));
     add(DumpBlock.HEAD_FIELD_NUMBER, head.toByteString());
   }

@@ -9,12 +9,12 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * A dump is a preamble and then blocks. Each is a length, a checksum and a {@code DumpBlock}. The
- * checksum covers the one before it, so blocks cannot be lost or swapped unnoticed.
+ * A dump is a preamble, which ends in the tag of the store's format, and then blocks. Each is a
+ * length, a checksum and a {@code DumpBlock}. The checksum covers the one before it, so blocks
+ * cannot be lost or swapped unnoticed.
  */
 final class DumpFormat {
   static final ByteString MAGIC = ByteString.copyFromUtf8("lattice store\n");
-  static final int FORMAT = 1;
   static final int PREAMBLE_BYTES = MAGIC.size() + Integer.BYTES;
   static final int BLOCK_HEAD_BYTES = 2 * Integer.BYTES;
 

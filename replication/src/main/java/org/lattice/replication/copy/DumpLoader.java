@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
+import org.lattice.replication.log.StoreFormat;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 
 /** Checks a dump piece by piece, and writes its rows to a store. Its calls block. */
@@ -80,9 +81,9 @@ public final class DumpLoader {
       throw StorageException.damaged("this is not a copy of a store", null);
     }
     int format = intAt(DumpFormat.MAGIC.size());
-    if (format != DumpFormat.FORMAT) {
+    if (!StoreFormat.isKnownTag(format)) {
       throw StorageException.damaged(
-          "the copy has format " + format + ", and this release reads only " + DumpFormat.FORMAT,
+          "the copy has format " + format + ", and this release reads up to " + StoreFormat.NEWEST,
           null);
     }
     unread = unread.substring(DumpFormat.PREAMBLE_BYTES);

@@ -287,7 +287,8 @@ public final class Rebuild {
     }
     state.setEra(head.getEra(), continued ? state.origin() : head.getOrigin());
     state.save();
-    SettledMark.write(store, new Position(head.getSettledIndex(), head.getSettledTerm()));
+    SettledMark.write(
+        store, new Position(head.getSettledIndex(), head.getSettledTerm()), head.getFormat());
     store.flush();
   }
 }

@@ -30,6 +30,7 @@ public final class RandomRun {
   private final Dice setting;
 
   private final PoorLinks links;
+  private final Upgrades upgrades;
 
   /**
    * How a run ended.
@@ -42,7 +43,8 @@ public final class RandomRun {
   private RandomRun(long seed, @Nullable Consumer<String> lines) {
     Dice dice = new Dice(new SplittableRandom(seed).split());
     List<String> names = NAMES.subList(0, dice.pick(List.of(2, 2, 3, 3, 3, 4)));
-    Federation federation = new Federation(seed, options(dice), names);
+    upgrades = new Upgrades(seed);
+    Federation federation = new Federation(seed, options(dice, upgrades), names);
     Trace trace =
         lines == null
             ? Trace.NONE
@@ -71,7 +73,7 @@ public final class RandomRun {
   }
 
   /** Sizes at which a short run evicts, replays over a half-written store, and rebuilds. */
-  private static Federation.Options options(Dice dice) {
+  private static Federation.Options options(Dice dice, Upgrades upgrades) {
     long cacheBytes = dice.oneIn(3) ? 256 << 20 : dice.scaled(1, 100_000);
     long flushNanos = MILLI * dice.scaled(1, 20_000);
     long roundNanos = MICRO * dice.scaled(100, 30_000);
@@ -81,7 +83,11 @@ public final class RandomRun {
     int crowd = dice.oneIn(4) ? 0 : Integer.MAX_VALUE;
     return new Federation.Options(
         settings ->
-            settings.withCache(cacheBytes, flushNanos).withRoundNanos(roundNanos).withCrowd(crowd),
+            upgrades
+                .begin(settings)
+                .withCache(cacheBytes, flushNanos)
+                .withRoundNanos(roundNanos)
+                .withCrowd(crowd),
         node ->
             new ReplicaSettings(
                 node,
@@ -109,6 +115,7 @@ public final class RandomRun {
       crowd.act();
       clocks.step();
       links.step();
+      upgrades.step(world);
       federation.runFor(dice.millis(1, longestGapMillis).dividedBy(dice.oneIn(4) ? 20 : 1));
       if (step == outageStep) {
         outage(crowd, nemesis);
