@@ -1,7 +1,13 @@
 import { micromark } from "micromark";
 import { gfmStrikethrough, gfmStrikethroughHtml } from "micromark-extension-gfm-strikethrough";
 import { expect, test } from "vitest";
-import { type ExportFormat, HttpApi } from "../../src/client";
+import {
+  ANCHOR_MARKER,
+  attributesOf,
+  type ExportFormat,
+  HttpApi,
+  type Message,
+} from "../../src/client";
 import { BOB, credentialsOf, homeOf, join, startConversation } from "../support/federation";
 import { Person } from "../support/person";
 import { writeRandomThreads } from "../support/random-threads";
@@ -36,3 +42,25 @@ test.for(SEEDS)(
     expect(await readHtml(page, parsed)).toEqual(screen);
   },
 );
+
+test("a marker that crossed a message's deletion is exported as the screen shows it", async () => {
+  const conversation = await startConversation([BOB], (edits) => {
+    const [answered, styled, typedIn] = [edits.post("A"), edits.post("B"), edits.post("C")];
+    const reply = edits.post("Why?", answered.id);
+    for (const message of [answered, styled, typedIn]) edits.deleteMessage(message);
+    const cross = (message: Message, text: string, attributes: Record<string, string>) => {
+      edits.insert(message, undefined, [{ text, attributes: attributesOf(attributes) }]);
+    };
+    cross(answered, ANCHOR_MARKER, { reply: String(reply.id) });
+    cross(answered, "\n", { first: "1", line: "bullet" });
+    cross(styled, "\n", { first: "1", line: "h1" });
+    cross(typedIn, "Late", {});
+  });
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.sees("Why?", "Late");
+  const screen = await readScreen(bob.page);
+  expect(screen[0]?.byline).toBe("This message was deleted.");
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  const html = await (await api.export(conversation.id, "html")).text();
+  expect(await readHtml(bob.page, html)).toEqual(screen);
+});

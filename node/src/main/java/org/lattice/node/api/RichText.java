@@ -148,7 +148,7 @@ final class RichText {
     return Attributes.NONE;
   }
 
-  private static boolean isFirst(Span span) {
+  static boolean isFirst(Span span) {
     return "1".equals(span.attributes().get("first"));
   }
 

@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import static java.time.ZoneOffset.UTC;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Iterables;
 import com.google.common.html.HtmlEscapers;
 import java.io.IOException;
 import java.time.Instant;
@@ -115,7 +116,9 @@ final class Transcript {
     while (!waiting.isEmpty()) {
       MessageInfo message = waiting.removeLast();
       out.accept(heading(2, byline(document, message, quotes.remove(message.id()))));
-      RichText.write(document.eachSpan(message.id()), out);
+      if (!isGone(document, message)) {
+        RichText.write(document.eachSpan(message.id()), out);
+      }
       List<MessageInfo> own = repliesTo(message.id());
       if (!own.isEmpty()) {
         findQuotes(message.id(), own);
@@ -143,8 +146,14 @@ final class Transcript {
     return replies;
   }
 
+  /** A style or an inline reply that crosses a deletion leaves a marker, but nothing to read. */
   private static boolean isGone(Document document, MessageInfo message) {
-    return message.deleted() && document.length(message.id()) == 0;
+    return message.deleted()
+        && Iterables.all(document.eachSpan(message.id()), Transcript::isOnlyMarkers);
+  }
+
+  private static boolean isOnlyMarkers(Span span) {
+    return span.text().chars().allMatch(c -> c == ANCHOR || (c == '\n' && RichText.isFirst(span)));
   }
 
   private void findQuotes(long message, List<MessageInfo> own) {
