@@ -4,16 +4,13 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.document.Op;
-import org.lattice.domain.admin.Inspector;
 import org.lattice.protocol.export.ExportAudit;
-import org.lattice.protocol.export.ExportPages;
 import org.lattice.trust.Signer;
 
 /** A host revokes its key from before the last head that it sent. */
@@ -83,11 +80,7 @@ class RevokedHeadTest extends CallStory {
   }
 
   private ExportAudit audit(String domain, String id) throws Exception {
-    Inspector.Export export =
-        federation.domain(domain).call(node -> node.inspector().export(id, 0));
-    byte[] file =
-        ExportPages.encode(
-            id, export.signers(), export.vouchings(), export.segments(), export.end(), true);
-    return ExportAudit.of(new ByteArrayInputStream(file), federation.trust().keyring(B), now());
+    SimulatedNode node = federation.domain(domain).leader();
+    return Audits.of(federation, node, id, federation.trust().keyring(B));
   }
 }

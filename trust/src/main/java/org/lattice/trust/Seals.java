@@ -26,7 +26,8 @@ public final class Seals {
   /** What a frame turned out to be. */
   public sealed interface Opened {
     /** An authentic frame, seen for the first time. A sender numbers a session's frames from 1. */
-    record Payload(long session, long sequence, ByteString bytes) implements Opened {}
+    record Payload(Signer sender, long session, long sequence, ByteString bytes)
+        implements Opened {}
 
     /** Its header is that of a frame already opened. It was not decrypted, so it proves nothing. */
     record Repeat(long session, long sequence) implements Opened {}
@@ -193,7 +194,7 @@ public final class Seals {
     }
     peer.accepted(inbound, sequence);
     return new Opened.Payload(
-        Frames.session(frame), sequence, UnsafeByteOperations.unsafeWrap(payload));
+        inbound.theirs, Frames.session(frame), sequence, UnsafeByteOperations.unsafeWrap(payload));
   }
 
   private @Nullable Signer newestValid(Peer peer) {

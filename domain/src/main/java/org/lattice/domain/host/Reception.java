@@ -151,6 +151,11 @@ public final class Reception implements Ledger.Listener {
     if (!signerGate.takesDeltas(signer, submission)) {
       return reject(link, "signed deltas with an expired or revoked key");
     }
+    Signer inUse = link.keyInUse();
+    if (inUse != null && !inUse.equals(signer) && signerGate.trust().replaces(inUse, signer)) {
+      // That key may be revoked, and the list may not be here yet. The peer signs its repeat anew.
+      return List.of();
+    }
     List<Proof> proofs = received.proofs(term.ledger().signers().signatures());
     return proofs.isEmpty() ? reject(link, "submitted deltas that it had not signed") : proofs;
   }

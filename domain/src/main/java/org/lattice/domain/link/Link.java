@@ -13,6 +13,7 @@ import org.lattice.protocol.proto.FederationProto.Envelope;
 import org.lattice.protocol.proto.FederationProto.Header;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Traffic;
+import org.lattice.trust.Seals.Opened;
 import org.lattice.trust.Signer;
 
 /**
@@ -50,6 +51,7 @@ public final class Link {
   private boolean flushRequested;
   private boolean blocked;
   private long session;
+  private @Nullable Signer keyInUse;
   private int gatherMillis;
   private boolean timesNextFrame;
 
@@ -114,6 +116,11 @@ public final class Link {
   /** The newest of the peer's keys that is known and valid. */
   public @Nullable Signer peerKey() {
     return links.keyOf(peer);
+  }
+
+  /** The key with which the peer sealed its last frame. */
+  public @Nullable Signer keyInUse() {
+    return keyInUse;
   }
 
   /** For how long the peer has not been heard. */
@@ -313,7 +320,8 @@ public final class Link {
     }
   }
 
-  void receive(long fromSession, long sequence, Envelope envelope) {
+  void receive(Opened.Payload frame, Envelope envelope) {
+    keyInUse = frame.sender();
     calledNanos = loop.nanos();
     protocol = envelope.getProtocol();
     if (protocol != Protocols.FEDERATION) {
@@ -341,10 +349,10 @@ public final class Link {
       }
       case UNKNOWN -> offer(header.getFrom());
       case NEW -> {
-        session = fromSession;
-        connect(header, sequence, envelope.getPacket());
+        session = frame.session();
+        connect(header, frame.sequence(), envelope.getPacket());
       }
-      case CURRENT -> accept(header, sequence, envelope.getPacket());
+      case CURRENT -> accept(header, frame.sequence(), envelope.getPacket());
     }
   }
 
@@ -496,6 +504,8 @@ public final class Link {
   }
 
   private final class Wire implements PeerConnection.Owner {
+    private final Signer firstKey = links.ownKey();
+
     @Override
     public void transmit(Header.Builder header, ByteString packet, int times) {
       if (connection != null) {
@@ -518,6 +528,11 @@ public final class Link {
       } else if (connection != null) {
         connection.sendUnnumbered(ByteString.EMPTY);
       }
+    }
+
+    @Override
+    public boolean hasNewKey() {
+      return !firstKey.equals(links.ownKey());
     }
 
     @Override

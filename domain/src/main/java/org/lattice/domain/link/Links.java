@@ -232,6 +232,10 @@ public final class Links implements RelayPort.Receiver {
     }
   }
 
+  Signer ownKey() {
+    return keyring.own();
+  }
+
   @Nullable Signer keyOf(String peer) {
     return seals.keyOf(peer);
   }
@@ -267,13 +271,11 @@ public final class Links implements RelayPort.Receiver {
 
   /** On any thread. */
   private Runnable read(String from, Opened.Payload payload) {
-    long session = payload.session();
-    long sequence = payload.sequence();
     try {
       CodedInputStream in = payload.bytes().newCodedInput();
       in.enableAliasing(true);
       Envelope envelope = ENVELOPES.parseFrom(in);
-      return () -> to(from).receive(session, sequence, envelope);
+      return () -> to(from).receive(payload, envelope);
     } catch (IOException e) {
       return () -> to(from).blame("sent a frame that cannot be read");
     }

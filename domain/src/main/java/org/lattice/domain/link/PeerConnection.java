@@ -65,6 +65,9 @@ final class PeerConnection {
     /** Sends whatever is waiting for a frame, or else a bare header. */
     void acknowledge();
 
+    /** Whether this domain has changed its key since the connection began. */
+    boolean hasNewKey();
+
     /** The peer has stopped answering. */
     void silent(long sinceNanos);
   }
@@ -294,6 +297,9 @@ final class PeerConnection {
       overdue.roughlyWithin(left);
     } else if (resends > 1 && now - silentSince >= patience.nanos()) {
       patience.ranOut();
+      owner.silent(silentSince);
+    } else if (isStalled() && owner.hasNewKey()) {
+      // The key that signed what waits here may be revoked by the time that it arrives.
       owner.silent(silentSince);
     } else {
       long gap = Nanos.backoff(timeout, resends++ / 2, LONGEST_RESEND_NANOS);

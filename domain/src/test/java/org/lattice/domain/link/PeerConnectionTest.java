@@ -64,6 +64,11 @@ class PeerConnectionTest {
     }
 
     @Override
+    public boolean hasNewKey() {
+      return false;
+    }
+
+    @Override
     public void silent(long sinceNanos) {
       gaveUp = true;
     }

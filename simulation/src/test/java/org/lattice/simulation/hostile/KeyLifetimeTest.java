@@ -26,6 +26,7 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.protocol.testing.Forgery;
 import org.lattice.protocol.testing.ScriptedHistory;
+import org.lattice.simulation.Audits;
 import org.lattice.simulation.SimulatedNode;
 import org.lattice.trust.Signer;
 
@@ -160,12 +161,7 @@ class KeyLifetimeTest extends HostileStory {
   }
 
   private ExportAudit audit(String domain, OpenConversation open) throws Exception {
-    Inspector.Export export =
-        federation.domain(domain).call(node -> node.inspector().export(open.id(), 0));
-    byte[] file =
-        ExportPages.encode(
-            open.id(), export.signers(), export.vouchings(), export.segments(), export.end(), true);
-    return ExportAudit.of(new ByteArrayInputStream(file), trust.keyring(C), evil.wallMillis());
+    return Audits.of(federation, federation.domain(domain).leader(), open.id(), trust.keyring(C));
   }
 
   /** Leaves the domain with a key that ends in five seconds. */
