@@ -19,7 +19,7 @@ A digest of each log entry's effects would be cheaper than heads, but a replay s
 
 **Wrong guess.** The first test of a restarted node failed because the node healed: the simulated store had lost its unsynced rows, so the log was decided again, rightly.
 
-**Tests.** `MillionWritersTest` (warm against reloaded; it failed with the old list), `EarlierReleasesTest`, `SplitHistoryTest`.
+**Tests.** `MillionWritersTest` (warm against reloaded; it failed with the old list), `EarlierReleasesTest`, `DivergenceTest`.
 
 **Cost.** One small log command for each changed hosted conversation every 3 s, and a clock in each log entry. A node that differs can answer from its own history for those 3 s.
 A dishonest host with a million writers can move a backdated edit for a follower that has not written since. The author's own domain catches it (`aFollowerTakesNoBackdatedMoveOfItsOwnUsersEdit`).

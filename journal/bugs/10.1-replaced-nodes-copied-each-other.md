@@ -9,7 +9,7 @@ the manual said, twice each. Both still held the other history.
 
 **Fix.** A follower that differs from the leader gives no store. With no leader it still does, since an election may need that rebuild.
 
-**Test.** `SplitHistoryTest.nodesThatAreReplacedInTurnGetTheLeadersHistoryAndNotEachOthers`, and two cases for the other choices. On the upgraded domain,
+**Test.** `DivergenceTest.nodesThatAreReplacedInTurnGetTheLeadersHistoryAndNotEachOthers`, and two cases for the other choices. On the upgraded domain,
 replacing in turn and emptying both at once each ended with three nodes serving the chosen history. The case needs 0.2.0, so it has no script in `7bc1dc8d:finds/`.
 
 **Cost.** To give up a history that two nodes serve, an operator must empty both at once.

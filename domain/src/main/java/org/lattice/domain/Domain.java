@@ -83,8 +83,10 @@ public final class Domain implements DomainAccess {
   }
 
   /** The hosted conversations of which this node holds another history than the leader's. */
-  public List<String> splitConversations() {
-    return services == null ? List.of() : List.copyOf(services.ledger().splits().conversations());
+  public List<String> divergedConversations() {
+    return services == null
+        ? List.of()
+        : List.copyOf(services.ledger().divergences().conversations());
   }
 
   /** Whether this node's keys or trust have differed from the leader's for a while. */
@@ -211,7 +213,7 @@ public final class Domain implements DomainAccess {
 
     @Override
     public boolean hasDiverged() {
-      return !splitConversations().isEmpty();
+      return !divergedConversations().isEmpty();
     }
 
     @Override

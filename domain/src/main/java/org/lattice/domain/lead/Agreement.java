@@ -33,7 +33,7 @@ public final class Agreement implements Ledger.Listener {
   private static final long HEARD_NANOS = 3 * REPORT_NANOS;
   private static final int MOST_REPORTED = 100;
 
-  /** Releases before 0.3.0 could split only conversations of this many versions. */
+  /** Releases before 0.3.0 could diverge only in conversations of this many versions. */
   private static final long LONG_VERSIONS = 1_000_000;
 
   private final int siblings;
@@ -49,9 +49,9 @@ public final class Agreement implements Ledger.Listener {
   private final Set<String> uncompared = new LinkedHashSet<>();
 
   /** When each sibling last said that it has another history. */
-  private final Map<Integer, Long> splitNanos = new HashMap<>();
+  private final Map<Integer, Long> divergedNanos = new HashMap<>();
 
-  private boolean wasSplit;
+  private boolean hadDiverged;
 
   public Agreement(
       Settings settings,
@@ -79,7 +79,7 @@ public final class Agreement implements Ledger.Listener {
 
   /** The log's status, less what this node may not do. */
   public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
-    return !isSplit()
+    return !hasDiverged()
         ? status
         : new ReplicatedLog.Status(
             status.term(),
@@ -87,7 +87,7 @@ public final class Agreement implements Ledger.Listener {
             false,
             false,
             "holds another history of "
-                + ledger.splits().conversations().getFirst()
+                + ledger.divergences().conversations().getFirst()
                 + " than the leader's");
   }
 
@@ -99,7 +99,7 @@ public final class Agreement implements Ledger.Listener {
 
   /** A sibling has another history of these. It asks again, since this leader's may be its own. */
   public void heard(int sibling, List<String> conversations) {
-    splitNanos.put(sibling, loop.nanos());
+    divergedNanos.put(sibling, loop.nanos());
     conversations.forEach(this::compareSoon);
   }
 
@@ -122,13 +122,13 @@ public final class Agreement implements Ledger.Listener {
     if (copy.version() <= head.getVersion()) {
       uncompared.remove(copy.id());
     }
-    if (isSplit() != wasSplit) {
+    if (hasDiverged() != hadDiverged) {
       report.after(0);
     }
   }
 
-  private boolean isSplit() {
-    return !ledger.splits().conversations().isEmpty();
+  private boolean hasDiverged() {
+    return !ledger.divergences().conversations().isEmpty();
   }
 
   private void compareSoon(String conversation) {
@@ -138,7 +138,7 @@ public final class Agreement implements Ledger.Listener {
   }
 
   private void logHeads() {
-    if (leadership.leader() == null || isSplit() || uncompared.isEmpty()) {
+    if (leadership.leader() == null || hasDiverged() || uncompared.isEmpty()) {
       return;
     }
     for (String id : uncompared) {
@@ -154,26 +154,26 @@ public final class Agreement implements Ledger.Listener {
   }
 
   private void report() {
-    if (isSplit() && log.status().leading()) {
-      if (splitSiblings() == siblings) {
-        ledger.splits().forget();
+    if (hasDiverged() && log.status().leading()) {
+      if (divergedSiblings() == siblings) {
+        ledger.divergences().forget();
       } else {
         log.stepDown();
       }
     }
-    if (isSplit()) {
+    if (hasDiverged()) {
       leadership.tellSiblings(
           Note.newBuilder()
-              .addAllSplit(Iterables.limit(ledger.splits().conversations(), MOST_REPORTED)));
+              .addAllSplit(Iterables.limit(ledger.divergences().conversations(), MOST_REPORTED)));
       report.after(REPORT_NANOS);
     }
-    if (isSplit() != wasSplit) {
-      wasSplit = isSplit();
+    if (hasDiverged() != hadDiverged) {
+      hadDiverged = hasDiverged();
       statusChanged.run();
     }
   }
 
-  private long splitSiblings() {
-    return splitNanos.values().stream().filter(at -> loop.nanos() - at <= HEARD_NANOS).count();
+  private long divergedSiblings() {
+    return divergedNanos.values().stream().filter(at -> loop.nanos() - at <= HEARD_NANOS).count();
   }
 }

@@ -602,7 +602,7 @@ final class Application {
   }
 
   private void compare(LeadersHead head) {
-    ledger.splits().compare(copy, head);
+    ledger.divergences().compare(copy, head);
     announce(listener -> listener.compared(copy, head));
   }
 

@@ -107,7 +107,7 @@ public enum Keys {
   /** Conversation that was stopped, and may lack history behind its host's cursor: nothing. */
   LACKING('L'),
   /** Hosted conversation of which this node's history is not the leader's: nothing. */
-  SPLIT('S'),
+  DIVERGED('S'),
   /**
    * No parts, from a restore until nothing is left to borrow; and a host and a domain that has
    * given all that it holds of that host's: nothing.

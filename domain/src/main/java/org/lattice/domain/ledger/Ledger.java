@@ -46,7 +46,7 @@ public final class Ledger {
   private final Refusals refusals;
   private final Invitations invitations;
   private final Access access;
-  private final Splits splits;
+  private final Divergences divergences;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Consumer<Listener>> events = new ArrayList<>();
   private final Trust trust;
@@ -120,7 +120,7 @@ public final class Ledger {
     this.refusals = new Refusals(store);
     this.invitations = new Invitations(store);
     this.access = new Access(invitations);
-    this.splits = new Splits(store, histories);
+    this.divergences = new Divergences(store, histories);
   }
 
   /** Starts from a store that is complete up to a log index. */
@@ -128,7 +128,7 @@ public final class Ledger {
     appliedIndex = index;
     format = SettledMark.format(store);
     cache.restores().open();
-    splits.open();
+    divergences.open();
     cache.applied(index, List.of());
     OutdatedDocuments.rebuild(this);
     for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {
@@ -301,8 +301,8 @@ public final class Ledger {
     return access;
   }
 
-  public Splits splits() {
-    return splits;
+  public Divergences divergences() {
+    return divergences;
   }
 
   public Signers signers() {

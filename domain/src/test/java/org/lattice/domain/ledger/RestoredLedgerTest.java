@@ -23,7 +23,7 @@ class RestoredLedgerTest extends LedgerStory {
   private static final String ANN = "ann@a.test";
 
   @Test
-  void aHeadThatWasReadBeforeARecoveryCutItsBranchSplitsNobody() {
+  void aHeadThatWasReadBeforeARecoveryCutItsBranchMakesNobodyDiverge() {
     Ledger host = restored("a.test");
     ConversationCopy copy = host.conversation(ID);
     for (int i = 0; i < 3; i++) {
@@ -40,9 +40,9 @@ class RestoredLedgerTest extends LedgerStory {
     apply(host, 3, command().setLeadersHead(head));
 
     assertThat(copy.version()).isEqualTo(1);
-    assertThat(host.splits().conversations()).isEmpty();
+    assertThat(host.divergences().conversations()).isEmpty();
     apply(host, 3, command().setLeadersHead(head.setAppliedIndex(host.appliedIndex())));
-    assertThat(host.splits().conversations()).containsExactly(ID);
+    assertThat(host.divergences().conversations()).containsExactly(ID);
   }
 
   @Test

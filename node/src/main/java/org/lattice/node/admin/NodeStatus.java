@@ -73,6 +73,6 @@ public record NodeStatus(
         status.stopped(),
         status.unreported(),
         status.untrusted(),
-        node.domain().splitConversations());
+        node.domain().divergedConversations());
   }
 }

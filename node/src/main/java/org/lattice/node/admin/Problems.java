@@ -68,12 +68,12 @@ final class Problems {
   List<Problem> in(Inspector.Status status) {
     List<Problem> problems = new ArrayList<>();
     addConnections(problems);
-    List<String> split = node.domain().splitConversations();
-    if (!split.isEmpty()) {
+    List<String> diverged = node.domain().divergedConversations();
+    if (!diverged.isEmpty()) {
       problems.add(
           new Problem(
               "this node serves nobody, as it holds other histories than the leader's",
-              some(split)));
+              some(diverged)));
     }
     if (node.domain().hasOtherKeysThanLeader()) {
       problems.add(new Problem("this node and the leader hold different keys or trust files", ""));

@@ -10,12 +10,12 @@ import org.lattice.platform.Store;
  * The hosted conversations of which this node holds another history than a leader has logged. Only
  * a bug can cause one. The list outlasts a restart, and neither history is changed.
  */
-public final class Splits {
+public final class Divergences {
   private final Store store;
   private final Histories histories;
   private final SortedSet<String> conversations = new TreeSet<>();
 
-  Splits(Store store, Histories histories) {
+  Divergences(Store store, Histories histories) {
     this.store = store;
     this.histories = histories;
   }
@@ -27,13 +27,13 @@ public final class Splits {
   /** No node has the other histories any longer, so this node's stand. */
   public void forget() {
     Store.Batch batch = new Store.Batch();
-    conversations.forEach(id -> batch.delete(Keys.SPLIT.of(id)));
+    conversations.forEach(id -> batch.delete(Keys.DIVERGED.of(id)));
     store.write(batch);
     conversations.clear();
   }
 
   void open() {
-    conversations.addAll(Stored.names(store, Keys.SPLIT.of()));
+    conversations.addAll(Stored.names(store, Keys.DIVERGED.of()));
   }
 
   void compare(ConversationCopy copy, LeadersHead head) {
@@ -45,7 +45,7 @@ public final class Splits {
             && histories.hashAt(copy, head.getVersion()).equals(head.getHash())
             && (copy.version == head.getVersion() || copy.changedIndex > head.getAppliedIndex());
     if (same ? conversations.remove(copy.id()) : conversations.add(copy.id())) {
-      byte[] key = Keys.SPLIT.of(copy.id());
+      byte[] key = Keys.DIVERGED.of(copy.id());
       store.write(same ? new Store.Batch().delete(key) : new Store.Batch().put(key, Keys.NOTHING));
     }
   }

@@ -20,7 +20,7 @@ import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.replication.ReplicaSettings;
 
 /** One node decides a log entry otherwise than its siblings, as a bug would make it. */
-class SplitHistoryTest {
+class DivergenceTest {
   private static final String ALICE = "alice@a.test";
   private static final String ANNA = "anna@a.test";
   private static final String PAD = "a.test/pad";
