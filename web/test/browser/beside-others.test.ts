@@ -1,10 +1,12 @@
 // What one person does while another types in the same place.
 import { expect, test } from "vitest";
+import { TITLE_PAUSE_MS } from "../../src/app/conversation/title-field";
 import { attributesOf, NO_ATTRIBUTES } from "../../src/client";
 import { typeAt } from "../support/documents";
 import { ALICE, BOB, saved } from "../support/federation";
 import { inputMethodOf, neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
+import { inspectWideAndNarrow } from "../support/situations";
 
 async function sharedTitle(title: string) {
   const { alice, bob } = await neighbours("Text");
@@ -27,24 +29,67 @@ test("typing in the title goes on after someone else's change", async () => {
   await retitle("SEV1 Outage");
   await bob.type("on Monday");
   await becomes("SEV1 Outage on Monday");
+  await bob.page.clock.setFixedTime(Date.now() + TITLE_PAUSE_MS);
   await retitle("SEV1 Outage on 1 June");
   await bob.type("!");
   await becomes("SEV1 Outage on 1 June!");
 });
 
-test("a composition in the title keeps what someone else types meanwhile", async () => {
+test("two who type in the title at once leave one's whole title, and the other is told", async () => {
+  const { bob, field, retitle, becomes } = await sharedTitle("Outage");
+  await bob.page.clock.setFixedTime(Date.now());
+  // Neither has seen any of the other's keys before their own next one.
+  for (const [key, theirs] of [
+    [" o", "S Outage"],
+    ["n", "SE Outage"],
+    ["e", "SEV Outage"],
+  ] as const) {
+    await bob.type(key);
+    await becomes(await field.inputValue());
+    await retitle(theirs);
+  }
+  expect(await field.inputValue()).toBe("Outage one");
+  await bob.reads("Yours: Outage one");
+  await bob.press("Enter");
+  expect(await field.inputValue()).toBe("SEV Outage");
+  await inspectWideAndNarrow(bob, "title-replaced");
+  await bob.button("Use mine").click();
+  await becomes("Outage one");
+  await bob.button("Use mine").waitFor({ state: "detached" });
+});
+
+test("a title that arrives long after one's own is told of, unless it only adds to it", async () => {
+  const { bob, retitle, becomes } = await sharedTitle("Outage");
+  const typeAndLeave = async (text: string, title: string) => {
+    await bob.page.getByLabel("Title", { exact: true }).press("End");
+    await bob.type(`${text}\n`);
+    await becomes(title);
+    const nowMs = await bob.page.evaluate(() => Date.now());
+    await bob.page.clock.setFixedTime(nowMs + TITLE_PAUSE_MS);
+  };
+  await typeAndLeave("s", "Outages");
+  await retitle("Two Outages");
+  expect(await bob.page.locator(".title-notice").count()).toBe(0);
+  await typeAndLeave("!", "Two Outages!");
+  await retitle("Three Outages");
+  await bob.reads("Yours: Two Outages!");
+  await bob.button("Keep theirs").click();
+  await bob.button("Keep theirs").waitFor({ state: "detached" });
+  await becomes("Three Outages");
+});
+
+test("a composition in the title goes on through someone else's change", async () => {
   const { bob, field, retitle, becomes } = await sharedTitle("Trip:");
   const { compose, commit } = await inputMethodOf(bob);
   await compose("とう");
   await becomes("Trip:とう");
-  await retitle("Our Trip:とう");
+  await retitle("Our Trip:");
+  await bob.reads("Theirs: Our Trip:");
   await compose("とうきょう");
-  await becomes("Our Trip:とうきょう");
-  await retitle("Our Trip:とうきょう?");
   await commit("東京");
   await bob.type("!");
-  await becomes("Our Trip:東京!?");
-  expect(await field.inputValue()).toBe("Our Trip:東京!?");
+  await becomes("Trip:東京!");
+  expect(await field.inputValue()).toBe("Trip:東京!");
 });
 
 test("a key that does not fit the title is not dropped in silence", async () => {

@@ -1,5 +1,8 @@
 // The title is stored as one value, so what changed in it is found by comparing.
 
+/** Someone who has typed this lately is taken to be typing still. */
+export const TITLE_PAUSE_MS = 3000;
+
 /** What a text field holds, and what is selected in it. */
 export interface Field {
   readonly value: string;
@@ -25,22 +28,6 @@ export function withTitle(field: Field, title: string): Field {
   const from = field.from < change.from ? field.from : after(field.from);
   const to = field.to > change.to ? after(field.to) : Math.min(field.to, change.from);
   return { value, from, to: Math.max(from, to) };
-}
-
-/** Repeats in `merged`, which has others' changes too, the typing that made `after` of `before`. */
-export function withTyping(merged: Field, before: Field, after: Field): Field {
-  const change = changeOf(before.value, after.value);
-  const text = after.value.slice(change.from, change.to + after.value.length - before.value.length);
-  const replaced = before.value.slice(change.from, change.to);
-  const shifted = change.from + merged.to - before.to;
-  const isThere = shifted >= 0 && merged.value.startsWith(replaced, shifted);
-  const [from, to] = isThere ? [shifted, shifted + replaced.length] : [merged.to, merged.to];
-  const shift = from - change.from;
-  return {
-    value: merged.value.slice(0, from) + text + merged.value.slice(to),
-    from: Math.max(0, after.from + shift),
-    to: Math.max(0, after.to + shift),
-  };
 }
 
 /** The part of `old` that differs. */

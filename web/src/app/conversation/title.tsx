@@ -1,79 +1,125 @@
-import { useLayoutEffect, useRef } from "preact/hooks";
-import type { Conversation } from "../../client";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Conversation, LocalDocument } from "../../client";
 import { titleOf } from "../ui/names";
 import { toast } from "../ui/toasts";
-import { type Field, stored, withTitle, withTyping } from "./title-field";
+import { type Field, stored, TITLE_PAUSE_MS, withTitle } from "./title-field";
 import { useLive } from "./use-changes";
 
 const MAX_TITLE_LENGTH = 200;
 
-/** As in a message, each keystroke is an edit, and other people's show as they come. */
+/** The title that this page saved last. */
+interface Own {
+  readonly title: string;
+  readonly timeMs: number;
+  /** A refusal makes another, and has its own notice. */
+  readonly document: LocalDocument | undefined;
+}
+
+/**
+ * Each keystroke saves the whole title, and the later of two stands. Typing on in someone else's would
+ * mix the two. So the field of whoever is typing stays their own, and they are told if it does not stand.
+ */
 export function Title({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
   const field = useRef<HTMLInputElement>(null);
-  /** Changing the field would end a composition, so others' changes are merged beside it. */
-  const composition = useRef<{ shown: Field; merged: Field } | undefined>(undefined);
+  const own = useRef<Own>(undefined);
+  /** Set when someone else's title comes amid typing, until the person leaves the field. */
+  const isContested = useRef(false);
+  /** Changing the field would end a composition. */
+  const isComposing = useRef(false);
   /** Words dragged to another field are copied, and only those dropped here are moved. */
   const isDroppedHere = useRef(false);
+  const [replaced, setReplaced] = useState<string>();
   // A program may put line breaks in a title, and the field would drop them.
   const current = () =>
     (conversation.document?.attributes.get("title") ?? "").replace(/[\r\n]+/g, " ");
   const show = () => {
-    const input = field.current;
-    if (composition.current)
-      composition.current.merged = withTitle(composition.current.merged, current());
-    else if (input && input !== document.activeElement) input.value = current();
-    else if (input) write(input, withTitle(read(input), current()));
+    const [input, title] = [field.current, current()];
+    if (!input) return;
+    if (own.current?.document !== conversation.document || !conversation.canEdit)
+      own.current = undefined;
+    const mine = own.current?.title ?? title;
+    const isTyping = Date.now() - (own.current?.timeMs ?? 0) < TITLE_PAUSE_MS;
+    const hasFocus = input === document.activeElement;
+    // A later title that holds all of one's own has built on it.
+    const isLost = mine !== title && (replaced !== undefined || isTyping || !title.includes(mine));
+    if (mine !== title && !isLost) own.current = undefined;
+    setReplaced(isLost ? mine : undefined);
+    isContested.current =
+      hasFocus && own.current !== undefined && (isContested.current || (isLost && isTyping));
+    if (!hasFocus) input.value = title;
+    else if (!isContested.current && !isComposing.current)
+      write(input, withTitle(read(input), title));
   };
   useLayoutEffect(show);
-  const save = (input: HTMLInputElement) => {
-    let typed = read(input);
-    if (composition.current) {
-      const { shown, merged } = composition.current;
-      composition.current = { shown: typed, merged: withTyping(merged, shown, typed) };
-      typed = composition.current.merged;
+  const save = (title: string) => {
+    if (conversation.canEdit && title !== current()) {
+      conversation.edit((edits) => edits.setAttribute("title", title));
+      own.current = { title, timeMs: Date.now(), document: conversation.document };
     }
-    if (!conversation.canEdit) show();
-    else if (stored(typed.value) !== current())
-      conversation.edit((edits) => edits.setAttribute("title", stored(typed.value)));
+    show();
+  };
+  const keepTheirs = () => {
+    own.current = undefined;
+    show();
   };
   return (
-    <h1 aria-label={titleOf(current())}>
-      <input
-        ref={field}
-        aria-label="Title"
-        dir="auto"
-        placeholder={titleOf(undefined)}
-        maxLength={MAX_TITLE_LENGTH}
-        readOnly={!conversation.canEdit}
-        onBeforeInput={(event) => {
-          const input = event.currentTarget;
-          // The page has one undo stack, so Ctrl+Z in another field can reach this one.
-          if (event.inputType.startsWith("history") && input !== document.activeElement)
-            event.preventDefault();
-          if (event.inputType === "deleteByDrag" && !isDroppedHere.current) event.preventDefault();
-          // A change that has come but is not drawn yet would be overwritten.
-          show();
-          if (!event.isComposing && overflows(read(input), event.data))
-            toast(`A title holds at most ${MAX_TITLE_LENGTH} characters.`);
-        }}
-        onDragStart={() => (isDroppedHere.current = false)}
-        onDrop={() => (isDroppedHere.current = true)}
-        onInput={({ currentTarget }) => save(currentTarget)}
-        onCompositionStart={({ currentTarget }) => {
-          composition.current = { shown: read(currentTarget), merged: read(currentTarget) };
-        }}
-        onCompositionEnd={({ currentTarget }) => {
-          show();
-          save(currentTarget);
-          if (composition.current) write(currentTarget, composition.current.merged);
-          composition.current = undefined;
-        }}
-        onKeyDown={({ key, isComposing, currentTarget }) => {
-          if ((key === "Enter" || key === "Escape") && !isComposing) currentTarget.blur();
-        }}
-      />
-    </h1>
+    <>
+      <h1 aria-label={titleOf(current())}>
+        <input
+          ref={field}
+          aria-label="Title"
+          dir="auto"
+          placeholder={titleOf(undefined)}
+          maxLength={MAX_TITLE_LENGTH}
+          readOnly={!conversation.canEdit}
+          onBeforeInput={(event) => {
+            const input = event.currentTarget;
+            // The page has one undo stack, so Ctrl+Z in another field can reach this one.
+            if (event.inputType.startsWith("history") && input !== document.activeElement)
+              event.preventDefault();
+            if (event.inputType === "deleteByDrag" && !isDroppedHere.current)
+              event.preventDefault();
+            // A change that has come but is not drawn yet would be overwritten.
+            show();
+            if (!event.isComposing && overflows(read(input), event.data))
+              toast(`A title holds at most ${MAX_TITLE_LENGTH} characters.`);
+          }}
+          onDragStart={() => (isDroppedHere.current = false)}
+          onDrop={() => (isDroppedHere.current = true)}
+          onInput={({ currentTarget }) => save(stored(currentTarget.value))}
+          onBlur={show}
+          onCompositionStart={() => (isComposing.current = true)}
+          onCompositionEnd={() => (isComposing.current = false)}
+          onKeyDown={({ key, isComposing, currentTarget }) => {
+            if ((key === "Enter" || key === "Escape") && !isComposing) currentTarget.blur();
+          }}
+        />
+      </h1>
+      <div role="status">
+        {replaced !== undefined && (
+          <div class="notice warning title-notice late">
+            <p>
+              <b>Someone else’s title has replaced yours.</b>
+            </p>
+            <p>
+              Theirs: <bdi>{titleOf(current())}</bdi>
+            </p>
+            <p>
+              Yours: <bdi>{titleOf(replaced)}</bdi>
+            </p>
+            <div class="buttons">
+              <button class="button" onClick={keepTheirs}>
+                Keep theirs
+              </button>
+              <button class="button" onClick={() => save(replaced)}>
+                Use mine
+              </button>
+            </div>
+          </div>
+        )}
+      </div>
+    </>
   );
 }
 
