@@ -1,21 +1,16 @@
-// Bob's caret is after a message's first letter when a mistyped invitation is refused. Within 200 ms he presses the left arrow, and then Delete.
+// Bob's caret is after a message's first letter when a removal of his is refused. Within 200 ms he presses the left arrow, and then Delete.
 // The arrow is taken back, so the second letter goes instead of the first. With --control he waits 500 ms before the arrow.
 import { withPage } from "../harness/browser.mjs";
 import { control, run, show, sleep, until } from "../harness/rig.mjs";
+import { doomEdits, says } from "../harness/tabs.mjs";
 
 await run(async (federation) => {
   const alice = await federation.account("alice", "alpha.test");
   const bob = await federation.account("bob", "beta.test");
   const id = await alice.create("91000 euros", [bob]);
   return withPage(bob.urls[0], bob, async (page) => {
-    const says = (label) => until(label, async () => (await page.locator(".save-status").first().innerText()).trim() === label);
     await page.goto(`/#/${id}`);
-    await page.getByRole("button", { name: /^People:/ }).click();
-    federation.relay("SIGSTOP");
-    await page.getByLabel("Addresses to add").fill("crol@alpha.test");
-    await page.getByRole("button", { name: "Add", exact: true }).click();
-    await says("Held by your server");
-    await page.keyboard.press("Escape");
+    await doomEdits(page, federation, alice, id);
 
     const editor = await page.locator("article:not(.draft)").getByRole("textbox").elementHandle();
     await editor.click();
@@ -27,7 +22,7 @@ await run(async (federation) => {
     await sleep(500);
     await page.keyboard.press("Delete");
     await sleep(1000);
-    await says("Not all saved");
+    await says(page, "Not all saved");
     const [text] = await alice.texts(id);
     if (text !== "1000 euros") return `Bob deleted the 9, and Alice reads ${show(text)}`;
   });

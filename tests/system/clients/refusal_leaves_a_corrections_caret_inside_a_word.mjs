@@ -1,8 +1,8 @@
-// Bob invites a mistyped address, and then corrects "two" to "twelve" with Backspace. The refusal comes after "el", and brings the "o" back.
+// Bob makes a removal that will be refused, and then corrects "two" to "twelve" with Backspace. The refusal comes after "el", and brings the "o" back.
 // The caret is left before it, and "one twveo three" is saved. With --control he selects the "o" and types over it, as in 40.3.
 import { withPage } from "../harness/browser.mjs";
 import { control, run, show, sleep, until } from "../harness/rig.mjs";
-import { inPeople, says } from "../harness/tabs.mjs";
+import { doomEdits } from "../harness/tabs.mjs";
 
 await run(async (federation) => {
   const alice = await federation.account("alice", "alpha.test");
@@ -10,12 +10,7 @@ await run(async (federation) => {
   const id = await alice.create("one two three", [bob]);
   return withPage(bob.urls[0], bob, async (page) => {
     await page.goto(`/#/${id}`);
-    await inPeople(page, async () => {
-      federation.relay("SIGSTOP");
-      await page.getByLabel("Addresses to add").fill("crol@alpha.test");
-      await page.getByRole("button", { name: "Add", exact: true }).click();
-      await says(page, "Held by your server");
-    });
+    await doomEdits(page, federation, alice, id);
     await page.locator("article .line", { hasText: "three" }).click();
     await sleep(300);
     for (const key of ["Home", ...Array(7).fill("ArrowRight"), control ? "Shift+ArrowLeft" : "Backspace"]) await page.keyboard.press(key, { delay: 30 });

@@ -1,8 +1,8 @@
-// Bob invites a mistyped address, takes the last line away with Backspace, and types on at the end of the line above. The refusal brings
+// Bob makes a removal that will be refused, takes the last line away with Backspace, and types on at the end of the line above. The refusal brings
 // that line back, and his next words go to its end: "Keep db2 today". With --control he deletes nothing.
 import { withPage } from "../harness/browser.mjs";
 import { control, run, show, sleep, until } from "../harness/rig.mjs";
-import { inPeople, says } from "../harness/tabs.mjs";
+import { doomEdits } from "../harness/tabs.mjs";
 
 await run(async (federation) => {
   const alice = await federation.account("alice", "alpha.test");
@@ -10,12 +10,7 @@ await run(async (federation) => {
   const id = await alice.create("Wipe db1\nKeep db2", [bob]);
   return withPage(bob.urls[0], bob, async (page) => {
     await page.goto(`/#/${id}`);
-    await inPeople(page, async () => {
-      federation.relay("SIGSTOP");
-      await page.getByLabel("Addresses to add").fill("crol@alpha.test");
-      await page.getByRole("button", { name: "Add", exact: true }).click();
-      await says(page, "Held by your server");
-    });
+    await doomEdits(page, federation, alice, id);
     await page.locator("article .line", { hasText: "Keep" }).click();
     await sleep(300);
     for (const key of ["End", ...Array(9).fill(control ? "ArrowLeft" : "Backspace")]) await page.keyboard.press(key, { delay: 30 });

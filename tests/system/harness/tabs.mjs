@@ -24,6 +24,21 @@ export async function inPeople(page, act) {
   await page.keyboard.press("Escape");
 }
 
+/** Stops the relay. The page's editor removes someone whom Alice has just made an owner, so that and all after it will be refused. */
+export async function doomEdits(page, federation, alice, id) {
+  const { address } = await federation.account("carol", "alpha.test");
+  const give = (role) => alice.api("PUT", `conversations/${id}/participants/${address}?wait=30`, { role });
+  await give("editor");
+  await inPeople(page, async () => {
+    const remove = page.getByRole("button", { name: `Remove ${address}` });
+    await remove.waitFor();
+    federation.relay("SIGSTOP");
+    await give("owner");
+    await remove.click();
+    await says(page, "Held by your server");
+  });
+}
+
 /** Stops the page's process, which is the one that works when the page is kept busy. Returns what wakes it. */
 export async function freeze(page) {
   const devtools = await page.context().browser().newBrowserCDPSession();

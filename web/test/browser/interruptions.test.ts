@@ -1,24 +1,15 @@
 // A refusal replaces the document under whatever the person is doing.
 import { expect, test } from "vitest";
 import { attributesOf } from "../../src/client";
-import { BOB, CAROL, saved, startConversation } from "../support/federation";
+import { BOB, saved, startConversation } from "../support/federation";
 import { markup } from "../support/markup";
 import { Person } from "../support/person";
+import { doomEdits } from "../support/refusals";
 
 async function bobOpens(...texts: string[]) {
   const alice = await startConversation([BOB], (edits) => texts.map((text) => edits.post(text)));
   const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
-  /** Offline, Bob invites Carol, whom Alice makes an owner. That and all after it will be refused. */
-  const doom = async () => {
-    bob.linked = false;
-    await bob.button("People: 2").click();
-    await bob.page.getByLabel("Addresses to add").fill(CAROL);
-    await bob.press("Enter");
-    await bob.button(`Remove ${CAROL}`).waitFor();
-    await bob.press("Escape");
-    alice.edit((edits) => edits.setParticipant(CAROL, "owner"));
-    await saved(alice);
-  };
+  const doom = () => doomEdits(alice, bob);
   const refuse = async () => {
     const editor = await bob.editor(0).elementHandle();
     bob.linked = true;

@@ -51,7 +51,7 @@ test("a mistyped address is refused on the own domain, and reported from another
   await alice.button("Start a conversation").click();
   await alice.page.getByLabel("Title").fill("Typos");
   const people = alice.page.getByLabel("People, from any organisation");
-  await people.fill("alcie");
+  await people.fill("alcie@alpha.test");
   await submitAndAwaitLookUp(alice);
   await alice.reads("Nobody has the address alcie@alpha.test");
   await people.fill("bobb@beta.test, alice@betta.test, bob@Beta.TEST.");
@@ -62,7 +62,7 @@ test("a mistyped address is refused on the own domain, and reported from another
   await expect.poll(() => listedFor(BOB)).toContain(alice.conversation);
 
   await alice.button("People: 4").click();
-  await alice.page.getByLabel("Addresses to add").fill("Dan Smith");
+  await alice.page.getByLabel("Addresses to add").fill("Dan Smith <dan@alpha.test>");
   await submitAndAwaitLookUp(alice);
   await alice.reads("Nobody has the address dan@alpha.test");
   await inspectWideAndNarrow(alice, "people-absent");
@@ -70,6 +70,33 @@ test("a mistyped address is refused on the own domain, and reported from another
   await alice.button("Remove alice@betta.test").click();
   await alice.page.getByText("reached nobody").waitFor({ state: "detached" });
   await alice.hasStatus("Saved");
+});
+
+test("a bare name adds no namesake, in any people field", async () => {
+  const conversation = await startConversation([BOB, "bob@alpha.test"], (edits) =>
+    edits.post("Hi"),
+  );
+  const alice = await Person.arrive(ALICE, conversation.id);
+  const refuses = async (label: string, name: string) => {
+    await alice.page.getByLabel(label, { exact: true }).fill(name);
+    await alice.press("Enter");
+    await alice.reads(`“${name}” is not an address`);
+  };
+  await alice.choose(0, "Reply privately");
+  await refuses("With", "bob");
+  await alice.press("Escape");
+  await alice.button("New conversation").click();
+  await alice.page.getByRole("dialog").getByLabel("Title").fill("Secret");
+  await refuses("People, from any organisation", "bob");
+  await inspectWideAndNarrow(alice, "people-bare-name");
+  await alice.press("Escape");
+  await alice.button("People: 3").click();
+  await refuses("Addresses to add", "carol");
+  await alice.page.getByLabel("Addresses to add").fill(`Carol <${CAROL}>`);
+  await alice.press("Enter");
+  await expect
+    .poll(() => [...(conversation.document?.participants.keys() ?? [])].sort())
+    .toEqual([ALICE, "bob@alpha.test", BOB, CAROL]);
 });
 
 test("an editor becomes the owner when the only one has no account", async () => {

@@ -14,6 +14,7 @@ import {
   startConversation,
 } from "../support/federation";
 import { Person } from "../support/person";
+import { doomEdits } from "../support/refusals";
 
 const startWith = (address: string) =>
   startConversation([address], (edits) => edits.post("Start."));
@@ -237,15 +238,9 @@ test("someone removed with unsent edits is told, and can copy them", async () =>
 test("after a refusal the text is kept, and typing carries on in the same message", async () => {
   const conversation = await startWith(BOB);
   const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
-  bob.linked = false;
-  await bob.button("People: 2").click();
-  await bob.page.getByLabel("Addresses to add").fill(CAROL);
-  await bob.press("Enter", "Escape");
+  await doomEdits(conversation, bob);
   await bob.point(0, "Start.");
   await bob.type(" Refused.");
-  // An editor may not change an owner's role, so Bob's deltas are refused from that one on.
-  conversation.edit((edits) => edits.setParticipant(CAROL, "owner"));
-  await saved(conversation);
 
   bob.linked = true;
   await bob.reads("Only an owner may");

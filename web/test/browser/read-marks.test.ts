@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
 import { HttpApi } from "../../src/client";
+import { typeAt } from "../support/documents";
 import { BOB, credentialsOf, homeOf, saved, startConversation } from "../support/federation";
 import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
@@ -64,4 +65,53 @@ test("what is new is marked in a conversation whose entry in the list is out of 
   await link.click();
   await bob.message(1).locator(".tag", { hasText: "New" }).waitFor();
   await expect.poll(entry).toMatchObject({ readVersion: 3 });
+});
+
+/** Alice has written 37 messages, one after another, since Bob's last visit if he has made one. */
+async function longNews(hasVisited: boolean) {
+  const alice = await startConversation([BOB], (edits) => edits.post("Old"));
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  const entry = async () =>
+    (await api.inbox({ limit: 20 })).conversations.find(({ id }) => id === alice.id);
+  await expect.poll(async () => (await entry())?.version).toBe(2);
+  if (hasVisited) await api.markRead(alice.id, 2);
+  for (let i = 1; i <= 37; i++) {
+    alice.edit((edits) => edits.post(`News ${i}`));
+    await saved(alice);
+  }
+  await expect.poll(async () => (await entry())?.version).toBe(39);
+  return { alice, entry, bob: await Person.arrive(BOB, alice.id) };
+}
+
+test("messages that were never on the screen stay unread", async () => {
+  const { alice, bob, entry } = await longNews(true);
+  const signpost = bob.page.locator(".signposts.below .news");
+  const below = parseInt(await signpost.innerText());
+  expect(below).toBeGreaterThan(20);
+  await expect.poll(async () => (await entry())?.readVersion).toBeGreaterThan(2);
+  expect(await entry()).toMatchObject({ unread: below });
+
+  for (let i = 38 - below; i <= 37; i++) {
+    await bob.message(i).scrollIntoViewIfNeeded();
+    await bob.page.evaluate(() => new Promise(requestAnimationFrame));
+  }
+  await expect.poll(entry).toMatchObject({ unread: 0, readVersion: 39 });
+
+  const old = alice.document?.messages[0] ?? expect.unreachable();
+  alice.edit((edits) => edits.setAttribute("title", "Later"));
+  await saved(alice);
+  alice.edit((edits) => typeAt(3, "er")(edits, old));
+  await bob.reads("1 new above");
+  await expect.poll(entry).toMatchObject({ unread: 1, readVersion: 40 });
+  await bob.button("1 new above").click();
+  await expect.poll(entry).toMatchObject({ unread: 0 });
+});
+
+test("so they do on a first visit, until all are marked as read", async () => {
+  const { bob, entry } = await longNews(false);
+  await bob.reads(/\d+ new above/);
+  await expect.poll(entry).toMatchObject({ unread: 38, invited: false });
+  await bob.choose("Conversation actions", "Mark all as read");
+  await expect.poll(entry).toMatchObject({ unread: 0 });
+  expect(await bob.page.locator(".signposts .news").count()).toBe(0);
 });

@@ -7,31 +7,80 @@ import {
   credentialsOf,
   freeze,
   homeOf,
+  join,
   saved,
   startConversation,
 } from "../support/federation";
 import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
+import { doomEdits } from "../support/refusals";
+import { inspectWideAndNarrow } from "../support/situations";
 
-test("all that a mistyped invitation undoes stays listed until it is discarded", async () => {
-  const conversation = await startConversation([BOB, CAROL], (edits) => {
-    for (const text of ["Start.", "The door code"]) edits.post(text);
-  });
-  const bob = await Person.arrive(BOB, conversation.id);
+test("a misspelt invitation during an outage takes nothing else with it", async () => {
+  const { alice, bob } = await neighbours("Start.");
   const wake = freeze(homeOf(ALICE).pids);
-  await bob.button("People: 3").click();
-  await bob.page.getByLabel("Addresses to add").fill("alcie@alpha.test");
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(`alcie@alpha.test, ${CAROL}`);
   await bob.press("Enter");
-  await bob.button(`Remove ${CAROL}`).click();
+  await bob.reads("Not added yet: waiting for alpha.test");
+  await inspectWideAndNarrow(bob, "people-waiting");
   await bob.press("Escape");
-  await bob.choose(1, "Delete");
-  await bob.button("Delete").click();
+  await bob.page.getByLabel("Title", { exact: true }).fill("Outage");
+  await bob.composer.click();
+  await bob.type("One");
+  await bob.press("Control+Enter");
+  await bob.type("Two");
   await bob.hasStatus("Held by your server");
+  await bob.button("People: 4").click();
 
   wake();
+  await bob.page.getByRole("dialog").getByText("There is no account alcie@alpha.test").waitFor();
+  await expect
+    .poll(() => alice.document?.messages.map(({ text }) => text))
+    .toEqual(["Start.", "One", "Two"]);
+  await expect.poll(() => alice.document?.participants.get(CAROL)).toBe("editor");
+  expect(alice.document?.attributes.get("title")).toBe("Outage");
+  await bob.hasStatus("Not all saved");
+  expect(await bob.page.locator(".refused li").allInnerTexts()).toEqual([
+    "Making alcie@alpha.test an editor",
+  ]);
+});
+
+test("nor does one in a conversation that is created offline", async () => {
+  const alice = await Person.arrive(ALICE, "", { cuttable: true });
+  await alice.page.locator(".account .avatar.here").waitFor();
+  alice.linked = false;
+  await alice.page.route("**/v1/addresses/**", (route) => route.abort());
+  await alice.button("New conversation").click();
+  await alice.page.getByLabel("Title").fill("Made offline");
+  await alice.page.getByLabel("People").fill(`alcie@alpha.test, ${BOB}`);
+  await alice.press("Enter");
+  await alice.button("People: 3").waitFor();
+  await alice.composer.click();
+  await alice.type("Hello");
+  await alice.hasStatus("On this device");
+  await alice.page.reload();
+
+  alice.linked = true;
+  await alice.reads("There is no account alcie@alpha.test");
+  const { document } = await join(BOB, alice.conversation);
+  await expect.poll(() => document?.messages[0]?.text).toBe("Hello");
+  expect(document?.attributes.get("title")).toBe("Made offline");
+});
+
+test("all that a refusal undoes stays listed until it is discarded", async () => {
+  const conversation = await startConversation([BOB], (edits) => {
+    for (const text of ["Start.", "The door code"]) edits.post(text);
+  });
+  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+  await doomEdits(conversation, bob);
+  await bob.choose(1, "Delete");
+  await bob.button("Delete").click();
+
+  bob.linked = true;
   await bob.hasStatus("Not all saved");
   await bob.sees("Start.", "The door code");
-  const undone = ["Making alcie@alpha.test an editor", `Removing ${CAROL}`, "Deleting a message"];
+  const undone = [`Removing ${CAROL}`, "Deleting a message"];
   await expect.poll(() => bob.page.locator(".refused li").allInnerTexts()).toEqual(undone);
   await bob.inspect("undone");
   await bob.button("Discard").click();
@@ -66,14 +115,8 @@ test("a conversation returns to the list when its own domain refuses the departu
 
 test("a refusal leaves the caret where it was", async () => {
   const { alice, bob } = await neighbours("One two");
-  bob.linked = false;
-  await bob.button("People: 2").click();
-  await bob.page.getByLabel("Addresses to add").fill(CAROL);
-  await bob.press("Enter", "Escape");
+  await doomEdits(alice, bob);
   await bob.point(0, "One");
-  // An editor may not change an owner's role.
-  alice.edit((edits) => edits.setParticipant(CAROL, "owner"));
-  await saved(alice);
   bob.linked = true;
   await bob.reads("Only an owner may");
   await bob.type("!");
@@ -94,16 +137,9 @@ test("the notice of a removal stays while the page asks for the conversation aga
 test.each(["Title", "Search"])("a refusal leaves the focus in the %s field", async (label) => {
   const { alice, bob } = await neighbours("Text");
   await bob.point(0, "Text");
-  bob.linked = false;
-  await bob.button("People: 2").click();
-  await bob.page.getByLabel("Addresses to add").fill(CAROL);
-  await bob.press("Enter");
-  await bob.button(`Remove ${CAROL}`).waitFor();
-  await bob.press("Escape");
+  await doomEdits(alice, bob);
   const field = bob.page.getByLabel(label, { exact: true });
   await field.click();
-  alice.edit((edits) => edits.setParticipant(CAROL, "owner"));
-  await saved(alice);
   bob.linked = true;
   await bob.reads("Only an owner may");
   await bob.type("secret");

@@ -86,3 +86,21 @@ test("with the host away, the notice says that a change which waits its turn is 
   wake();
   await expect.poll(() => alice.document?.participants.has(CAROL)).toBe(false);
 });
+
+test("an arrow key saves no role, and the focus stays in the list after a removal", async () => {
+  const { alice, bob } = await neighbours("Text");
+  const long = "someone.with.a.rather.long.name@gamma.test";
+  alice.edit((edits) => [CAROL, long].forEach((it) => edits.setParticipant(it, "editor")));
+  await bob.button("People: 4").click();
+  const role = bob.page.getByLabel(`Role of ${CAROL}`);
+  await role.press("ArrowDown");
+  expect(await role.inputValue()).toBe("editor");
+  await bob.press("ArrowDown", "Enter");
+  await expect.poll(() => alice.document?.participants.get(CAROL)).toBe("reader");
+
+  await bob.page.setViewportSize({ width: 375, height: 667 });
+  const row = bob.page.locator(".people .grow", { hasText: long });
+  expect(await row.evaluate((it) => it.scrollWidth - it.clientWidth)).toBe(0);
+  await bob.button(`Remove ${CAROL}`).click();
+  await bob.isAt("Participants");
+});

@@ -11,6 +11,7 @@ import { settle, Tab } from "../support/tab";
 const ANN = "ann@a.example";
 const BOB = "bob@b.example";
 const CAROL = "carol@c.example";
+const DAN = "dan@d.example";
 
 let host: FakeHost;
 let ann: Tab;
@@ -59,6 +60,29 @@ test("the refusal of `changeRole` takes no typing with it", async () => {
   await settle(ann, bob);
   expect([host.document.participants.has(CAROL), host.text]).toEqual([false, "Start one two"]);
   expect(bob.conversation.saveState).toBe("refused");
+});
+
+test("the refusal of `invite` takes no typing and no other invitation with it", async () => {
+  bob.mayBeRefused = true;
+  bob.conversation.invite("typo@host.example", "editor");
+  host.refused.add(bob.stored[0]?.writer ?? 0);
+  bob.conversation.invite(DAN, "reader");
+  bob.type(" one");
+  expect(bob.conversation.waitingRoles.get(DAN)).toBe("reader");
+  await settle(ann, bob);
+  expect([changesOfPeople(), host.text]).toEqual([[[DAN, "reader"]], "Start one"]);
+  expect(bob.conversation.refusal?.undone).toMatchObject([{ address: "typo@host.example" }]);
+});
+
+test("what is typed after taking an invitation back is saved after the removal", async () => {
+  bob.conversation.invite(DAN, "editor");
+  bob.conversation.changeRole(DAN, "reader");
+  bob.conversation.edit((edits) => edits.removeParticipant(DAN));
+  bob.type(" secret");
+  expect(bob.conversation.waitingRoles.size).toBe(0);
+  await settle(ann, bob);
+  expect(changesOfPeople().map(([, role]) => role)).toEqual(["editor", "reader", undefined]);
+  expect(host.changes.at(-1)?.ops).toMatchObject([{ kind: "edit" }]);
 });
 
 test("a stored role change waits in the next client, whose own change and typing follow it", async () => {

@@ -7,7 +7,7 @@ function server(head: number, failsAfter = head) {
     author: i + 1 === 3 ? "bob@a.example" : "ann@a.example",
     writer: 0,
     number: 0,
-    timeMs: 0,
+    timeMs: i + 1,
     ops: [{ kind: "edit" as const, message: i + 1, steps: [] }],
   }));
   return {
@@ -18,18 +18,28 @@ function server(head: number, failsAfter = head) {
   };
 }
 
-const unread = async (api: ReturnType<typeof server>) => [
-  ...(await editedByOthers(api, "a.example/talk", 1, "bob@a.example")),
-];
+const messages = Array.from({ length: 40 }, (_, i) => ({
+  id: i + 1,
+  author: i + 1 === 3 ? "bob@a.example" : "ann@a.example",
+  editors: [],
+  timeMs: i + 1,
+  changedMs: i + 1,
+}));
 
-test("finds what is new beyond a short page", async () => {
-  expect(await unread(server(6))).toEqual([2, 4, 5, 6]);
+async function unread(api: ReturnType<typeof server>, count: number) {
+  const reading = { conversation: "a.example/talk", reader: "bob@a.example" };
+  const news = await editedByOthers(api, { ...reading, messages: messages.slice(0, count) }, 1);
+  return Object.fromEntries(news);
+}
+
+test("finds what is new beyond a short page, each with the version before it", async () => {
+  expect(await unread(server(6), 6)).toEqual({ 2: 1, 4: 3, 5: 4, 6: 5 });
 });
 
-test("keeps what it has found when a later page fails", async () => {
-  expect(await unread(server(6, 5))).toEqual([2, 4, 5]);
+test("when a later page fails, what has changed since is new too", async () => {
+  expect(await unread(server(7, 5), 7)).toEqual({ 2: 1, 4: 3, 5: 4, 6: 5, 7: 5 });
 });
 
 test("reads only so many pages", async () => {
-  expect((await unread(server(1000))).at(-1)).toBe(33);
+  expect(await unread(server(1000), 40)).toMatchObject({ 33: 32, 34: 33, 40: 33 });
 });

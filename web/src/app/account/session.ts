@@ -100,8 +100,8 @@ export class Session {
     conversation.edit((edits) => {
       for (const [key, value] of Object.entries(attributes))
         edits.setAttribute(key, value.toWellFormed());
-      for (const other of others) if (other !== this.address) edits.setParticipant(other, "editor");
     });
+    for (const other of others) if (other !== this.address) conversation.invite(other, "editor");
     return conversation;
   }
 

@@ -15,20 +15,20 @@ function canonical(address: string): string {
   return `${userOf(address)}@${ascii?.replace(/\.$/, "") ?? domain}`;
 }
 
-/** Reads a list that a person typed. A bare name means someone on their own domain. */
-export function parseAddresses(input: string, me: string): { addresses: string[]; error?: string } {
+/** As mail programs write a person: `Ann Lee <address>`, or `"Lee, Ann" <address>`. */
+const NAMED = /(?<=^|[\s,;>])(?:"[^"]*"\s*|[^@<>,;"]*)<([^<>]*)>/g;
+
+/** Reads a list that a person typed. It completes nothing: a namesake would read the whole history. */
+export function parseAddresses(input: string): { addresses: string[]; error?: string } {
   const words = input
-    .toLowerCase()
+    .replace(NAMED, ",$1,")
     .split(SEPARATORS)
     .filter((word) => word !== "");
-  const addresses = words.map((word) =>
-    word.includes("@") ? canonical(word) : `${word}@${domainOf(me)}`,
-  );
+  const addresses = words.map((word) => (word.includes("@") ? canonical(word.toLowerCase()) : ""));
   const wrong = words[addresses.findIndex((address) => !isAddress(address))];
-  return {
-    addresses: [...new Set(addresses)],
-    error: wrong && `“${wrong}” is not an address. Write it like name@example.org.`,
-  };
+  if (wrong === undefined) return { addresses: [...new Set(addresses)] };
+  const error = `“${wrong}” is not an address. Write it like name@example.org, or Name <name@example.org>.`;
+  return { addresses: [], error };
 }
 
 /**

@@ -1,4 +1,5 @@
 import {
+  CheckCheck,
   ChevronLeft,
   FileCode,
   FileText,
@@ -20,7 +21,7 @@ import { titleOf } from "../ui/names";
 import { toast, toastError } from "../ui/toasts";
 import { HereNow } from "./here-now";
 import { isGone, plainText } from "./outline";
-import { PeopleDialog } from "./people-dialog";
+import { PeopleDialog, peopleOf } from "./people-dialog";
 import { parentOf } from "./private-replies";
 import type { Stage } from "./stage";
 import { SaveStatus } from "./status";
@@ -45,7 +46,7 @@ export function BackLink() {
 export function Header({ stage, conversation }: { stage: Stage; conversation: Conversation }) {
   useLive(conversation);
   const session = useSession();
-  const participants = conversation.document?.participants;
+  const people = peopleOf(conversation);
   const isOpen = conversation.access === "open";
   const exportAs = (format: ExportFormat) => () =>
     void download(session, conversation, format).catch(toastError);
@@ -56,6 +57,11 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
   };
   const items = () => [
     playBack,
+    stage.signposts.unseen.size > 0 && {
+      label: "Mark all as read",
+      icon: CheckCheck,
+      run: () => stage.signposts.markAllRead(),
+    },
     { label: "Export as Markdown", icon: FileText, run: exportAs("markdown") },
     { label: "Export as HTML", icon: FileCode, run: exportAs("html") },
     { label: "Export verifiable history", icon: ShieldCheck, run: exportAs("history") },
@@ -80,10 +86,10 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
       <button
         class="button"
         title="People"
-        aria-label={`People: ${participants?.size ?? 0}`}
+        aria-label={`People: ${people.size}`}
         onClick={() => openDialog(<PeopleDialog conversation={conversation} />)}
       >
-        {conversation.canEdit ? <UserPlus /> : <Users />} {participants?.size}
+        {conversation.canEdit ? <UserPlus /> : <Users />} {people.size}
       </button>
       <IconButton
         icon={playBack.icon}
@@ -139,11 +145,15 @@ async function download(
 }
 
 function leave({ address, inbox }: Session, conversation: Conversation): void {
-  const others = [...(conversation.document?.participants ?? [])].filter(
-    ([other]) => other !== address,
-  );
-  if (others.length > 0 && !others.some(([, role]) => role === "owner")) {
-    toast("Make someone else an owner before you leave.");
+  const others = [...peopleOf(conversation)].filter(([other]) => other !== address);
+  const owners = others.filter(([, role]) => role === "owner");
+  // An invitation may yet be refused, and the departure would then close the conversation for good.
+  if (others.length > 0 && !owners.some(([owner]) => conversation.document?.lists(owner))) {
+    toast(
+      owners.length > 0
+        ? "You can leave once the new owner has been added."
+        : "Make someone else an owner before you leave.",
+    );
     return;
   }
   const text =

@@ -35,8 +35,7 @@ export function useInvitation(session: Session, conversation: Conversation) {
     // One write drops this and stores the edit, so the disk never has both.
     stored?.drop();
     const mistake = found ?? (conversation.canEdit ? undefined : CLOSED);
-    if (!mistake)
-      conversation.edit((edits) => addresses.forEach((it) => edits.setParticipant(it, role)));
+    if (!mistake) for (const address of addresses) conversation.invite(address, role);
     ended(mistake);
     return mistake;
   };

@@ -1,9 +1,10 @@
 import { X } from "lucide-preact";
-import { useState } from "preact/hooks";
-import { type Absence, type Conversation, type Edits, hostOf, type Role } from "../../client";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { type Absence, type Conversation, hostOf, type Role } from "../../client";
 import { useSession } from "../account/session";
 import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
+import { explainRefusal } from "../ui/explanations";
 import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
 import { HISTORY_WARNING, parseAddresses } from "./addresses";
 import { useInvitation } from "./invitation";
@@ -17,6 +18,12 @@ const ROLE_NAMES: Readonly<Record<Role, string>> = {
 };
 const MAX_LISTED = 100;
 
+/** With those whose invitation the host has yet to answer. */
+export function peopleOf({ document, waitingRoles }: Conversation): ReadonlyMap<string, Role> {
+  const participants = document?.participants ?? new Map<string, Role>();
+  return waitingRoles.size === 0 ? participants : new Map([...waitingRoles, ...participants]);
+}
+
 /** Offers only what the host will accept: editors manage editors and readers, owners everyone. */
 export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
@@ -27,15 +34,26 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   const [error, setError] = useState<string>();
   const [filter, setFilter] = useState("");
   const wanted = conversation.waitingRoles;
-  const participants = conversation.document?.participants ?? new Map<string, Role>();
+  const participants = peopleOf(conversation);
+  const isInvited = (address: string) => !conversation.document?.lists(address);
+  // The page's own notice is behind the dialog.
+  useEffect(
+    () =>
+      session.client.refusals.subscribe(({ conversation: id, reason }) => {
+        if (id === conversation.id) setError(explainRefusal(reason));
+      }),
+    [],
+  );
   const here = new Set([me, ...conversation.presence.peers.map((peer) => peer.author)]);
   const roles: Role[] =
     participants.get(me) === "owner" ? ["editor", "reader", "owner"] : ["editor", "reader"];
   const roleFrom = (value: string) => roles.find((role) => role === value) ?? "reader";
   const invitation = useInvitation(session, conversation);
-  const change = (edit: (edits: Edits) => void) => {
+  const list = useRef<HTMLUListElement>(null);
+  const remove = (address: string) => {
     invitation.hurry();
-    if (conversation.canEdit) conversation.edit(edit);
+    if (conversation.canEdit) conversation.edit((edits) => edits.removeParticipant(address));
+    list.current?.focus({ preventScroll: true });
   };
   const listed = [...participants]
     .filter(([address]) => address.includes(filter))
@@ -58,11 +76,11 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   };
   const setRole = (address: string, role: Role) => {
     invitation.hurry();
-    if (conversation.canEdit && conversation.document?.lists(address))
+    if (conversation.canEdit && peopleOf(conversation).has(address))
       conversation.changeRole(address, role);
   };
   const add = submitted((field, form) => {
-    const { addresses, error } = parseAddresses(field("people"), me);
+    const { addresses, error } = parseAddresses(field("people"));
     const [typed, role] = [field("people"), roleFrom(field("role"))];
     const mistake = error ?? findRepeat(addresses, role);
     setError(mistake);
@@ -117,7 +135,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
           onInput={(event) => setFilter(event.currentTarget.value.toLowerCase())}
         />
       )}
-      <ul class="people" tabIndex={0} aria-label="Participants">
+      <ul ref={list} class="people" tabIndex={0} aria-label="Participants">
         {listed.slice(0, MAX_LISTED).map(([address, role]) => (
           <li key={address}>
             <Avatar address={address} here={here.has(address)} />
@@ -125,7 +143,10 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
               <Address address={address} />
               {here.has(address) && <small>{address === me ? "You" : "Here now"}</small>}
               {wanted.has(address) && (
-                <small>Not changed yet: waiting for {hostOf(conversation.id)}</small>
+                <small>
+                  Not {isInvited(address) ? "added" : "changed"} yet: waiting for{" "}
+                  {hostOf(conversation.id)}
+                </small>
               )}
               <AbsenceNote address={address} absence={absences.get(address)} />
             </span>
@@ -134,6 +155,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
                 <select
                   aria-label={`Role of ${address}`}
                   value={wanted.get(address) ?? role}
+                  onKeyDown={openBeforeChoosing}
                   onChange={({ currentTarget }) => setRole(address, roleFrom(currentTarget.value))}
                 >
                   {options}
@@ -141,7 +163,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
                 <IconButton
                   icon={X}
                   label={`Remove ${address}`}
-                  onClick={onFirstClick(() => change((edits) => edits.removeParticipant(address)))}
+                  onClick={onFirstClick(() => remove(address))}
                 />
               </>
             ) : (
@@ -153,6 +175,16 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
       <p class="note">Hosted by {hostOf(conversation.id)}, which enforces these roles.</p>
     </Dialog>
   );
+}
+
+/** In a closed list these keys choose at once, and would save each role on the way. */
+function openBeforeChoosing(event: KeyboardEvent & { currentTarget: HTMLSelectElement }): void {
+  const { key, ctrlKey, metaKey, altKey, currentTarget } = event;
+  const chooses = /^(Arrow\w+|Home|End|Page\w+|\S)$/.test(key) && !ctrlKey && !metaKey && !altKey;
+  // Safari has no `showPicker`, and opens the list by itself.
+  if (!chooses || !("showPicker" in currentTarget)) return;
+  event.preventDefault();
+  currentTarget.showPicker();
 }
 
 function AbsenceNote({ address, absence }: { address: string; absence: Absence | undefined }) {

@@ -24,14 +24,15 @@ export function PeopleField({ label, known, initial = "", ...rest }: Props) {
     input.current?.form?.addEventListener("reset", () => setText(""));
   }, []);
 
-  const words = text.toLowerCase().split(SEPARATORS);
-  const typing = words.pop() ?? "";
+  const words = text.toLowerCase().split(/[\s,;<>]+/);
+  const last = text.split(SEPARATORS).at(-1) ?? "";
+  const typing = last.toLowerCase();
   const suggestions = order
-    .filter((address) => address.includes(typing) && address !== typing)
+    .filter((address) => address.includes(typing))
     .filter((address) => known.includes(address) && !words.includes(address))
     .slice(0, MAX_SUGGESTIONS);
   const choose = (address: string) => {
-    setText([...words.filter(Boolean), address, ""].join(", "));
+    setText(`${text.slice(0, text.length - last.length)}${address}, `);
     input.current?.focus();
   };
   return (

@@ -14,7 +14,7 @@ export function PrivateReplyDialog({ stage, message }: { stage: Stage; message: 
   const { session, document, conversation } = stage;
   const [error, setError] = useState<string>();
   const submit = (field: (name: string) => string) => {
-    const { addresses, error } = parseAddresses(field("people"), session.address);
+    const { addresses, error } = parseAddresses(field("people"));
     const outsider = addresses.find((address) => !document.participants.has(address));
     setError(error ?? (outsider && `${outsider} is not in this conversation.`));
     if (error || outsider || !conversation) return;

@@ -7,14 +7,14 @@ import { isPassing } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 import { bestMatches } from "./signposts";
 import type { Stage } from "./stage";
-import { editedByOthers } from "./unread";
+import { editedByOthers, type News } from "./unread";
 
 const MARK_READ_GAP_MS = 1500;
 const PRIVATE_REPLIES_GAP_MS = 1000;
 const ASK_AGAIN_MS = 1500;
-const MOST_ASKS = 5;
 
-const lastVisits = new WeakMap<Stage, Promise<number | undefined>>();
+/** Whether it is known what was new when the stage opened. */
+const searches = new WeakMap<Stage, Promise<boolean>>();
 
 /** Starts at the message that was linked to or searched for, or else at the first new one. */
 export function useStartingPoint(
@@ -45,64 +45,75 @@ export function useStartingPoint(
     if (!isReplaced && isEmpty && !isInField && stage.canEdit()) stage.actions.write(0);
     else if (!document.activeElement?.matches(isReplaced ? ":not(body)" : "input"))
       stage.list?.scroller.focus({ preventScroll: true, focusVisible: false });
-    void findUnread(stage, conversation).then(() => {
+    const revealFirstNew = () => {
       const first = stage.rows.find((row) => stage.unread.value.has(row.message.id));
       const untouched = !stage.active.value && stage.list?.atEnd;
       if (first && !target && !interrupted && untouched) stage.list?.reveal(first.message.id);
-      for (const id of stage.unread.value) stage.signposts.news.ids.add(id);
-      stage.signposts.update();
+    };
+    // Once for each stage, since the read mark then moves.
+    if (searches.has(stage)) {
+      revealFirstNew();
+      return;
+    }
+    const search = findUnread(stage, conversation).then((news) => {
+      revealFirstNew();
+      stage.signposts.addNews(news ?? new Map<number, number>());
+      return news !== undefined;
     });
+    searches.set(stage, search);
   }, [stage, message, query]);
 }
 
-/** Looks once for each stage, since the read mark then moves. */
-async function findUnread(stage: Stage, { id, version }: Conversation): Promise<void> {
-  if (lastVisits.has(stage) || version === 0) return;
-  const { api, address } = stage.session;
-  const lastVisit = askForLastVisit(stage, id, version);
-  lastVisits.set(stage, lastVisit);
-  const readVersion = await lastVisit;
-  // On a first visit everything is new, which is not worth marking.
-  if (readVersion) stage.unread.value = await editedByOthers(api, id, readVersion, address);
-}
-
-async function askForLastVisit(
-  { session }: Stage,
-  id: string,
-  version: number,
-): Promise<number | undefined> {
-  for (let asks = 0; asks < MOST_ASKS; asks++) {
+/** Undefined if the server has not said. */
+async function findUnread(stage: Stage, { id, version }: Conversation): Promise<News | undefined> {
+  const { api, address: reader, inbox } = stage.session;
+  for (;;) {
     try {
-      return await session.inbox.unreadAfter(id, version);
+      const readVersion = version === 0 ? undefined : await inbox.unreadAfter(id, version);
+      if (readVersion === undefined) return new Map();
+      const { messages } = stage.document;
+      const news = await editedByOthers(api, { conversation: id, reader, messages }, readVersion);
+      // On a first visit everything is new, which is not worth a tag on each message.
+      if (readVersion > 0) stage.unread.value = new Set(news.keys());
+      return news;
     } catch (error) {
-      if (!isPassing(error)) break;
+      if (!isPassing(error) || !stage.list) return undefined;
       await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS));
     }
   }
-  return undefined;
 }
 
 /** Tells the signposts of others' edits, and of what is in the search box. */
 export function useSignposts({ session, signposts }: Stage, conversation: Conversation): void {
   const query = useComputed(() => session.inbox.view.value?.query ?? "").value;
   useLayoutEffect(() => signposts.search(query), [signposts, query]);
-  useLayoutEffect(
-    () => conversation.othersEdits.subscribe((id) => signposts.news.ids.add(id)),
-    [signposts],
-  );
+  useLayoutEffect(() => {
+    let before = conversation.version;
+    const stops = [
+      conversation.othersEdits.subscribe((id) => {
+        if (!signposts.unseen.has(id)) signposts.unseen.set(id, before);
+      }),
+      // The same update's edits may have yet to be told.
+      conversation.changes.subscribe(() => queueMicrotask(() => (before = conversation.version))),
+    ];
+    return () => stops.forEach((stop) => stop());
+  }, [signposts]);
 }
 
-/** What is open in a visible tab counts as read. A new stage may have another history's versions. */
+/**
+ * What has been on the screen in a visible tab counts as read. A mark is one version, so it stops
+ * before the first change that has not. A new stage may have another history's versions.
+ */
 export function useMarkRead(stage: Stage, conversation: Conversation): void {
-  const { session } = stage;
+  const { session, signposts } = stage;
   useEffect(() => {
     let marked = 0;
-    let seen = 0;
+    let shown = 0;
     const throttle = new Throttle(MARK_READ_GAP_MS, async () => {
       // Once the mark has moved, nobody can tell what was new.
-      await lastVisits.get(stage);
-      if (conversation.document !== stage.document) return;
-      const version = seen;
+      if (!(await searches.get(stage)) || conversation.document !== stage.document) return;
+      const version = signposts.seenUpTo(shown);
+      if (version <= marked) return;
       try {
         await session.api.markRead(conversation.id, version);
         marked = version;
@@ -115,15 +126,19 @@ export function useMarkRead(stage: Stage, conversation: Conversation): void {
     });
     const look = () => {
       if (document.hidden || conversation.access !== "open") return;
-      seen = conversation.version;
-      if (seen > marked) throttle.request();
+      shown = conversation.version;
+      if (shown > marked) throttle.request();
     };
-    const unsubscribe = conversation.changes.subscribe(look);
-    document.addEventListener("visibilitychange", look);
+    const lookAgain = () => {
+      signposts.update();
+      look();
+    };
+    const stops = [conversation.changes.subscribe(look), signposts.sightings.subscribe(look)];
+    document.addEventListener("visibilitychange", lookAgain);
     look();
     return () => {
-      unsubscribe();
-      document.removeEventListener("visibilitychange", look);
+      stops.forEach((stop) => stop());
+      document.removeEventListener("visibilitychange", lookAgain);
     };
   }, [stage]);
 }

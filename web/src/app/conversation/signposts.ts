@@ -1,7 +1,9 @@
 import { signal } from "@preact/signals";
+import { Listeners } from "../../client";
 import { fold, highlight, wordsOf } from "../ui/highlight";
 import type { Row } from "./outline";
 import type { Stage } from "./stage";
+import type { News } from "./unread";
 
 /** How many messages of some kind lie off the screen in one direction, and the nearest of them. */
 export class Signpost {
@@ -11,16 +13,20 @@ export class Signpost {
 
 /** Some messages, and which way they lie. */
 class Trail {
-  ids = new Set<number>();
   readonly above = new Signpost();
   readonly below = new Signpost();
 
-  update(rows: readonly Row[], firstInView: number, lastInView: number): void {
+  update(
+    ids: Set<number> | News,
+    rows: readonly Row[],
+    firstInView: number,
+    lastInView: number,
+  ): void {
     const above: number[] = [];
     const below: number[] = [];
-    if (this.ids.size > 0) {
+    if (ids.size > 0) {
       rows.forEach(({ message }, index) => {
-        if (!this.ids.has(message.id) || message.gone) return;
+        if (!ids.has(message.id) || message.gone) return;
         if (index < firstInView) above.push(message.id);
         if (index > lastInView) below.push(message.id);
       });
@@ -33,32 +39,65 @@ class Trail {
 /** Points to what is off the screen: in a tree of messages, news can turn up anywhere. */
 export class Signposts {
   /** Messages that others have changed, and that have not been on the screen since. */
+  readonly unseen: News = new Map();
+  /** Fires when some of those have been seen. */
+  readonly sightings = new Listeners();
   readonly news = new Trail();
   readonly matches = new Trail();
+  private matched = new Set<number>();
+  /** The messages that were on the screen last, kept until it is known which are new. */
+  private early: number[] | undefined = [];
   private query = "";
 
   constructor(private readonly stage: Stage) {}
 
   search(query: string): void {
     this.query = query;
-    this.matches.ids = new Set(bestMatches(this.stage.rows, query));
+    this.matched = new Set(bestMatches(this.stage.rows, query));
     this.matches.above.count.value = this.matches.below.count.value = 0;
     this.markWords();
     this.update();
   }
 
+  /** What was new when the conversation opened. */
+  addNews(news: News): void {
+    for (const [id, version] of news) this.unseen.set(id, version);
+    // The conversation may have been left meanwhile.
+    if (!this.stage.list) for (const id of this.early ?? []) this.unseen.delete(id);
+    this.early = undefined;
+    this.update();
+  }
+
+  markAllRead(): void {
+    this.unseen.clear();
+    this.news.update(this.unseen, [], 0, 0);
+    this.sightings.notify();
+  }
+
+  /** The highest read mark that leaves every unseen message unread. */
+  seenUpTo(version: number): number {
+    let seen = version;
+    for (const [id, before] of this.unseen)
+      if (this.stage.document.message(id)?.gone === false) seen = Math.min(seen, before);
+    return seen;
+  }
+
   /** Call it after the rows have changed or moved. */
   update(): void {
-    const { news, matches } = this;
-    const { rows, list } = this.stage;
+    const { unseen, matched } = this;
+    const { rows, list, conversation } = this.stage;
     if (this.query) this.markWords();
-    if (!list || news.ids.size + matches.ids.size === 0) return;
+    if (!list || (unseen.size + matched.size === 0 && !(this.early && conversation))) return;
     const inView = list.inView();
     const [first, last] = [inView[0], inView.at(-1)];
     if (first === undefined || last === undefined) return;
-    for (const { message } of rows.slice(first, last + 1)) news.ids.delete(message.id);
-    news.update(rows, first, last);
-    matches.update(rows, first, last);
+    const shown = document.hidden ? [] : rows.slice(first, last + 1).map((row) => row.message.id);
+    this.early &&= shown;
+    const { size } = unseen;
+    for (const id of shown) unseen.delete(id);
+    this.news.update(unseen, rows, first, last);
+    this.matches.update(matched, rows, first, last);
+    if (unseen.size < size) this.sightings.notify();
   }
 
   private markWords(): void {

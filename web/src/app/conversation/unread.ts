@@ -1,28 +1,43 @@
-import type { HttpApi } from "../../client";
+import type { HttpApi, Message } from "../../client";
 
 /** How far past the last visit to look for what is new. */
 const MOST_VERSIONS = 5000;
 /** A page of large changes is short. These come to about 4 MiB. */
 const MOST_PAGES = 16;
 
-/** The messages that others edited after a version, as far as the server says. */
+/** By the id of a message: the version before a change of it that the reader has yet to see. */
+export type News = Map<number, number>;
+
+export interface Reading {
+  readonly conversation: string;
+  readonly reader: string;
+  readonly messages: readonly Pick<Message, "id" | "author" | "editors" | "timeMs" | "changedMs">[];
+}
+
+/** The messages that others edited after a version. Past the changes that it gets, their times say. */
 export async function editedByOthers(
   api: Pick<HttpApi, "changes">,
-  conversation: string,
+  { conversation, reader, messages }: Reading,
   after: number,
-  reader: string,
-): Promise<Set<number>> {
-  const messages = new Set<number>();
-  for (let pages = 0, seen = 0; pages < MOST_PAGES && seen < MOST_VERSIONS; pages++) {
+): Promise<News> {
+  const news: News = new Map();
+  let [version, untilMs] = [after, 0];
+  for (let pages = 0; pages < MOST_PAGES && version - after < MOST_VERSIONS; pages++) {
     const page = await api
-      .changes(conversation, after + seen, MOST_VERSIONS - seen)
+      .changes(conversation, version, after + MOST_VERSIONS - version)
       .catch(() => undefined);
     if (!page) break;
-    for (const { author, ops } of page.changes) {
-      for (const op of ops) if (op.kind === "edit" && author !== reader) messages.add(op.message);
+    for (const { author, ops, timeMs } of page.changes) {
+      for (const op of ops)
+        if (op.kind === "edit" && author !== reader && !news.has(op.message))
+          news.set(op.message, version);
+      [version, untilMs] = [version + 1, timeMs];
     }
-    if (!page.more) break;
-    seen += page.changes.length;
+    if (!page.more) return news;
   }
-  return messages;
+  for (const { id, author, editors, timeMs, changedMs } of messages) {
+    const isOthers = author !== reader || editors.length > 0;
+    if (isOthers && Math.max(timeMs, changedMs) >= untilMs && !news.has(id)) news.set(id, version);
+  }
+  return news;
 }

@@ -18,7 +18,7 @@ export function NewConversationDialog() {
   );
   const submit = async (field: (name: string) => string) => {
     const press = ++presses.current;
-    const { addresses, error } = parseAddresses(field("people"), session.address);
+    const { addresses, error } = parseAddresses(field("people"));
     const mistake = error ?? (await findMistake(session, addresses));
     setError(mistake);
     if (mistake || press !== presses.current) return;

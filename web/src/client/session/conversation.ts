@@ -9,7 +9,7 @@ import { EarlierWriters } from "./earlier-writers";
 import { type Announcer, Listeners } from "./listeners";
 import type { Backlog, Outbox, Refusal, SaveState } from "./outbox";
 import { type Place, placeIn, Presence, samePlace } from "./presence";
-import { roleChange, waitingRolesIn } from "./role-changes";
+import { invitation, roleChange, waitingRolesIn } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
 import { changesPeople } from "./turns";
@@ -161,22 +161,38 @@ export class Conversation {
   }
 
   /**
-   * As `setParticipant` for someone who is listed, but if they have been removed meanwhile, no other
+   * As `setParticipant`, but if the host refuses it, as for a misspelt address, no other edit is
+   * refused with it. So it is in `waitingRoles`, not the document, until it is saved.
+   */
+  invite(address: string, role: Role): void {
+    checkParticipant(address, role);
+    this.edit(({ document }) => {
+      const { address: me, outbox } = this.parts;
+      if (document.lists(address)) this.changeRole(address, role);
+      else outbox.submitInTurn(invitation(new Writer(this.id, me), address, role, this.head));
+    });
+  }
+
+  /**
+   * As `setParticipant` for someone who is listed or invited, but if they have been removed meanwhile, no other
    * edit is refused with it. So it is in `waitingRoles`, not the document, until it is saved.
    */
   changeRole(address: string, role: Role): void {
     checkParticipant(address, role);
     this.edit((edits) => {
       const { document } = edits;
-      if (!document.lists(address)) throw new RangeError(`${address} is not a participant.`);
+      const isListed = document.lists(address);
+      if (!isListed && !this.waitingRoles.has(address))
+        throw new RangeError(`${address} is not a participant.`);
       const { address: me, outbox } = this.parts;
       // Behind the edit that adds them, or that gives this account its role, it need not wait.
-      if (document.awaits(address) || document.awaits(me)) edits.setParticipant(address, role);
+      if (isListed && (document.awaits(address) || document.awaits(me)))
+        edits.setParticipant(address, role);
       else outbox.submitInTurn(roleChange(new Writer(this.id, me), address, role, this.head));
     });
   }
 
-  /** By address: what `changeRole` has asked for, in this client or an earlier one. */
+  /** By address: what `invite` and `changeRole` have asked for, in this client or an earlier one. */
   get waitingRoles(): ReadonlyMap<string, Role> {
     return waitingRolesIn(this.unsavedDeltas);
   }

@@ -1,18 +1,29 @@
-// A role change has a writer to itself. The host refuses one that crosses a removal, and with it all
-// that its writer sent later, which must not be anyone's typing.
-import { type Role, ROLE_CHANGE_MARK } from "../document/ops";
+// An invitation or a role change has a writer to itself. The host refuses one for a misspelt address,
+// or that crosses a removal, and with it all that its writer sent later, which must not be anyone's
+// typing. A removal has none: what is typed after it must not overtake it.
+import { type Op, type Role, ROLE_CHANGE_MARK } from "../document/ops";
 import { peopleIn } from "./turns";
 import type { Head, Submission, Writer } from "./writer";
 
-export function roleChange(writer: Writer, address: string, role: Role, base: Head): Submission[] {
-  const ops = [
-    { op: ROLE_CHANGE_MARK },
-    { op: { kind: "setParticipant", address, role } },
-  ] as const;
-  return writer.write(ops, base).map((delta) => ({ ...delta, roleOf: address }));
+export function invitation(writer: Writer, address: string, role: Role, base: Head): Submission[] {
+  return alone(writer, address, [{ kind: "setParticipant", address, role }], base);
 }
 
-/** By address: the role of a role change that no other unsaved change of that person follows. */
+export function roleChange(writer: Writer, address: string, role: Role, base: Head): Submission[] {
+  return alone(
+    writer,
+    address,
+    [ROLE_CHANGE_MARK, { kind: "setParticipant", address, role }],
+    base,
+  );
+}
+
+function alone(writer: Writer, address: string, ops: readonly Op[], base: Head): Submission[] {
+  const locals = ops.map((op) => ({ op }));
+  return writer.write(locals, base).map((delta) => ({ ...delta, roleOf: address }));
+}
+
+/** By address: the role of an invitation or a role change that no other unsaved change of that person follows. */
 export function waitingRolesIn(unsaved: readonly Submission[]): Map<string, Role> {
   const waiting = new Map<string, Role>();
   const changes = unsaved.filter(({ turn }) => turn !== undefined);
