@@ -1,0 +1,286 @@
+# Bugs
+
+One entry for each bug that a tester found: who found it, how it showed, its cause, its fix and its test. The testers are models that did not write the code.
+Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [tests/system](../../tests/system/README.md) has the scripts that other tests do not replace. The README lists [what is open](../../README.md#known-issues).
+
+| Bug | Entry |
+|---|---|
+| 1.1 | [Past 2^20 writers, edits landed in the wrong place](1.1-a-million-writers.md) |
+| 1.2 | [Passing read errors on two nodes lost saved edits](1.2-passing-read-errors.md) |
+| 1.3 | [One large conversation broke every restore and rebuild](1.3-large-rows.md) |
+| 1.4 | [A node took a write that 0.1.0 had refused](1.4-refused-under-the-first-release.md) |
+| 1.5 | [An override let one restored node erase its sibling](1.5-override-of-a-lone-restore.md) |
+| 1.6 | [Stored history kept a signature by an ended key](1.6-heads-under-ended-keys.md) |
+| 1.7 | [A slow clock chose a revoked key](1.7-slow-clock-revoked-key.md) |
+| 1.8 | [A second restore was undone by a node that was left out](1.8-second-restore-undone.md) |
+| 1.9 | [A write that was answered 404 was applied later](1.9-denied-write-applied-later.md) |
+| 1.10 | [A backup under load was not one moment](1.10-backup-moment.md) |
+| 1.11 | [Reusing a refused key overwrote its kept text](1.11-refused-key-reused.md) |
+| 1.12 | [Streams skipped versions after a restore or an override](1.12-streams-skip-renumbered-versions.md) |
+| 1.13 | [A follower's export failed once the key that vouched was revoked](1.13-vouchings-under-a-revoked-key.md) |
+| 1.14 | [A restore stalled on history by a domain that the host no longer trusts](1.14-recovery-after-trust-remove.md) |
+| 1.15 | [A second restore took an abandoned branch](1.15-abandoned-branch.md) |
+| 1.16 | [Clocks that were ahead left history that never verified](1.16-key-times-ahead.md) |
+| 2.1 | [One sign-in request ended or froze a node](2.1-sign-in-stops-a-node.md) |
+| 2.2 | [Attributes took ten times their weight](2.2-attributes-in-memory.md) |
+| 2.3 | [A queued call outlived its token](2.3-queued-call-outlives-its-token.md) |
+| 2.4 | [Chinese text ended a node](2.4-weights-by-script.md) |
+| 2.5 | [Formats of a long message froze every node](2.5-long-formats.md) |
+| 2.6 | [One export, or a read of one message, ended a node](2.6-one-rendering-ends-a-node.md) |
+| 2.7 | [Listing refused text ended a node, or froze it](2.7-listing-refused-text.md) |
+| 2.8 | [Invitations to many domains ended nodes](2.8-many-member-domains.md) |
+| 2.9 | [A search over a run of combining marks froze a node](2.9-search-of-marks.md) |
+| 2.10 | [Strangers learnt that a conversation exists, and its version](2.10-strangers-measure-a-conversation.md) |
+| 2.11 | [One account's reads of old versions got others refused](2.11-old-versions-not-shared.md) |
+| 2.12 | [The largest conversations could not be opened on a node in use](2.12-largest-conversation-cannot-be-opened.md) |
+| 2.13 | [A blocked domain was still sent hellos](2.13-hellos-to-a-blocked-domain.md) |
+| 2.13 | [`lattice up` undid `trust remove`](2.13-up-undoes-trust-remove.md) |
+| 2.14 | [A domain that started empty let an editor depose its owners](2.14-empty-start-deposes-owner.md) |
+| 2.15 | [An old list revived tokens that 0.1.0 revoked](2.15-tokens-revoked-by-0.1.0.md) |
+| 2.16 | [Strangers' unfinished input ended the relay or a node](2.16-unfinished-input-ends-a-process.md) |
+| 2.17 | [A stranger's certificate, Protobuf or JSON froze a process](2.17-costly-parsing-for-strangers.md) |
+| 2.18 | [Links with one hash code froze the nodes](2.18-colliding-attributes.md) |
+| 2.18 | [Opens that carried unknown fields ended a node](2.18-opens-keep-unknown-fields.md) |
+| 3.1 | [A slow relay delivered nothing, and a paste blocked a thin link](3.1-slow-and-thin-links.md) |
+| 3.2 | [A leader without the relay cut its domain off](3.2-leader-without-the-relay.md) |
+| 3.3 | [A follower whose disk hung stayed ready](3.3-stuck-follower.md) |
+| 3.4 | [After 4,096 stopped conversations no more history came](3.4-wants-that-were-given-up.md) |
+| 3.5 | [A rebuild never ended on a slow link](3.5-rebuild-on-a-slow-link.md) |
+| 3.6 | [An override that never took effect stopped three intact nodes](3.6-unused-override.md) |
+| 3.7 | [An excused node never served again](3.7-excused-node-not-rebuilt.md) |
+| 3.8 | [A domain that was set up again after a rotation never federated](3.8-set-up-again-after-a-rotation.md) |
+| 3.9 | [A flipped bit in the manifest left a node opening for ever](3.9-manifest-hangs-opening.md) |
+| 3.10 | [A failed read kept an account's share for good](3.10-failed-read-leaks-a-share.md) |
+| 3.11 | [A damaged `owner` file kept a node down](3.11-damaged-owner-file.md) |
+| 3.12 | [An earlier release started on upgraded data](3.12-old-release-on-new-data.md) |
+| 4.1 | [An edit in a TypeScript listener was saved in the wrong place](4.1-edits-in-listeners.md) |
+| 4.2 | [After a quick return, a stale document passed for live](4.2-answers-to-earlier-opens.md) |
+| 4.3 | [A refused edit read as saved, and one bad edit refused good ones](4.3-refused-read-as-saved.md) |
+| 4.4 | [An item named twice, or a message from before a reload, misplaced later text](4.4-repeated-and-stale-items.md) |
+| 4.5 | [The TypeScript client ignored a second deferral](4.5-second-deferral.md) |
+| 4.6 | [On a slow link a client never caught up, and a paste locked it out](4.6-slow-links.md) |
+| 4.7 | [Past capacity, typing after a quick reopening was refused](4.7-gathering-and-takeover.md) |
+| 4.8 | [The next key wiped the title](4.8-title-wiped.md) |
+| 4.9 | [Ctrl+Z in another field emptied a message](4.9-undo-in-another-field.md) |
+| 4.10 | [150 typed over 100 became 50](4.10-typing-over-a-selection.md) |
+| 4.11 | [A tick or heading on the first line moved, or was lost](4.11-first-line-markers.md) |
+| 4.12 | [A closed tab's typing was hidden, garbled, doubled or not taken](4.12-takeovers-between-tabs.md) |
+| 4.13 | [Markdown rules ate typed code](4.13-markdown-ate-code.md) |
+| 4.14 | [A selection or a drag deleted another's typing](4.14-selection-and-drag.md) |
+| 4.15 | [Converting Japanese moved it into another's word](4.15-composition-jumped.md) |
+| 4.16 | [Pasted tables and Word lists changed their meaning](4.16-paste-changed-meaning.md) |
+| 4.17 | [Stale far lines, and a caret that blocked keys](4.17-typing-landed-elsewhere.md) |
+| 4.18 | [A stale quote, a false "Edited by", and a misleading link](4.18-quote-edited-link.md) |
+| 4.19 | [A conversation that was created offline was not found after a restart](4.19-created-offline.md) |
+| 4.20 | [Inviting again ignored the chosen role](4.20-inviting-again.md) |
+| 4.20 | [A mistyped invitation undid a later removal, under "Saved"](4.20-mistyped-invitation.md) |
+| 4.21 | [Leaving from another tab overtook held text](4.21-leaving-overtook-held-text.md) |
+| 4.22 | [Refused text on the device lost its addresses, strikes and list marks](4.22-refused-text-on-the-device.md) |
+| 4.22 | [Refused text on the server lost its addresses, strikes and list marks](4.22-refused-text-on-the-server.md) |
+| 4.23 | [`resend` after reconnecting doubled text, and a failed write stopped a writer](4.23-resend-and-failed-writes.md) |
+| 5.1 | [A follower denied a version that its host had saved](5.1-saved-version-denied.md) |
+| 5.2 | [After an outage the inbox went back by thousands of versions](5.2-inbox-goes-back.md) |
+| 5.3 | [The inbox left out conversations that changed while it was listed](5.3-inbox-omits-what-changes.md) |
+| 5.4 | [A copy said `live` on no evidence](5.4-live-without-the-hosts-word.md) |
+| 5.5 | [A recovering domain gave final errors](5.5-final-errors-in-recovery.md) |
+| 5.6 | [A confirmed read mark went back](5.6-read-mark-goes-back.md) |
+| 5.7 | [Posting the same list of accounts ended their tokens](5.7-same-list-ends-tokens.md) |
+| 5.8 | [A removed reader got none of the changes up to the removal](5.8-removed-reader-misses-changes.md) |
+| 5.9 | [Search named the wrong message, and missed a word of the first line](5.9-search-names-wrong-message.md) |
+| 5.10 | [A revoked key hid that the real one expires](5.10-revoked-key-hides-expiry.md) |
+| 5.11 | [After a change of leader, an older change went to the top of the inbox](5.11-older-change-on-top.md) |
+| 5.12 | [`resume` refused a fork while 100 others were stopped](5.12-resume-past-the-hundredth.md) |
+| 5.13 | [A refused departure stayed off the list, and a second invitation had no badge](5.13-departures-and-invitations.md) |
+| 5.13 | [A refused departure stayed off the list](5.13-refused-departure.md) |
+| 6.1 | [A bad entry made a follower drop versions that it had shown](6.1-shown-versions-dropped.md) |
+| 6.2 | [A restore gave access back](6.2-restore-gives-access-back.md) |
+| 6.3 | [A copy that nobody watches was called `live` while it was behind](6.3-unwatched-copies.md) |
+| 6.4 | [The pace took stalls, and one peer's queue, for a queue on its own link](6.4-the-pace-amid-stalls.md) |
+| 6.5 | [No keys after a refusal, a letter that came back, and typing after a crash](6.5-after-a-refusal.md) |
+| 6.6 | [A host can call a silent owner's domain undelivered](6.6-undelivered-owner.md) |
+| 6.7 | [Cursors over an ended token, double guesses, and lockouts](6.7-cursors-guesses-and-lockouts.md) |
+| 6.8 | [A change of language made a node refuse its own folder](6.8-owner-in-arabic-digits.md) |
+| 6.9 | [The documents disagreed in 15 places](6.9-documents-disagree.md) |
+| 6.10 | [A store that was behind stopped the loop](6.10-store-stops-the-loop.md) |
+| 7.1 | [A replaced machine came back, and both counted as one node](7.1-two-machines-as-one-node.md) |
+| 7.2 | [An interrupted restore erased two intact nodes](7.2-interrupted-restore.md) |
+| 7.3 | [A node ran alone on a three-node domain's data](7.3-one-node-file.md) |
+| 7.4 | [A garbled trusted.pem or revoked.pem was taken as empty](7.4-garbled-trust-files.md) |
+| 7.5 | [A folder from an earlier setup replaced the domain's data](7.5-folder-of-an-earlier-setup.md) |
+| 7.6 | [Verify ignored the folder's revocations for a root given with --root](7.6-verify-ignores-revocations.md) |
+| 7.7 | [`--password-stdin` set another password than the file's](7.7-password-from-a-file.md) |
+| 8.1 | [One `leave` was applied twice](8.1-leaving-twice.md) |
+| 8.2 | [A late copy of a password change ended newer tokens](8.2-late-password-change.md) |
+| 8.3 | [The Java client said SAVED for a conversation with unsaved edits](8.3-java-said-saved.md) |
+| 8.4 | [A client said "held" of an edit that its restored server had deferred](8.4-held-after-a-deferral.md) |
+| 8.5 | [The inbox froze when a node was lost in the middle of an answer](8.5-stalled-body.md) |
+| 8.6 | [After a restore, a client carried on as a writer of the lost history](8.6-takeover-of-a-lost-history.md) |
+| 8.7 | [A client with many conversations never connected again](8.7-hello-held-back.md) |
+| 8.8 | [The app hid that its conversation was closed](8.8-closed-unsaid.md) |
+| 8.9 | [Releasing an old `Conversation` again deafened the reopened one](8.9-second-release.md) |
+| 8.10 | [After a restore, the open conversation stayed unread](8.10-unread-after-restore.md) |
+| 8.11 | [A read mark for a saved version was refused](8.11-read-mark-denied.md) |
+| 8.12 | [A request that was still arriving was closed as idle](8.12-upload-cut-as-idle.md) |
+| 8.13 | [Changing a role brought back someone who was removed](8.13-role-change-undid-removal.md) |
+| 9.1 | [Refused text was lost with the leader](9.1-refused-text-lost-with-leader.md) |
+| 9.3 | [A returning node said `live` while the host was unreachable](9.3-returning-node-says-live.md) |
+| 9.4 | [A resumed copy said `live` though its host had lost its versions](9.4-resumed-copy-says-live.md) |
+| 9.5 | [A private reply called a new participant an outsider](9.5-private-reply-outsider.md) |
+| 9.6 | [An open of a forked conversation got no answer](9.6-open-of-a-fork.md) |
+| 10.1 | [Replacing nodes never ended a split](10.1-replaced-nodes-copied-each-other.md) |
+| 10.2 | [The upgrade changed edits that 0.2.0 had just misplaced](10.2-upgrade-redecides-misplaced-edits.md) |
+| 11.1 | [A name of sigmas froze a node](11.1-sign-in-of-sigmas.md) |
+| 11.2 | [Issuing tokens held off a change of password](11.2-tokens-held-off-a-password-change.md) |
+| 11.3 | [Refused opens froze a node](11.3-nameless-opens.md) |
+| 12.1 | [A creation under a denied write's key answered 404](12.1-creation-under-a-denied-key.md) |
+| 12.2 | [A stopped copy answered 404 to someone invited since](12.2-stopped-copy-denies-a-newcomer.md) |
+| 13.1 | [A role change was lost by leaving or reloading](13.1-role-change-lost.md) |
+| 13.2 | [Undo in an inline reply lost its first words](13.2-undo-in-an-inline-reply.md) |
+| 13.3 | [Enter splits a word that someone is typing in the line above](13.3-enter-splits-the-line-above.md) |
+| 13.4 | [Undoing Enter moved the caret to the line above](13.4-caret-after-undoing-enter.md) |
+| 13.5 | [A correction lands after words that someone added meanwhile](13.5-correction-after-added-words.md) |
+| 14.1 | [A backdated revocation misses edits whose key time lagged](14.1-revocation-misses-lagging-key-times.md) |
+| 15.1 | [After a repeated outage, copies said `live` while they lacked all that it had held up](15.1-live-after-a-repeated-outage.md) |
+| 15.2 | [A departure never left a forked copy](15.2-departure-from-a-fork.md) |
+| 15.3 | [A recovery made nodes with one history call themselves split](15.3-head-read-before-a-cut.md) |
+| 16.1 | [Firefox lost keys typed where someone else's caret rested](16.1-firefox-typed-into-a-caret.md) |
+| 16.2 | [A refusal took the focus, and the rest of a search was saved in a message](16.2-refusal-took-the-focus.md) |
+| 16.3 | [A waiting role change overrode a later removal and invitation](16.3-late-role-change.md) |
+| 16.4 | [Over a round trip above 4 s, the web app never connected](16.4-long-round-trip.md) |
+| 16.5 | [An empty conversation that opened late took the focus from the search box](16.5-late-opening-took-the-focus.md) |
+| 16.6 | [One account took every connection](16.6-one-account-takes-every-connection.md) |
+| 16.7 | [Nobody could be added to a private reply offline](16.7-private-reply-offline.md) |
+| 17.1 | [A token that was ended after a restore came back](17.1-token-ended-after-a-restore.md) |
+| 17.2 | [Release 0.2.0 restored a backup that it could not serve](17.2-old-release-restores-a-newer-backup.md) |
+| 17.3 | [`restore` crashed beside a node of 0.2.0](17.3-restore-beside-an-old-node.md) |
+| 17.4 | [A restored follower got nothing from other followers](17.4-restored-follower-and-a-gone-host.md) |
+| 17.5 | [A restored domain deposed an owner who had begun as an editor](17.5-owner-who-began-as-editor.md) |
+| 17.6 | [A clock that was ahead made a restore take an abandoned branch](17.6-fast-clock-picks-a-branch.md) |
+| 17.7 | [An upgrade ended streams in a domain that had once been restored](17.7-upgrade-ends-streams.md) |
+| 18.1 | ["Not all saved" hid where later typing was](18.1-refused-text-hid-the-status.md) |
+| 18.2 | [Undo doubled a word, or passed over one](18.2-undo-beside-others.md) |
+| 18.3 | [An outsider could be added to a private reply that had just begun](18.3-outsider-in-a-new-private-reply.md) |
+| 19.1 | [A copy that had just caught up said `catching_up`, and one that was catching up said `host_unreachable`](19.1-caught-up-copy-not-live.md) |
+| 20.1 | [An exception in a later step ended the node](20.1-a-later-step-ended-the-node.md) |
+| 20.2 | [One account's tiny messages delayed everyone on its node](20.2-tiny-messages.md) |
+| 20.3 | [Pages of changes outgrew their cost](20.3-pages-of-changes.md) |
+| 20.4 | [A saved document repeated an address for each writer](20.4-an-address-for-each-writer.md) |
+| 20.5 | [The first start on a full disk exited](20.5-first-start-on-a-full-disk.md) |
+| 20.6 | [`lattice export` hid the state of the copy](20.6-export-hid-the-state.md) |
+| 20.7 | [An exception in a packet's later step ended the node](20.7-later-step-of-a-packet.md) |
+| 21.1 | [A restore repeated changes from before its backup](21.1-restore-repeats-an-abandoned-history.md) |
+| 21.2 | [A restore undid a removal whose author had gained the right since the backup](21.2-restore-undoes-a-newcomers-removal.md) |
+| 21.3 | [A restore undid a demotion](21.3-restore-undoes-a-demotion.md) |
+| 21.4 | [A lagging node's old data brought back a password](21.4-lagging-node-restores-a-password.md) |
+| 21.5 | [A store that was older than the backup passed for a later change](21.5-stale-store-undoes-a-backed-up-password.md) |
+| 21.6 | [A node without old data served before its siblings had logged their finds](21.6-emptied-node-serves-too-soon.md) |
+| 22.1 | [A page's move of added words undoes a deletion that crosses it](22.1-a-move-undoes-a-deletion.md) |
+| 23.1 | [One unreadable log and a power cut stop a domain](23.1-unreadable-log-and-a-power-cut.md) |
+| 24.1 | [A revocation missed edits when no peer's clock agreed](24.1-revocation-misses-when-no-clock-agrees.md) |
+| 25.1 | [A key in another tab moves the caret to before one's unsaved typing](25.1-another-tabs-key-moves-the-caret.md) |
+| 25.2 | [A tab adopted typing that another had taken, and overwrote that tab's keys](25.2-tab-adopts-typing-that-another-has-taken.md) |
+| 26.1 | [A read just after a socket's resume is stale, but says `live`](26.1-read-after-a-resume.md) |
+| 27.1 | [Messages after a paste were not marked as new](27.1-new-messages-unmarked.md) |
+| 28.1 | [28.2, 28.3: As a link healed, stale answers said `live`](28.1-live-as-a-link-heals.md) |
+| 29.1 | [A write that was answered 404 `no_message` was applied by its repeat](29.1-no-message-applied-later.md) |
+| 29.3 | [32.3: An invitation was dropped under "Saved"](29.3-invitation-dropped-under-saved.md) |
+| 29.4 | [One refused deletion or removal read as "Saved"](29.4-lone-refusal-read-as-saved.md) |
+| 29.5 | [29.6: A key before a link, or an accent within it, removed the link](29.5-links-read-back-as-text.md) |
+| 29.7 | [A cancelled composition deleted the inline reply's mark before it](29.7-cancelled-composition-took-an-anchor.md) |
+| 29.8 | [A replacement over HTTP landed left of what someone had typed before the replaced words](29.8-http-replacement-jumps-left.md) |
+| 30.3 | [A token that was newer than the backup outlasted a disabling](30.3-token-newer-than-the-backup.md) |
+| 30.4 | [A restore brought back a password that 0.2.0 had replaced](30.4-undated-account-changes.md) |
+| 30.6 | [A restore of an older backup repeated an abandoned invitation](30.6-abandoned-invitation.md) |
+| 30.7 | [The nodes' advice to empty two of them lost a saved edit](30.7-advice-to-empty-two-nodes.md) |
+| 30.8 | [A node that was left out of a restore erased the only old data](30.8-node-left-out-is-erased.md) |
+| 30.9 | [A restore revived a token that 0.1.0 had revoked](30.9-token-that-the-first-release-revoked.md) |
+| 30.10 | [`verify` kept only the last `--root` of a domain](30.10-verify-keeps-one-root.md) |
+| 31.1 | [A second restore undid a removal](31.1-second-restore-undoes-a-removal.md) |
+| 31.2 | [A killed restore left a node that served with the old access](31.2-killed-restore.md) |
+| 31.3 | [A restore applied changes that had been refused](31.3-restore-applies-refused-changes.md) |
+| 31.4 | [A restore repeated an invitation, but not its removal by a partner](31.4-partners-removal.md) |
+| 31.5 | [A restored node that started late undid a newer removal](31.5-late-node-undoes-a-removal.md) |
+| 31.6 | [A second restore repeated a lost conversation's invitations in its namesake](31.6-namesake.md) |
+| 31.7 | [After a restore, a held invitation undid the removal that had followed it](31.7-held-invitation-undoes-its-removal.md) |
+| 31.9 | [A restore that was killed between two renames, and repeated, found nothing](31.9-split-old-data.md) |
+| 32.1 | [29.2, 29.10: Changes of participants took effect out of order, or never](32.1-changes-of-participants-out-of-order.md) |
+| 32.4 | [32.4, 32.7: A refusal dropped keys, a reply's place, a confirmed dialog, and undo](32.4-what-a-refusal-interrupted.md) |
+| 32.5 | [32.10: A private reply took an outsider, or nobody](32.5-private-reply-with-a-newcomer.md) |
+| 32.6 | [29.9: A conversation that was opened by its link marked nothing as new](32.6-link-marks-nothing-as-new.md) |
+| 32.8 | [A new tab said "Saved" beside a stopped one](32.8-saved-beside-a-stopped-tab.md) |
+| 32.9 | [The left arrow to a message's start was undone just after a refusal](32.9-arrow-undone-after-a-focus.md) |
+| 33.1 | [Followers did not notice a host whose disks were rolled back](33.1-rolled-back-host-goes-unnoticed.md) |
+| 33.2 | [A recovery that lacked an author's earlier root named the wrong cause](33.2-recovery-lacks-an-earlier-root.md) |
+| 34.1 | [An entry of 0.2.0 can bear the mark of a believed time by chance](34.1-a-mark-by-chance.md) |
+| 35.1 | [An emoji over parts of two list items deleted the first item's other words](35.1-emoji-over-two-list-items.md) |
+| 36.1 | [A restore kept a removed owner whose heir was disabled in the backup](36.1-heir-was-disabled.md) |
+| 36.2 | [A second restore named an owner of a history that had been given up](36.2-abandoned-owner.md) |
+| 36.3 | [After a second restore, a repeated promotion undid a removal](36.3-repeat-after-two-restores.md) |
+| 36.4 | [One node's lost store made a restore end valid tokens](36.4-lost-store-ends-tokens.md) |
+| 36.5 | [A restore repeated a removal that was older than its backup](36.5-removal-older-than-the-backup.md) |
+| 36.6 | [A restore took changes as made that had been refused for an unknown account](36.6-refused-for-an-unknown-account.md) |
+| 36.8 | [The advice to empty one restored node lost an edit when two had been restored](36.8-advice-while-a-node-is-down.md) |
+| 36.9 | [A mark that could not be written kept a node out](36.9-unwritable-mark.md) |
+| 37.1 | [A blocked domain borrowed what the host wrote after the block](37.1-blocked-domain-borrows.md) |
+| 37.3 | [After a disowned loan, new posts never counted as unread](37.3-read-marks-after-a-cut.md) |
+| 37.4 | [After a disowned loan, a conversation was missing from the inbox](37.4-inbox-after-a-cut.md) |
+| 37.5 | [A loan stopped at what the host signed with a key that has ended](37.5-loans-under-ended-keys.md) |
+| 37.7 | [After a disowned loan, the repeat of a held edit answered `key_reused`](37.7-repeat-after-a-disowned-loan.md) |
+| 37.8 | [A backdated revocation also backdated an earlier one](37.8-later-revocation-widens-an-earlier-one.md) |
+| 38.1 | [38.2: A change of participants waited for ever for another tab](38.1-turn-never-ended.md) |
+| 38.3 | [An idle stopped tab stranded the typing of a closed tab](38.3-stopped-tab-kept-a-lock.md) |
+| 38.4 | [A conversation that was opened during an outage marked nothing as new](38.4-stale-entry-marked-nothing-new.md) |
+| 38.5 | [Leaving the page during "Adding…" dropped the invitation](38.5-leaving-dropped-an-invitation.md) |
+| 38.6 | [The notice said that the server held typing which the page kept back](38.6-notice-said-held.md) |
+| 38.7 | [A private reply whose parent the sidebar lacked took an outsider](38.7-unlisted-parent.md) |
+| 39.1 | [A restore over 0.1.0's log took saved invitations as refused](39.1-first-releases-log.md) |
+| 39.2 | [A restore ended a token that had outlasted two changes of password](39.2-token-of-two-passwords.md) |
+| 39.3 | [A node that started late left a removed owner in place](39.3-late-node-and-the-only-owner.md) |
+| 39.4 | [A clock that was ahead at the backup hid a removal from a second restore](39.4-fast-clock-hides-a-removal.md) |
+| 40.1 | [40.2, 40.7: Text typed over a selection went astray in Chromium](40.1-typing-over-a-selection.md) |
+| 40.3 | [40.4, 40.6: After a refusal the caret was misplaced or gone, and undo took someone else's tick](40.3-more-that-a-refusal-interrupted.md) |
+| 40.5 | [40.8: A page that closed left a surplus copy of words](40.5-copies-of-a-closed-page.md) |
+| 41.1 | [A replacement that 0.2.0 saved is listed as refused after a restore (open)](41.1-saved-replacement-listed-as-refused.md) |
+| 41.2 | [41.3: A copy said `live` as soon as its stop ended](41.2-live-as-a-stop-ends.md) |
+| 41.4 | [An answer that the relay held through an outage made a copy `live`](41.4-held-answer-made-a-copy-live.md) |
+| 42.1 | [Small formats in a long message held up keystrokes for half a minute](42.1-small-formats-paced-as-long-work.md) |
+| 43.1 | [After an outage, copies said `live` before the host had listed what they missed](43.1-live-before-the-listing.md) |
+| 43.2, 54.1 | [An account that was newer than its invitation got no answer to a delta](43.2-delta-of-a-later-account.md) |
+| 43.3 | [After `does_not_fit` or `exists`, the key took another request](43.3-key-of-a-misfit-edit.md) |
+| 43.4 | [After a domain's pause, a socket was `live` on the host's word from before it](43.4-grace-after-a-pause.md) |
+| 44.1, 46.1 | [Lines that came without a key deleted the rest of a list item](44.1-lines-without-a-key.md) |
+| 44.2, 46.2 | [A link did not follow its address at the end, or in a composition](44.2-links-behind-their-addresses.md) |
+| 44.3 | [In a title with a line break, every redraw moved the caret](44.3-line-break-in-a-title.md) |
+| 44.4 | [A paste from a flex or grid layout joined figures and commands](44.4-pasted-grids.md) |
+| 44.5 | [Dragging words to the search box deleted them from the message](44.5-dragged-words.md) |
+| 44.6 | [Line rules fired again in a line that had a style](44.6-line-rules-again.md) |
+| 44.7 | [Ctrl+End stopped short in a long paragraph](44.7-end-of-a-long-paragraph.md) |
+| 44.9 | [Deleting the old summary unpinned someone's new one](44.9-deleting-an-old-summary.md) |
+| 44.10 | [Styling a line selected with Shift+Down changed the next one too](44.10-a-line-only-touched.md) |
+| 45.1 | [A recovery stopped at the first head of a revoked key](45.1-recovery-stops-at-a-revoked-key.md) |
+| 45.2, 52.1, 52.2 | [After a restore, an account read what had listed its address before it existed](45.2-restore-admits-a-later-account.md) |
+| 45.3 | [A restore forgot a disabling if the account was newer than the backup](45.3-restore-forgets-a-newer-disabled-account.md) |
+| 45.4 | [Nodes whose keys folders differed raised no alert](45.4-unlike-keys-raise-no-alert.md) |
+| 45.5 | [`keys acknowledge` needed a root for every author](45.5-acknowledge-needs-every-root.md) |
+| 45.6 | [A restore replaced the branch that the operator had chosen](45.6-restore-undoes-the-choice-of-a-branch.md) |
+| 45.7 | [A restore undid a disabling that 0.2.0 made after the domain had gone back to it](45.7-disabling-after-going-back.md) |
+| 46.3 | [After a refusal, a correction made with Backspace went on inside the old word](46.3-caret-inside-a-backspaced-word.md) |
+| 47.1, 44.8 | [Deleted words came back across two moves, and undo doubled words](47.1-deletion-across-two-moves.md) |
+| 48.1 | [A forged removal took a conversation out of the inbox for good](48.1-cut-removal-empties-the-inbox.md) |
+| 48.2 | [A loan stopped at an edit that the host's clock had dated ahead](48.2-loans-without-corrections.md) |
+| 50.1 | [One slow answer ended `lattice up`](50.1-one-slow-answer-ended-up.md) |
+| 50.2 | [Words typed after a replacement landed inside what its undo brought back](50.2-words-inside-an-undone-replacement.md) |
+| 51.1 | [A deletion during a search hid a match](51.1-deletion-during-a-search.md) |
+| 51.2 | [`keys acknowledge` under a new root reported success and did nothing](51.2-acknowledging-under-a-new-root.md) |
+| 51.3 | [Reads that waited for a silent host held up local ones](51.3-reads-of-a-silent-host.md) |
+| 52.3 | [A lagging node's old data disabled an owner who was newer than the backup](52.3-lagging-node-disables-a-newer-owner.md) |
+| 53.1-53.6 | [Five fixes of the editor reached too far](53.1-fixes-that-reached-too-far.md) |
+| 54.2 | [A restore repeated a removal that had been denied](54.2-restore-repeats-a-denied-removal.md) |
+| 54.3 | [Repeats of a lost account's saved writes were denied for good](54.3-repeat-of-a-lost-account.md) |
+| 55.1 | [After a departure was held, an open got a snapshot while the copy caught up](55.1-snapshot-after-a-held-departure.md) |
+| 56.1, 56.2 | [Two fixes of the editor had been narrowed too far](56.1-fixes-that-were-too-narrow.md) |
+| 57.1 | [On a thin link, a follower stopped a conversation for a key that it had hardly asked for](57.1-patience-for-a-signer.md) |
+|  | [The notice of a removal disappeared, and a read mark was not sent again](removal-notice-and-read-mark.md) |
+|  | [`restore` and `replace-node` emptied another node's folder](restore-ignored-the-owner.md) |
+|  | [A revoked token could be handed out again](token-revoked-unseen.md) |
+|  | [Two rebuilds waited for each other](two-rebuilds-waited-for-each-other.md) |
