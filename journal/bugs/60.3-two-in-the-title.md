@@ -13,7 +13,9 @@
 | Take in only titles that add to one's own | Until the first crossing each takes in part of the other's word, and that part stays. |
 | Keep the field of whoever is typing their own | Chosen. |
 
-**Fix.** If another title comes within 3 s of a key, the field takes in nothing more until it is left. So every saved title is what one person had before them. Whoever's title does not stand sees both, and can choose. A title that comes later is shown at once, and is told of unless it contains one's own. The merging of compositions is gone.
+**Fix.** For 3 s after a key the field takes in nothing, so every saved title is what one person had before them. A title that does not contain one's own is told of, with both to choose from. If it came amid typing, the field stays as it is until the person types on, chooses or leaves. The merging of compositions is gone.
+
+**Wrong guess.** At first any title that came within those 3 s counted as a conflict. Someone who only added to a title just typed then had the addition overwritten by the first person's next key, however much later.
 
 **Tests.** The title's tests in `beside-others.test.ts`. The first now lets 3 s pass before the other's second change.
 

@@ -10,6 +10,7 @@ const MAX_TITLE_LENGTH = 200;
 /** The title that this page saved last. */
 interface Own {
   readonly title: string;
+  readonly before: string;
   readonly timeMs: number;
   /** A refusal makes another, and has its own notice. */
   readonly document: LocalDocument | undefined;
@@ -23,12 +24,13 @@ export function Title({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
   const field = useRef<HTMLInputElement>(null);
   const own = useRef<Own>(undefined);
-  /** Set when someone else's title comes amid typing, until the person leaves the field. */
+  /** Set when someone else's title replaces what is being typed, until the person types or leaves. */
   const isContested = useRef(false);
   /** Changing the field would end a composition. */
   const isComposing = useRef(false);
   /** Words dragged to another field are copied, and only those dropped here are moved. */
   const isDroppedHere = useRef(false);
+  const pause = useRef<ReturnType<typeof setTimeout>>(undefined);
   const [replaced, setReplaced] = useState<string>();
   // A program may put line breaks in a title, and the field would drop them.
   const current = () =>
@@ -38,24 +40,25 @@ export function Title({ conversation }: { conversation: Conversation }) {
     if (!input) return;
     if (own.current?.document !== conversation.document || !conversation.canEdit)
       own.current = undefined;
-    const mine = own.current?.title ?? title;
-    const isTyping = Date.now() - (own.current?.timeMs ?? 0) < TITLE_PAUSE_MS;
+    const mine = own.current;
     const hasFocus = input === document.activeElement;
-    // A later title that holds all of one's own has built on it.
-    const isLost = mine !== title && (replaced !== undefined || isTyping || !title.includes(mine));
-    if (mine !== title && !isLost) own.current = undefined;
-    setReplaced(isLost ? mine : undefined);
-    isContested.current =
-      hasFocus && own.current !== undefined && (isContested.current || (isLost && isTyping));
+    const typingMs = mine && hasFocus ? mine.timeMs + TITLE_PAUSE_MS - Date.now() : 0;
+    const isLost = mine !== undefined && !holds(title, mine);
+    setReplaced(isLost ? mine.title : undefined);
+    isContested.current = hasFocus && isLost && (isContested.current || typingMs > 0);
+    clearTimeout(pause.current);
     if (!hasFocus) input.value = title;
+    else if (typingMs > 0) pause.current = setTimeout(show, typingMs);
     else if (!isContested.current && !isComposing.current)
       write(input, withTitle(read(input), title));
+    if (!isLost && typingMs <= 0 && title !== mine?.title) own.current = undefined;
   };
   useLayoutEffect(show);
   const save = (title: string) => {
-    if (conversation.canEdit && title !== current()) {
+    const before = current();
+    if (conversation.canEdit && title !== before) {
       conversation.edit((edits) => edits.setAttribute("title", title));
-      own.current = { title, timeMs: Date.now(), document: conversation.document };
+      own.current = { title, before, timeMs: Date.now(), document: conversation.document };
     }
     show();
   };
@@ -120,6 +123,13 @@ export function Title({ conversation }: { conversation: Conversation }) {
         )}
       </div>
     </>
+  );
+}
+
+/** Whether a title has all of one's own, and has not brought back what one deleted last. */
+function holds(title: string, own: Own): boolean {
+  return (
+    title.includes(own.title) && !(own.before.includes(own.title) && title.includes(own.before))
   );
 }
 
