@@ -14,3 +14,11 @@ A sentence's punctuation stays outside the link. So does Chinese, Japanese, Kore
 **Cost.** Each edit lists its line's links twice instead of once. A word typed straight after such a correction, with no space, becomes part of the address, and each such key is undone by itself.
 
 **What is left.** A correction stops at a comma or a bracket, and leaves out a final `-`, `_` or `~`, since these are as likely to belong to the sentence. The underline shows where the link ends. "a corrected address keeps its closing bracket" is expected to fail.
+
+## The rest, in 0.4.0
+
+A correction now reads on over commas and brackets, and Linkify decides where the address ends, as it does for one that is typed whole. So a closing bracket belongs to it only if it has an opening one.
+A final `_` or `~` belongs to it unless an earlier word of the line starts with such a mark, which it may close. A final `-` belongs to it if the address ended in one before, or if it stands where the address had a character.
+Taking every final `-` was rejected, since "412- it fails" is [53.2](53.1-fixes-that-reached-too-far.md) again. Nothing tells that from an address that has grown and gained a hyphen, so there the underline shows the choice.
+
+**Test.** "at an address's end" in `keys.test.ts`.

@@ -189,13 +189,30 @@ test("the correction of an address goes on after an undo", async () => {
   expect(stored()).toMatch(/^\{link=(.*4):\1\} now$/);
 });
 
-test.fails("a corrected address keeps its closing bracket", async () => {
+test.each([
+  ["_(a)", 2, "b)", "_(b)"],
+  ["/@1,2", 3, "3,4", "/@3,4"],
+  ["?a[0]=1", 4, "1]=2", "?a[1]=2"],
+  ["/ab", 1, "-", "/a-"],
+  ["/a-", 2, "bcd-", "/bcd-"],
+  ["/ab", 1, "cd_", "/acd_"],
+  ["/ab", 1, "cd~", "/acd~"],
+])("%j at an address's end, less %i and then %j, leads to %j", async (end, cut, typed, result) => {
   const { bob, stored } = await bobComposes();
-  await bob.paste({ "text/plain": `${ISSUE}_(a)` });
-  await bob.press("Backspace", "Backspace");
-  await bob.type("b) now");
-  await expect.poll(stored).toContain(" now");
-  expect(stored()).toBe(`{link=${ISSUE}_(b):${ISSUE}_(b)} now`);
+  await bob.type("(");
+  await bob.paste({ "text/plain": ISSUE + end });
+  await bob.press(...Array<string>(cut).fill("Backspace"));
+  await bob.type(`${typed}), now`);
+  await expect.poll(stored).toBe(`({link=${ISSUE}${result}:${ISSUE}${result}}), now`);
+});
+
+test("a mark that closes a Markdown rule stays outside a corrected address", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.type("See ~~");
+  await bob.paste({ "text/plain": ISSUE });
+  await bob.press("Backspace");
+  await bob.type("2~~ now");
+  await expect.poll(stored).toBe(`See {link=${ISSUE} strike:${ISSUE}} now`);
 });
 
 test("Ctrl+End reaches the end of a very long paragraph", async () => {

@@ -6,15 +6,19 @@ import { schema } from "./schema";
 
 /** What may go on from an address. In some scripts the sentence does, with no space. */
 const CONTINUATION =
-  /^(?:(?![\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}])[\p{L}\p{N}._~/?#&=%+:@-])+/u;
-/** What an address could hold, but is likelier to be the sentence's or a Markdown rule's. */
-const PUNCTUATION = /[-_~:.]*(?:(?:\.\.|--).*)?$/;
+  /^(?:(?![\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}])[\p{L}\p{N}._~/?#&=%+:@,;!$'()[\]-])+/u;
+/** An ellipsis or a dash, and the words after it. */
+const SENTENCE = /(?:\.\.|--).*$/;
+/** A Markdown rule's first mark, which the same after the address would close. */
+const OPEN_MARK = /(?:^|\s)[_~]/;
 
 /** Redrawing a link would break off a composition, so its edits are followed once it has ended. */
 export class AddressEdits {
   private composed: Transform | undefined;
   /** The address whose end was deleted and is being typed anew. Only its link takes in text. */
   private corrected: string | undefined;
+  /** That address as it was before. */
+  private original = "";
 
   get arePending(): boolean {
     return this.composed !== undefined;
@@ -48,8 +52,9 @@ export class AddressEdits {
     const [from, to] = [mapping.map(step.from, -1), mapping.map(step.to, 1)];
     const address = addressBefore(tr, from, to);
     const cutsEnd = link !== undefined && link.to <= step.to;
+    if (cutsEnd && !this.corrected?.startsWith(link.href)) this.original = link.href;
     const isCorrected = address && (cutsEnd || this.corrected?.startsWith(address.href));
-    this.corrected = isCorrected ? extendOver(tr, address, from, to) : undefined;
+    this.corrected = isCorrected ? extendOver(tr, address, from, to, this.original) : undefined;
   }
 }
 
@@ -73,12 +78,25 @@ function addressBefore({ doc }: Transform, from: number, to: number): LinkRange 
 }
 
 /** A link takes in as much of some new text as belongs to its address, which is returned. */
-function extendOver(tr: Transform, link: LinkRange, from: number, to: number): string {
+function extendOver(
+  tr: Transform,
+  link: LinkRange,
+  from: number,
+  to: number,
+  original: string,
+): string {
   if (from === to || link.to >= to) return link.href;
   const [word = ""] = CONTINUATION.exec(tr.doc.textBetween(link.to, to, null, " ")) ?? [];
-  const added = word.slice(0, MAX_LINK_LENGTH).replace(PUNCTUATION, "");
-  const href = link.to + added.length > from ? addressIn(link.href + added)?.href : undefined;
-  if (!href || href.length <= link.href.length) return link.href;
+  const whole = addressIn(link.href + word.slice(0, MAX_LINK_LENGTH).replace(SENTENCE, ""))?.href;
+  if (!whole) return link.href;
+  // A last hyphen is the sentence's, unless the address had one, or another character in its place.
+  const hyphen = original.endsWith("-") || whole.length <= original.length ? "" : "-";
+  const before = tr.doc.textBetween(tr.doc.resolve(link.from).start(), link.from);
+  const href = whole.replace(
+    new RegExp(`[:.${OPEN_MARK.test(before) ? "_~" : ""}${hyphen}]+$`),
+    "",
+  );
+  if (href.length <= link.href.length || link.from + href.length <= from) return link.href;
   tr.addMark(link.from, link.from + href.length, schema.marks.link.create({ href }));
   return href;
 }

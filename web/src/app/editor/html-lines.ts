@@ -5,6 +5,8 @@ import { formulaText, type Script, scriptText } from "./html-scripts";
 import {
   type ClassStyles,
   classStylesIn,
+  fontOf,
+  inUnicode,
   isHidden,
   marksOf,
   partingOf,
@@ -52,6 +54,7 @@ interface Context {
   /** Of the lines here. An item gives its own to its first line, and these to the rest. */
   readonly attrs: LineAttrs;
   readonly marks: readonly Mark[];
+  readonly font: string;
   readonly lists: number;
   readonly numbers?: ReadonlyMap<Element, number>;
   readonly keepSpaces: boolean;
@@ -75,6 +78,7 @@ export function readHtml(html: string): Pasted {
   reader.children(root, {
     attrs: PLAIN_LINE,
     marks: [],
+    font: "",
     lists: 0,
     keepSpaces: false,
     inCell: false,
@@ -96,6 +100,8 @@ class Reader implements Pasted {
   private hasBlocks = false;
   /** An item that has begun, and has no line yet. */
   private item: LineAttrs | undefined;
+  /** Its number, if that is to be text. */
+  private itemLabel: string | undefined;
   private readonly numbering = new Numbering();
   /** In a cell's code: whether a line has begun, and whether it has ended. */
   private cellCode: "none" | "open" | "ended" = "none";
@@ -115,7 +121,7 @@ class Reader implements Pasted {
         lastShown = child;
       }
       last = child;
-      if (child instanceof Text) this.text(child.data, context);
+      if (child instanceof Text) this.text(inUnicode(child.data, context.font), context);
       else if (child instanceof HTMLElement) this.element(child, context);
       else if (child instanceof MathMLElement) this.text(formulaText(child), context);
     }
@@ -169,6 +175,10 @@ class Reader implements Pasted {
     const { item } = this;
     const counts = item?.start === this.numbering.upcoming(item?.indent ?? 0);
     this.attrs = counts ? { ...item, start: null } : (item ?? attrs);
+    if (item && this.itemLabel) {
+      this.content.push(schema.text(`${this.itemLabel} `));
+      this.space = undefined;
+    }
     this.item = undefined;
     this.numbering.count(this.attrs);
   }
@@ -198,10 +208,12 @@ class Reader implements Pasted {
 
   private block(element: HTMLElement, context: Context, outer: Context): void {
     const own = element.matches(OWN_LINE) ? ownAttrsOf(element) : undefined;
-    const item = own ?? itemOf(element, outer.lists - 1, outer.numbers?.get(element) ?? 1);
+    const position = outer.numbers?.get(element) ?? 1;
+    const item = own ?? itemOf(element, outer.lists - 1, position);
+    const label = labelOf(element, position);
     if (context.inCell) {
       this.breakInCell(context);
-      this.label(labelOf(element) ?? (item && markOf(item)), context);
+      this.label(label ?? (item && markOf(item)), context);
       this.children(element, context);
       this.breakInCell(context);
       return;
@@ -209,14 +221,13 @@ class Reader implements Pasted {
     this.endLine();
     // An item that holds nothing but a list is still a line, unless it only serves to nest that list.
     if (item && this.item && own) this.endLine(this.item);
-    this.item = item ?? this.item;
+    if (item) [this.item, this.itemLabel] = [item, label];
     this.hasText ||= own !== undefined;
     const rest =
-      item && isList(item.line)
+      item && (label !== undefined || isList(item.line))
         ? { ...PLAIN_LINE, indent: Math.min(item.indent + 1, MAX_INDENT) }
         : context.attrs;
     const keepSpaces = context.keepSpaces || own !== undefined;
-    this.label(labelOf(element), context);
     this.children(element, { ...context, attrs: rest, keepSpaces });
     this.endLine(item && this.item === item ? item : undefined);
   }
@@ -317,6 +328,7 @@ function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Cont
   return {
     attrs: line ? { ...PLAIN_LINE, line, indent: outer.attrs.indent } : outer.attrs,
     marks,
+    font: fontOf(element, style) ?? outer.font,
     lists: outer.lists + (isListElement ? 1 : 0),
     numbers: isListElement ? numbersOf(element) : outer.numbers,
     keepSpaces: tag === "pre" || (spaces ? spaces !== "collapse" : outer.keepSpaces),

@@ -1,4 +1,5 @@
 // What an element's tag and style say about its text.
+import { codePoint } from "dingbat-to-unicode";
 import type { Mark } from "prosemirror-model";
 import type { Script } from "./html-scripts";
 import { isSafeLink } from "./links";
@@ -19,7 +20,7 @@ const TAG_STYLES: Readonly<Record<string, TextStyle>> = {
   tt: "code",
 };
 
-const CLASS_PROPERTIES = ["font-weight", "font-style", "text-decoration-line"];
+const CLASS_PROPERTIES = ["font-family", "font-weight", "font-style", "text-decoration-line"];
 
 const UNSEEN =
   "script, style, head, title, meta, template, noscript, input:not([type=checkbox]), select, rp, [hidden]," +
@@ -112,6 +113,22 @@ export function standApart(left: CSSStyleDeclaration, right: CSSStyleDeclaration
 
 function takesRoom(length: string): boolean {
   return parseFloat(length) > 0 || length.includes("(");
+}
+
+/** The first choice of font, if the element names one. */
+export function fontOf(element: HTMLElement, style: CSSStyleDeclaration): string | undefined {
+  const [first = ""] = (style.fontFamily || (element.getAttribute("face") ?? "")).split(",");
+  return first && first !== "inherit" ? first.replaceAll(/["']/g, "").trim() : undefined;
+}
+
+/** Symbol and Wingdings draw other signs for Latin letters, or for those from U+F020 on. */
+export function inUnicode(text: string, font: string): string {
+  if (!codePoint(font, "a".charCodeAt(0))) return text;
+  return text.replace(/[!-~¡-ÿ\uf020-\uf0ff]/g, (char) => {
+    const sign = codePoint(font, char.charCodeAt(0) & 0xff)?.string ?? char;
+    // The micro sign, as keyboards type it.
+    return sign === "\u03bc" ? "\u00b5" : sign;
+  });
 }
 
 export function scriptOf(
