@@ -36,8 +36,8 @@ public record Budget(long heapBytes, int mostConnections) {
     return part(heapBytes / 12, 4);
   }
 
-  /** Of those, the reads of other hosts' conversations, which may wait for a silent host. */
-  public Part followedReads() {
+  /** Of those, the ones that keep memory while they walk an inbox or wait for a host. */
+  public Part longCalls() {
     return new Part(calls().totalBytes() - calls().shareBytes(), calls().shareBytes());
   }
 

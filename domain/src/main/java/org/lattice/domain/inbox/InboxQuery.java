@@ -2,6 +2,7 @@ package org.lattice.domain.inbox;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 
@@ -12,9 +13,19 @@ import org.lattice.document.Names;
  * @param parent the conversation that they must be private replies to
  * @param unread whether to list only those with unread messages, and new invitations
  * @param after {@link InboxPage#next} of the page before; empty for the first
+ * @param crowded whether others need the memory, so that a search should end its page early
  */
 public record InboxQuery(
-    String text, @Nullable String parent, boolean unread, String after, int limit) {
+    String text,
+    @Nullable String parent,
+    boolean unread,
+    String after,
+    int limit,
+    BooleanSupplier crowded) {
+  public InboxQuery(String text, @Nullable String parent, boolean unread, String after, int limit) {
+    this(text, parent, unread, after, limit, () -> false);
+  }
+
   public InboxQuery(String text, @Nullable String parent, String after, int limit) {
     this(text, parent, false, after, limit);
   }

@@ -33,6 +33,17 @@ import org.lattice.protocol.proto.FederationProto.Refusal;
 public final class Inboxes implements Ledger.Listener {
   private static final long GAP_NANOS = SECOND;
   private static final int ACCOUNTS_PER_STEP = 512;
+
+  /** Of the loop. Searches take turns among themselves, so no other work waits for each of them. */
+  private static final double SEARCH_SHARE = 0.5;
+
+  /** A listing holds its page, and may be all that holds its account's order. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private static final int PLACE_BYTES = 256;
+  private static final int MOST_LISTING_BYTES = 8 << 20;
+  private static final int MOST_COUNTED = 2048;
+
   private static final byte READ_TABLE = Keys.READ.of()[0];
 
   private final Listing.Parts listingParts;
@@ -64,7 +75,9 @@ public final class Inboxes implements Ledger.Listener {
       Consumer<Command> leader,
       Consumer<GivenPage> siblings) {
     this.givenPages = new GivenPages(loop.random(), siblings);
-    this.listingParts = new Listing.Parts(loop, background, calls, ledger, leader);
+    this.listingParts =
+        new Listing.Parts(
+            loop, background, new BackgroundWork(loop, SEARCH_SHARE), calls, ledger, leader);
     this.background = background;
     this.access = ledger.access();
     this.orders = new Orders(loop);
@@ -81,6 +94,24 @@ public final class Inboxes implements Ledger.Listener {
   public CompletableFuture<InboxPage> list(
       String address, InboxQuery query, Consumer<String> reading) {
     return new Listing(listingParts, this, address, query, reading).start();
+  }
+
+  /** About how much memory a listing of the account's inbox takes. */
+  public long listingBytes(String address) {
+    Order order = orders.find(address);
+    long places = order != null && order.isFilled() ? order.size() : countPlaces(address);
+    return Math.min(MOST_LISTING_BYTES, PAGE_BYTES + places * PLACE_BYTES);
+  }
+
+  /** An inbox that takes long to count is taken to be of the largest size. */
+  private int countPlaces(String address) {
+    byte[] prefix = Keys.INBOX.of(address);
+    int[] count = {0};
+    listingParts
+        .ledger()
+        .store()
+        .scan(prefix, Keys.end(prefix), (_, _) -> ++count[0] < MOST_COUNTED);
+    return count[0] < MOST_COUNTED ? count[0] : Order.MOST_PLACES;
   }
 
   public void watch(String address, Watcher watcher) {

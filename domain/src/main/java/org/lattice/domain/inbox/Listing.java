@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
@@ -23,7 +24,9 @@ import org.lattice.platform.Loop;
 
 /** The making of one page of an inbox, in steps. */
 final class Listing {
-  /** A search that has found something ends its page after this long, */
+  /**
+   * A search that has found something, or whose memory others need, ends its page after this long,
+   */
   private static final long PATIENCE_NANOS = 500 * MILLI;
 
   /** and any page after this long. */
@@ -45,10 +48,12 @@ final class Listing {
   private final long startNanos;
   private final Walk walk;
   private final Consumer<String> reading;
+  private final BooleanSupplier crowded;
   private final SortedMap<Place, Summary> found = new TreeMap<>();
 
   private @Nullable Order order;
   private boolean ordered;
+  private long orderedNanos;
 
   /** The last step needed a large document, and the account must wait for its turn. */
   private boolean paused;
@@ -65,6 +70,7 @@ final class Listing {
   record Parts(
       Loop loop,
       BackgroundWork background,
+      BackgroundWork searches,
       PendingCalls calls,
       Ledger ledger,
       Consumer<Command> leader) {}
@@ -78,6 +84,7 @@ final class Listing {
     this.address = address;
     this.words = Search.words(query.text());
     this.onlyUnread = query.unread();
+    this.crowded = query.crowded();
     this.limit = query.limit();
     this.parent = query.parent();
     this.walk = new Walk(query.after(), inboxes.givenPages());
@@ -98,8 +105,7 @@ final class Listing {
   }
 
   private void work(CompletableFuture<InboxPage> result) {
-    parts
-        .background()
+    (words.isEmpty() ? parts.background() : parts.searches())
         .add(
             parts
                 .calls()
@@ -128,6 +134,7 @@ final class Listing {
     }
     if (!ordered) {
       ordered = !order.fill(ledger) && !inboxes.spread();
+      orderedNanos = parts.loop().nanos();
       if (ordered && parent == null) {
         inboxes.trigramBuilder().offer(address, inboxes.orders().use(address));
       }
@@ -169,7 +176,17 @@ final class Listing {
   private boolean isFull() {
     long took = parts.loop().nanos() - startNanos;
     return found.size() == limit
-        || took > (found.isEmpty() || words.isEmpty() ? DEADLINE_NANOS : PATIENCE_NANOS);
+        || took > (found.isEmpty() || words.isEmpty() ? DEADLINE_NANOS : PATIENCE_NANOS)
+        || givesWay();
+  }
+
+  /** The next page may have to sort the inbox again, so this one walks for as long as that took. */
+  private boolean givesWay() {
+    long walked = parts.loop().nanos() - orderedNanos;
+    return !words.isEmpty()
+        && walk.hasPassedAny()
+        && walked > Math.max(PATIENCE_NANOS, orderedNanos - startNanos)
+        && crowded.getAsBoolean();
   }
 
   /** Returns whether the conversation needs another step. */

@@ -50,6 +50,10 @@ final class Order {
     return true;
   }
 
+  boolean isFilled() {
+    return nextKey == null;
+  }
+
   /** Null takes the conversation out. */
   void move(String conversation, @Nullable Place place) {
     Place old = place == null ? places.remove(conversation) : places.put(conversation, place);

@@ -96,6 +96,10 @@ final class Walk {
     passed.add(conversation);
   }
 
+  boolean hasPassedAny() {
+    return !passed.isEmpty();
+  }
+
   boolean isOver() {
     return over;
   }

@@ -18,8 +18,8 @@ import org.lattice.node.http.Worker;
 import org.lattice.node.session.SignIn;
 import org.lattice.platform.Loop;
 
-/** A request, and the account whose token it bears. */
-record Call(Server server, Request request, Accounts.Account account) {
+/** A request, the account whose token it bears, and its place in the queue. */
+record Call(Server server, Request request, Accounts.Account account, CallQueue.Ticket ticket) {
   /** What every call may use. */
   record Server(
       Loop loop,
@@ -30,12 +30,21 @@ record Call(Server server, Request request, Accounts.Account account) {
       BackgroundWork streams,
       CallQueue queue) {}
 
+  static Call of(Server server, Request request, Accounts.Account account, boolean reads) {
+    return new Call(
+        server, request, account, server.queue().new Ticket(address(server, account), reads));
+  }
+
   Domain domain() {
     return server.domain();
   }
 
   String address() {
-    return account.name() + "@" + domain().settings().domain();
+    return address(server, account);
+  }
+
+  private static String address(Server server, Accounts.Account account) {
+    return account.name() + "@" + server.domain().settings().domain();
   }
 
   Reads reads() {
@@ -64,6 +73,24 @@ record Call(Server server, Request request, Accounts.Account account) {
   OptionalLong version(String name) {
     long version = request.number(name, 0, Limits.VERSIONS, -1);
     return version < 0 ? OptionalLong.empty() : OptionalLong.of(version);
+  }
+
+  /** Completes once the call has the memory for an answer about its conversation. */
+  CompletableFuture<Void> takeMemory(boolean copiesDocument) {
+    return ticket.take(() -> Costs.ofAnswer(this, copiesDocument));
+  }
+
+  /** First waits, without the memory, until the account may read the version. */
+  CompletableFuture<Void> takeMemoryFor(long version, boolean copiesDocument) {
+    return reads()
+        .document(conversation(), document -> version <= document.version())
+        .thenCompose(
+            here ->
+                here
+                    ? takeMemory(copiesDocument)
+                    : reads()
+                        .changes(conversation(), version, 0)
+                        .thenCompose(_ -> takeMemory(copiesDocument)));
   }
 
   /** Makes a response off the loop, from values that no longer change. */

@@ -3,6 +3,8 @@ package org.lattice.node.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,24 +23,30 @@ import org.lattice.platform.Loop;
 /**
  * Starts each account's calls as its share of memory allows. The rest wait behind that account's
  * own, so that they hold up nobody else's, and get 503 if they wait too long or are too many.
+ *
+ * <p>A read takes the memory for its answer only when it has nothing more to wait for. What must
+ * keep memory while it waits or walks has a part of the whole, and hurries when that is crowded.
  */
 final class CallQueue {
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(10);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
+  private static final long WAKE_NANOS = MILLISECONDS.toNanos(1);
   private static final int REQUEST_BYTES = 8 << 10;
-  private static final Cost NOTHING = new Cost(0, 0);
+  private static final int MOST_READS = 16;
   private static final String LOADING = "you are reading or writing large conversations too fast";
+  private static final String READING = "you have " + MOST_READS + " reads under way";
 
   /**
    * What a call takes.
    *
    * @param bytes the memory for answering it
    * @param loadBytes the weight of the document that it would bring into memory
-   * @param followedBytes how much of the memory counts towards {@link Budget#followedReads}
+   * @param lasting whether it may keep the memory for seconds, which {@link Budget#longCalls}
+   *     bounds
    */
-  record Cost(long bytes, long loadBytes, long followedBytes) {
+  record Cost(long bytes, long loadBytes, boolean lasting) {
     Cost(long bytes, long loadBytes) {
-      this(bytes, loadBytes, 0);
+      this(bytes, loadBytes, false);
     }
   }
 
@@ -47,98 +55,177 @@ final class CallQueue {
     CompletableFuture<Response> start(boolean waited);
   }
 
+  /** The attempt says why the call cannot go on, or lets it and returns null. */
   private record Waiting(
-      Supplier<Cost> cost, long sinceNanos, CompletableFuture<List<Pool.Claim>> turn) {}
+      Supplier<@Nullable String> attempt, long sinceNanos, CompletableFuture<Void> done) {}
 
   private final Loop loop;
   private final Pool running;
-  private final Pool followed;
+  private final Pool lasting;
   private final Pool waiting;
+  private final long crowdedBytes;
   private final Loads loads;
+  private final Multiset<String> reading = HashMultiset.create();
+  private final Lines toBegin = new Lines();
+
+  /** Apart from the others, which may be waiting for these to end. */
+  private final Lines toAnswer = new Lines();
+
   private final Alarm retry;
-  private final Map<String, ArrayDeque<Waiting>> queues = new LinkedHashMap<>();
 
   CallQueue(Loop loop, Budget budget) {
     this.loop = loop;
     this.running = new Pool(loop::execute, budget.calls(), "calls");
-    this.followed =
-        new Pool(loop::execute, budget.followedReads(), "reads of other hosts' conversations");
+    this.lasting = new Pool(loop::execute, budget.longCalls(), "long calls");
     this.waiting = new Pool(loop::execute, budget.waitingCalls(), "waiting calls");
+    this.crowdedBytes = budget.longCalls().totalBytes() / 2;
     this.loads = new Loads(loop);
-    this.retry = new Alarm(loop, () -> List.copyOf(queues.keySet()).forEach(this::advance));
+    this.retry = new Alarm(loop, this::advance);
   }
 
-  CompletableFuture<Response> run(String account, int bodyBytes, Supplier<Cost> cost, Start call) {
-    String refusal = waiting.refusal(account, REQUEST_BYTES + bodyBytes);
-    if (refusal != null) {
-      throw HttpException.unavailable(refusal);
+  /** Whether long calls should end as soon as they have a true answer. */
+  boolean isCrowded() {
+    return lasting.bytes() > crowdedBytes;
+  }
+
+  private void advance() {
+    toAnswer.advance();
+    toBegin.advance();
+  }
+
+  /** One call's place in the queue, and the memory that it has. */
+  final class Ticket {
+    private final String account;
+    private final boolean reads;
+    private final Pool.Claim memory;
+    private final Pool.Claim lastingMemory;
+    private boolean finished;
+
+    Ticket(String account, boolean reads) {
+      this.account = account;
+      this.reads = reads;
+      // A call that has begun cannot be taken back.
+      this.memory = running.claim(account, _ -> {});
+      this.lastingMemory = lasting.claim(account, _ -> {});
     }
-    var turn = new CompletableFuture<List<Pool.Claim>>();
-    Pool.Claim place =
-        waiting.claim(
-            account, reason -> turn.completeExceptionally(HttpException.unavailable(reason)));
-    Waiting entry = new Waiting(cost, loop.nanos(), turn);
-    place.set(REQUEST_BYTES + bodyBytes);
-    queues.computeIfAbsent(account, _ -> new ArrayDeque<>(2)).add(entry);
-    advance(account);
-    boolean waited = !turn.isDone();
-    return turn.whenComplete((_, _) -> place.set(0))
-        .thenCompose(
-            claims ->
-                CompletableFuture.completedFuture(waited)
+
+    CompletableFuture<Response> run(int bodyBytes, Supplier<Cost> cost, Start call) {
+      String refusal = waiting.refusal(account, REQUEST_BYTES + bodyBytes);
+      if (refusal != null) {
+        throw HttpException.unavailable(refusal);
+      }
+      CompletableFuture<Void> turn = toBegin.join(account, () -> begin(cost));
+      Pool.Claim request =
+          waiting.claim(
+              account, reason -> turn.completeExceptionally(HttpException.unavailable(reason)));
+      request.set(REQUEST_BYTES + bodyBytes);
+      boolean waited = !turn.isDone();
+      return turn.thenCompose(
+              _ -> {
+                if (!reads) {
+                  request.set(0); // Its cost covers that.
+                }
+                return CompletableFuture.completedFuture(waited)
                     .thenCompose(call::start)
-                    .whenComplete((_, _) -> finished(account, claims)));
-  }
+                    .whenComplete((_, _) -> finish());
+              })
+          .whenComplete((_, _) -> request.set(0));
+    }
 
-  private void finished(String account, List<Pool.Claim> claims) {
-    claims.forEach(claim -> claim.set(0));
-    if (queues.containsKey(account)) {
-      loop.execute(() -> advance(account));
+    /** For a call that began without memory. It is complete already if there was room. */
+    CompletableFuture<Void> take(Supplier<Cost> cost) {
+      return toAnswer.join(account, () -> finished ? "the call has ended" : claim(cost.get()));
+    }
+
+    private @Nullable String begin(Supplier<Cost> cost) {
+      String refusal = reads && reading.count(account) == MOST_READS ? READING : claim(cost.get());
+      if (refusal == null && reads) {
+        reading.add(account);
+      }
+      return refusal;
+    }
+
+    private @Nullable String claim(Cost cost) {
+      String refusal = cost.bytes() == 0 ? null : running.refusal(account, cost.bytes());
+      if (refusal == null && cost.lasting()) {
+        refusal = lasting.refusal(account, cost.bytes());
+      }
+      if (refusal == null && !loads.take(account, cost.loadBytes())) {
+        refusal = LOADING;
+      }
+      if (refusal == null) {
+        memory.set(cost.bytes());
+        lastingMemory.set(cost.lasting() ? cost.bytes() : 0);
+      }
+      return refusal;
+    }
+
+    private void finish() {
+      finished = true;
+      memory.set(0);
+      lastingMemory.set(0);
+      if (reads) {
+        reading.remove(account);
+      }
+      if (toAnswer.has(account) || toBegin.has(account)) {
+        loop.execute(
+            () -> {
+              toAnswer.advance(account);
+              toBegin.advance(account);
+            });
+      } else if (!toAnswer.isEmpty() || !toBegin.isEmpty()) {
+        retry.within(WAKE_NANOS); // Before this account's next call can take the room again.
+      }
     }
   }
 
-  private void advance(String account) {
-    for (var queue = queues.get(account); queue != null; queue = queues.get(account)) {
-      Waiting first = queue.getFirst();
-      Cost cost = NOTHING;
-      RuntimeException failure = null;
-      try {
-        cost = first.cost().get();
-      } catch (RuntimeException e) {
-        failure = e; // It may read the store. That fails this call, and the queue moves on.
-      }
-      String refusal = failure != null || first.turn().isDone() ? null : refusal(account, cost);
-      if (refusal != null && loop.nanos() - first.sinceNanos() < LONGEST_WAIT_NANOS) {
-        retry.within(RETRY_NANOS);
-        return;
-      }
-      queue.removeFirst();
-      if (queue.isEmpty()) {
-        queues.remove(account);
-      }
-      if (failure != null) {
-        first.turn().completeExceptionally(failure);
-      } else if (refusal != null) {
-        first.turn().completeExceptionally(HttpException.unavailable(refusal));
-      } else if (!first.turn().isDone()) {
-        Pool.Claim memory = claim(running, account, cost.bytes());
-        first.turn().complete(List.of(memory, claim(followed, account, cost.followedBytes())));
+  /** A line for each account. */
+  private final class Lines {
+    private final Map<String, ArrayDeque<Waiting>> lines = new LinkedHashMap<>();
+
+    CompletableFuture<Void> join(String account, Supplier<@Nullable String> attempt) {
+      Waiting entry = new Waiting(attempt, loop.nanos(), new CompletableFuture<>());
+      lines.computeIfAbsent(account, _ -> new ArrayDeque<>(2)).add(entry);
+      advance(account);
+      return entry.done();
+    }
+
+    boolean has(String account) {
+      return lines.containsKey(account);
+    }
+
+    boolean isEmpty() {
+      return lines.isEmpty();
+    }
+
+    void advance() {
+      List.copyOf(lines.keySet()).forEach(this::advance);
+    }
+
+    void advance(String account) {
+      for (var line = lines.get(account); line != null; line = lines.get(account)) {
+        Waiting first = line.getFirst();
+        RuntimeException failure = null;
+        try {
+          String refusal = first.done().isDone() ? null : first.attempt().get();
+          if (refusal != null && loop.nanos() - first.sinceNanos() < LONGEST_WAIT_NANOS) {
+            retry.within(RETRY_NANOS);
+            return;
+          }
+          failure = refusal == null ? null : HttpException.unavailable(refusal);
+        } catch (RuntimeException e) {
+          failure = e; // A cost may read the store. That fails this call, and the line moves on.
+        }
+        line.removeFirst();
+        if (line.isEmpty()) {
+          lines.remove(account);
+        }
+        if (failure != null) {
+          first.done().completeExceptionally(failure);
+        } else {
+          first.done().complete(null);
+        }
       }
     }
-  }
-
-  /** A call that has begun cannot be taken back, and soon ends. */
-  private static Pool.Claim claim(Pool pool, String account, long bytes) {
-    Pool.Claim claim = pool.claim(account, _ -> {});
-    claim.set(bytes);
-    return claim;
-  }
-
-  private @Nullable String refusal(String account, Cost cost) {
-    String refusal = running.refusal(account, cost.bytes());
-    if (refusal == null && cost.followedBytes() > 0) {
-      refusal = followed.refusal(account, cost.followedBytes());
-    }
-    return refusal != null || loads.take(account, cost.loadBytes()) ? refusal : LOADING;
   }
 }

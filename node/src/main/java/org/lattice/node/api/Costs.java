@@ -1,25 +1,29 @@
 package org.lattice.node.api;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.text.Spellings;
+import org.lattice.node.api.CallQueue.Cost;
 import org.lattice.node.http.Request;
 
-/** Estimates the memory that a call will take, before it begins. */
+/** Estimates the memory that a call will take. */
 final class Costs {
+  private static final Cost NOTHING = new Cost(0, 0);
   private static final int WRITE_BYTES = 16 << 10;
 
   /** As parsed, as operations, as a delta and in a frame. */
   private static final int COPIES_OF_BODY = 6;
 
+  /** A write with no longer a body takes about as much memory as its connection. */
+  private static final int SHORT_BODY_BYTES = 8 << 10;
+
   /** So one account has no more than a quarter of the renderer's queue. */
   private static final int READ_BYTES = 2 << 20;
-
-  /** A page of an inbox may go through any number of documents. */
-  private static final int LISTING_BYTES = 8 << 20;
 
   /** So an account makes few tokens at once: of those that cross, all but one start again. */
   private static final int TOKEN_BYTES = 8 << 20;
@@ -29,37 +33,73 @@ final class Costs {
 
   private Costs() {}
 
-  static CallQueue.Cost of(Call call, UserApi.Route route) {
-    Request request = call.request();
-    boolean reads = route.method().equals("GET");
-    long bytes = reads ? READ_BYTES : WRITE_BYTES + (long) COPIES_OF_BODY * request.bodyBytes();
-    if (route.path().equals("/v1/tokens") && !reads) {
-      return new CallQueue.Cost(Math.max(bytes, TOKEN_BYTES), 0);
-    }
+  /** What a call needs before it begins. A read of a conversation needs nothing yet. */
+  static Supplier<Cost> toBegin(Call call, UserApi.Route route) {
+    return route.path().startsWith(UserApi.CONVERSATION)
+        ? () -> ofConversation(call, route)
+        : Suppliers.memoize(() -> ofAccount(call, route)); // It may scan the store.
+  }
+
+  /** What a read of a conversation needs once its document is at hand. */
+  static Cost ofAnswer(Call call, boolean copiesDocument) {
     Services services = call.domain().services();
-    if (services != null && route.path().equals("/v1/refused")) {
-      boolean little = RefusedTexts.isLittle(services.ledger().store(), call.address());
-      return new CallQueue.Cost(little ? bytes : REFUSED_BYTES, 0);
+    if (services == null) {
+      return NOTHING;
     }
-    if (services == null || !route.path().startsWith(UserApi.CONVERSATION)) {
-      return new CallQueue.Cost(reads && route.query().contains("q") ? LISTING_BYTES : bytes, 0);
+    ConversationCopy copy = services.ledger().conversation(call.conversation());
+    long bytes = atLeast(READ_BYTES, copiesDocument ? copy.documentWeight() : 0);
+    return new Cost(bytes, copy.unloadedWeight());
+  }
+
+  /** Whether a held write may keep its memory while it waits for the host. */
+  static boolean mayWaitForHost(Call call) {
+    return call.request().bodyBytes() <= SHORT_BODY_BYTES || !call.server().queue().isCrowded();
+  }
+
+  private static Cost ofAccount(Call call, UserApi.Route route) {
+    Services services = call.domain().services();
+    if (!route.reads()) {
+      int least = route.path().equals("/v1/tokens") ? TOKEN_BYTES : 0;
+      return new Cost(Math.max(least, writeBytes(call.request())), 0);
     }
+    if (services == null) {
+      return NOTHING;
+    }
+    return switch (route.path()) {
+      case "/v1/conversations", "/v1/unread" ->
+          new Cost(services.inboxes().listingBytes(call.address()), 0, true);
+      case "/v1/refused" ->
+          RefusedTexts.isLittle(services.ledger().store(), call.address())
+              ? new Cost(READ_BYTES, 0)
+              : new Cost(REFUSED_BYTES, 0, true);
+      case "/v1/tokens" -> new Cost(READ_BYTES, 0);
+      default -> NOTHING;
+    };
+  }
+
+  private static Cost ofConversation(Call call, UserApi.Route route) {
+    Request request = call.request();
+    Services services = call.domain().services();
     String id = Spellings.domain(request.parameter("host")) + "/" + request.parameter("name");
-    if (!Names.isConversation(id)) {
-      return new CallQueue.Cost(bytes, 0);
+    if (services == null || !Names.isConversation(id)) {
+      return route.reads() ? NOTHING : new Cost(writeBytes(request), 0);
+    }
+    if (route.path().endsWith("/events") && services.views().refusal(call.address(), id) != null) {
+      return NOTHING; // It will be refused before anything is loaded.
     }
     ConversationCopy copy = services.ledger().conversation(id);
-    if (route.path().endsWith("/events") && services.views().refusal(call.address(), id) != null) {
-      return new CallQueue.Cost(WRITE_BYTES, 0); // It will be refused before anything is loaded.
-    }
     long load = copy.unloadedWeight();
-    // These copy or rebuild the whole document. The others only need it in memory.
-    boolean whole =
-        reads
-            && route.query().contains("version")
-            && (!route.path().endsWith("{id}") || !request.query("version", "").isEmpty());
-    // A weight can count the content twice, and so be more than a busy node ever has room for.
-    long held = Math.min(whole ? copy.documentWeight() : load, Limits.CONVERSATION_BYTES);
-    return new CallQueue.Cost(Math.max(bytes, held), load, reads && !copy.hosted() ? bytes : 0);
+    return route.reads()
+        ? new Cost(0, load)
+        : new Cost(atLeast(writeBytes(request), load), load, !copy.hosted());
+  }
+
+  private static long writeBytes(Request request) {
+    return WRITE_BYTES + (long) COPIES_OF_BODY * request.bodyBytes();
+  }
+
+  /** A weight can count the content twice, and so be more than a busy node ever has room for. */
+  private static long atLeast(long bytes, long weight) {
+    return Math.max(bytes, Math.min(weight, Limits.CONVERSATION_BYTES));
   }
 }

@@ -53,7 +53,8 @@ final class InboxCalls {
             parent.isEmpty() ? null : Spellings.conversation(parent),
             onlyUnread(request),
             request.query("after", ""),
-            (int) request.number("limit", 1, MOST_LIMIT, USUAL_LIMIT));
+            (int) request.number("limit", 1, MOST_LIMIT, USUAL_LIMIT),
+            call.server().queue()::isCrowded);
     return new Inbox(call.domain(), call.address())
         .list(query)
         .thenApply(

@@ -25,7 +25,8 @@ final class PeopleCalls {
   }
 
   static CompletableFuture<Response> participants(Call call, Supplier<CopyStatus> copy) {
-    return People.roster(call.domain(), call.reads(), call.conversation())
+    return call.takeMemoryFor(0, false)
+        .thenCompose(_ -> People.roster(call.domain(), call.reads(), call.conversation()))
         .thenCompose(
             roster -> {
               CopyStatus status = copy.get();

@@ -113,7 +113,7 @@ final class ReadCalls {
             call.conversation(),
             document ->
                 document.message(id) != null && !isShort(document, id)
-                    ? aside.apply(document.freeze())
+                    ? freeze(call, document, false).thenCompose(aside)
                     : shortMessage(document, id, copy.get()).now());
   }
 
@@ -131,8 +131,8 @@ final class ReadCalls {
     long after = call.version("after").orElse(0);
     int limit = (int) call.request().number("limit", 1, MOST_CHANGES, USUAL_CHANGES);
     boolean protobuf = wantsProtobuf(call);
-    return call.reads()
-        .changes(conversation, after, limit)
+    return call.takeMemoryFor(after, false)
+        .thenCompose(_ -> call.reads().changes(conversation, after, limit))
         .thenCompose(
             page ->
                 render(call, copy, status -> changes(conversation, after, page, protobuf, status)));
@@ -178,7 +178,8 @@ final class ReadCalls {
                 .signIn()
                 .authenticate(call.request())
                 .thenCompose(_ -> call.reads().export(conversation, after));
-    return HistoryExport.respond(conversation, pages)
+    return call.takeMemoryFor(0, false)
+        .thenCompose(_ -> HistoryExport.respond(conversation, pages))
         .thenApply(response -> copy.get().inHeader(attach(call, "lattice", response)));
   }
 
@@ -206,13 +207,21 @@ final class ReadCalls {
 
   private static CompletableFuture<FrozenConversation> snapshot(Call call) {
     OptionalLong version = call.version("version");
-    return version.isPresent()
-        ? call.reads()
-            .at(
-                call.conversation(),
-                version.getAsLong(),
-                new OnRenderer(call.server().renderer(), call.address()))
-        : call.reads().document(call.conversation(), Conversation::freeze);
+    if (version.isEmpty()) {
+      return call.reads().start(call.conversation(), document -> freeze(call, document, true));
+    }
+    Aside aside = new OnRenderer(call.server().renderer(), call.address());
+    return call.takeMemoryFor(version.getAsLong(), true)
+        .thenCompose(_ -> call.reads().at(call.conversation(), version.getAsLong(), aside));
+  }
+
+  /** If the memory must be waited for, the document is read again. */
+  private static CompletableFuture<FrozenConversation> freeze(
+      Call call, Conversation document, boolean whole) {
+    CompletableFuture<Void> memory = call.takeMemory(whole);
+    return memory.isDone()
+        ? memory.thenApply(_ -> document.freeze())
+        : memory.thenCompose(_ -> call.reads().document(call.conversation(), Conversation::freeze));
   }
 
   /** Renders a copy of the document off the loop, so that typing does not wait for it. */

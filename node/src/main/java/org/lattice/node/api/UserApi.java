@@ -41,6 +41,10 @@ public final class UserApi {
     Route(String method, String path, Handler handler, String... query) {
       this(method, path, handler, List.of(query));
     }
+
+    boolean reads() {
+      return method.equals("GET");
+    }
   }
 
   private UserApi() {}
@@ -120,7 +124,7 @@ public final class UserApi {
     return server
         .signIn()
         .authenticate(request)
-        .thenCompose(account -> inTurn(new Call(server, request, account), route))
+        .thenCompose(account -> inTurn(Call.of(server, request, account, route.reads()), route))
         .exceptionally(
             failure -> {
               Throwable cause = unwrap(failure);
@@ -132,19 +136,20 @@ public final class UserApi {
   }
 
   private static CompletableFuture<Response> inTurn(Call call, Route route) {
-    return call.server()
-        .queue()
+    return call.ticket()
         .run(
-            call.address(),
             call.request().bodyBytes(),
-            () -> Costs.of(call, route),
+            Costs.toBegin(call, route),
             waited ->
                 waited
                     ? call.server()
                         .signIn()
                         .authenticate(call.request())
                         .thenCompose(
-                            now -> act(new Call(call.server(), call.request(), now), route))
+                            now ->
+                                act(
+                                    new Call(call.server(), call.request(), now, call.ticket()),
+                                    route))
                     : act(call, route))
         .thenApply(response -> response.forAccount(call.address()));
   }
@@ -161,7 +166,7 @@ public final class UserApi {
             (response, failure) -> {
               Throwable cause = failure == null ? null : unwrap(failure);
               if (cause == null
-                  ? route.method().equals("GET") && !response.isStreamed()
+                  ? route.reads() && !response.isStreamed()
                   : cause instanceof DeniedException || cause instanceof IllegalArgumentException) {
                 call.server().signIn().requireStillValid(call.request());
               }

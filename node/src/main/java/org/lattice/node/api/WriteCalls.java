@@ -170,7 +170,8 @@ final class WriteCalls {
       throw HttpException.badRequest(
           "An " + KEY_HEADER + " has 1 to " + MOST_KEY_LENGTH + " characters.");
     }
-    long wait = call.request().number("wait", 0, MOST_WAIT_SECONDS, USUAL_WAIT_SECONDS);
+    long asked = call.request().number("wait", 0, MOST_WAIT_SECONDS, USUAL_WAIT_SECONDS);
+    long wait = Costs.mayWaitForHost(call) ? asked : 0;
     return new Write(
         call.domain(),
         call.server().loop(),

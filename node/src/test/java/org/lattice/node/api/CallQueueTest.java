@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.lattice.domain.budget.Budget;
@@ -17,6 +18,8 @@ class CallQueueTest {
   private static final CallQueue.Cost WHOLE_SHARE =
       new CallQueue.Cost(Budget.USUAL.calls().shareBytes(), 0);
 
+  private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
+
   private boolean broken = true;
 
   private CallQueue.Cost cost() {
@@ -27,25 +30,50 @@ class CallQueueTest {
   }
 
   @Test
-  void readsThatWaitForOtherHostsLeaveRoomForALocalOne() {
+  void longCallsLeaveRoomForOthersAndAreToldToHurry() {
     try (var loop = new NettyLoop("test", NettyLoop::halt)) {
       CallQueue queue = new CallQueue(loop, Budget.USUAL);
-      var followed = new CallQueue.Cost(2 << 20, 0, 2 << 20);
-      var local = new CallQueue.Cost(2 << 20, 0);
+      var lasting = new CallQueue.Cost(2 << 20, 0, true);
       var host = new CompletableFuture<Response>();
-      CallQueue.Start atOnce = _ -> Response.empty(204).now();
-      List<Boolean> answered =
+      List<Boolean> seen =
           loop.call(
               () -> {
                 for (int i = 0; i < 100; i++) {
-                  var _ = queue.run("user" + i, 0, () -> followed, _ -> host);
+                  var _ = queue.new Ticket("user" + i, false).run(0, () -> lasting, _ -> host);
                 }
-                boolean meanwhile = queue.run("amy", 0, () -> local, atOnce).isDone();
+                boolean crowded = queue.isCrowded();
+                boolean meanwhile = read(queue, "amy", NOW).isDone();
                 host.complete(Response.empty(204));
-                return List.of(meanwhile, queue.run("bea", 0, () -> followed, atOnce).isDone());
+                return List.of(crowded, meanwhile, queue.isCrowded());
               });
-      assertThat(answered).containsExactly(true, true);
+      assertThat(seen).containsExactly(true, true, false);
     }
+  }
+
+  @Test
+  void readsThatHaveBegunGetMemoryBeforeThoseThatWaitForThemToEnd() {
+    try (var loop = new NettyLoop("test", NettyLoop::halt)) {
+      CallQueue queue = new CallQueue(loop, Budget.USUAL);
+      var host = new CompletableFuture<Void>();
+      List<CompletableFuture<Response>> reads =
+          loop.call(() -> Stream.generate(() -> read(queue, "amy", host)).limit(40).toList());
+      assertThat(loop.call(host::getNumberOfDependents)).isEqualTo(16);
+
+      loop.execute(() -> host.complete(null));
+
+      assertThat(reads).allSatisfy(read -> assertThat(read.join()).isNotNull());
+    }
+  }
+
+  private static CompletableFuture<Response> read(
+      CallQueue queue, String account, CompletableFuture<Void> host) {
+    CallQueue.Ticket ticket = queue.new Ticket(account, true);
+    return ticket.run(
+        0,
+        () -> new CallQueue.Cost(0, 0),
+        _ ->
+            host.thenCompose(_ -> ticket.take(() -> new CallQueue.Cost(2 << 20, 0)))
+                .thenApply(_ -> Response.empty(204)));
   }
 
   @Test
@@ -53,13 +81,19 @@ class CallQueueTest {
     try (var loop = new NettyLoop("test", NettyLoop::halt)) {
       CallQueue queue = new CallQueue(loop, Budget.USUAL);
       CompletableFuture<Response> failed =
-          loop.call(() -> queue.run("amy", 0, this::cost, _ -> Response.empty(204).now()));
+          loop.call(
+              () ->
+                  queue.new Ticket("amy", false)
+                      .run(0, this::cost, _ -> Response.empty(204).now()));
       assertThat(failed).isCompletedExceptionally();
 
       broken = false;
 
       CompletableFuture<Response> next =
-          loop.call(() -> queue.run("amy", 0, this::cost, _ -> Response.empty(204).now()));
+          loop.call(
+              () ->
+                  queue.new Ticket("amy", false)
+                      .run(0, this::cost, _ -> Response.empty(204).now()));
       assertThat(next).isCompleted();
     }
   }

@@ -1,0 +1,87 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lattice.domain.inbox.InboxPage;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.Inboxes;
+import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.program.Inbox;
+
+/** Bob searches a large inbox for its oldest conversation, on a slow node. Bea has a small one. */
+class CrowdedSearchTest extends Story {
+  private static final String BEA = "bea@b.test";
+
+  private SimulatedNode node;
+
+  @BeforeEach
+  void fillTheInboxes() {
+    startPad(BOB, BEA);
+    User alice = federation.user(ALICE);
+    for (int i = 0; i < 400; i++) {
+      alice.create("n" + i, "word" + i + ".", List.of(BOB)).close();
+      federation.runFor(ofMillis(5));
+    }
+    converge();
+    node = federation.domain(B).leader();
+  }
+
+  @Test
+  void anotherListingDoesNotWaitForEachSearch() {
+    federation.user(BEA).open(PAD);
+    nanosForBeasListing();
+    long alone = nanosForBeasListing();
+    for (int i = 0; i < 200; i++) {
+      var _ = search("", false);
+    }
+    federation.runFor(ofMillis(2));
+
+    assertThat(nanosForBeasListing()).isLessThan(3 * alone);
+  }
+
+  private long nanosForBeasListing() {
+    long start = node.process().nanos();
+    federation
+        .domain(B)
+        .call(domain -> new Inbox(domain, BEA).list(new InboxQuery("", null, "", 9)));
+    return node.process().nanos() - start;
+  }
+
+  @Test
+  void aSmallInboxTakesLessMemoryToList() {
+    Inboxes inboxes = requireNonNull(node.domain().services()).inboxes();
+
+    assertThat(inboxes.listingBytes(BEA)).isLessThan(inboxes.listingBytes(BOB));
+    assertThat(inboxes.listingBytes(BOB)).isLessThan(1 << 20);
+  }
+
+  @Test
+  void aSearchWhoseMemoryIsNeededEndsItsPageAndMissesNothing() {
+    for (int i = 0; i < 40; i++) {
+      var _ = search("", true);
+    }
+    CompletableFuture<InboxPage> first = search("", true);
+    node.process().setTaskCost(ofMillis(5));
+    federation.await("the page ends", ofSeconds(4), first::isDone);
+    node.process().setTaskCost(Duration.ZERO);
+    assertThat(first.join().conversations()).isEmpty();
+
+    CompletableFuture<InboxPage> second = search(requireNonNull(first.join().next()), true);
+    federation.await("the next ends", second::isDone);
+
+    assertThat(second.join().conversations()).extracting(Summary::id).containsExactly(A + "/n0");
+  }
+
+  private CompletableFuture<InboxPage> search(String after, boolean crowded) {
+    return new Inbox(node.domain(), BOB)
+        .list(new InboxQuery("word0.", null, false, after, 50, () -> crowded));
+  }
+}
