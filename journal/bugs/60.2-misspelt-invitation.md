@@ -10,8 +10,8 @@
 - Having the host accept the address and state it `unknown`, as for other domains. It would mend every client, but not under a 0.3.0 host, and programs rely on `unknown_account`. An invitation can also be `forbidden`, when that person has become an owner meanwhile.
 - A writer of its own for taking a waiting invitation back, so that typing would not wait behind it. The typing could then overtake the removal, and be read by the person who was removed before it.
 
-**The libraries.** In both, `setParticipant` inside an edit shares its fate, as their docs say, and the refusal returns all that was lost. The Java library has no `invite`: it orders changes of people by writer and not by turn, so a later removal could overtake one.
+**The libraries.** In both, `setParticipant` inside an edit shares its fate, as their docs say, and the refusal returns all that was lost. Both now have `invite`. The Java library orders changes of people by writer and not by turn, so a later removal could overtake an invitation. There such an edit throws until the invitation has its answer.
 
-**Tests.** The first two of `refusals.test.ts`, and two in the unit `role-changes.test.ts`. Many tests had used an invitation to get typing refused. They now remove someone who has become an owner.
+**Tests.** The first two of `refusals.test.ts`, two in the unit `role-changes.test.ts`, and `SavingTest`'s two of invitations. Many tests had used an invitation to get typing refused. They now remove someone who has become an owner.
 
 **Cost.** One version and one writer for each person invited. While the host is away, removing someone whose invitation is unanswered, or leaving, stays on the device with what is typed after it.

@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.lattice.document.Attributes;
 import org.lattice.document.Limits;
 import org.lattice.document.LocalConversation;
@@ -25,10 +26,12 @@ public final class Editor {
   private static final int ATTRIBUTE_BYTES = Limits.DELTA_BYTES / 2;
 
   private final LocalConversation document;
+  private final Consumer<String> checkChangeOf;
   final List<Op> ops = new ArrayList<>(2);
   private boolean ended;
 
-  Editor(LocalConversation document) {
+  Editor(LocalConversation document, Consumer<String> checkChangeOf) {
+    this.checkChangeOf = checkChangeOf;
     this.document = document;
   }
 
@@ -86,6 +89,7 @@ public final class Editor {
    * change if they have been removed meanwhile.
    */
   public Editor setParticipant(String address, Role role) {
+    checkChangeOf.accept(address);
     if (document().listsAnother(address)) {
       setAttribute(RoleChangeMark.OP.key(), RoleChangeMark.OP.value());
     }
@@ -94,6 +98,7 @@ public final class Editor {
   }
 
   public Editor removeParticipant(String address) {
+    checkChangeOf.accept(address);
     ops.add(document().removeParticipant(address));
     return this;
   }

@@ -1,9 +1,12 @@
 package org.lattice.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Change;
@@ -11,6 +14,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Leap;
@@ -53,6 +57,9 @@ public final class OpenConversation {
   private long leastVersion;
 
   private Writer writer;
+
+  /** By address: the writers of {@link #invite}. */
+  private final Map<String, Writer> invitations = new HashMap<>();
 
   private Status status = Status.getDefaultInstance();
   private @Nullable Presence presence;
@@ -127,7 +134,7 @@ public final class OpenConversation {
       changes.accept(outer);
       return send(outer);
     }
-    Editor editor = new Editor(document());
+    Editor editor = new Editor(document(), this::checkChangeOf);
     editing = editor;
     try {
       changes.accept(editor);
@@ -138,6 +145,32 @@ public final class OpenConversation {
       send(editor);
     }
     return writer.draft().number();
+  }
+
+  /**
+   * Adds someone through a writer of its own. So if the host refuses that, as for a misspelt
+   * address, it refuses no other edit with it. The document lists them once it is saved. Until the
+   * listener has its answer, no edit may change them or this account, since it could overtake this.
+   *
+   * @throws IllegalStateException unless {@link #isEditable}, or inside {@link #edit}
+   */
+  public void invite(String address, Role role) {
+    checkEditable();
+    checkState(editing == null, "an invitation is no part of an edit");
+    checkArgument(document().role(address) == null, "%s is a participant already", address);
+    Writer own = newWriter(client, id, listener);
+    own.draft().add(List.of(new Op.SetParticipant(address, role)), version, hash);
+    invitations.put(address, own);
+    client.wrote(own);
+  }
+
+  private void checkChangeOf(String address) {
+    invitations.values().removeIf(own -> own.state() == SaveState.SAVED);
+    boolean waits =
+        address.equals(client.address())
+            ? !invitations.isEmpty()
+            : invitations.containsKey(address);
+    checkState(!waits, "%s cannot be changed while an invitation has no answer", address);
   }
 
   private long send(Editor editor) {

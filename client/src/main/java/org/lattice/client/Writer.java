@@ -92,7 +92,7 @@ final class Writer {
   /** Whether its oldest unsaved delta is the one that creates the conversation. */
   boolean creates() {
     Pending first = pending.get(1L);
-    return first != null && first.delta.baseVersion() == 0;
+    return first != null && first.delta.creates();
   }
 
   SaveState state() {

@@ -204,6 +204,44 @@ class SavingTest {
   }
 
   @Test
+  void aRefusedInvitationTakesNoOtherEditWithIt() {
+    world.server.hostReachable = false;
+    bob.conversation.invite("carol@c.test", Role.OWNER); // An editor may not.
+    bob.conversation.invite("dave@d.test", Role.READER);
+    bob.append("a");
+    world.settle();
+    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.HELD);
+    for (String address : List.of("dave@d.test", bob.client.address())) {
+      assertThatThrownBy(() -> bob.conversation.edit(e -> e.removeParticipant(address)))
+          .hasMessageContaining("no answer");
+    }
+
+    world.server.healHost();
+    world.settle();
+    assertThat(ann.text()).isEqualTo("a");
+    assertThat(bob.events).containsOnlyOnce("refused forbidden");
+    assertThat(bob.conversation.document().participants())
+        .containsEntry("dave@d.test", Role.READER)
+        .doesNotContainKey("carol@c.test");
+    bob.conversation.edit(e -> e.removeParticipant("dave@d.test"));
+    world.settle();
+    assertThat(ann.conversation.document().participants()).doesNotContainKey("dave@d.test");
+  }
+
+  @Test
+  void anInvitationWaitsForItsConversationsCreation() {
+    world.server = new FakeServer();
+    ann.client.disconnect();
+    ann.conversation.close();
+    OpenConversation made = ann.client.create(FakeServer.ID, ann, _ -> {});
+    made.invite("dave@d.test", Role.READER);
+    ann.client.connect();
+    world.settle();
+    assertThat(made.saveState()).isEqualTo(SaveState.SAVED);
+    assertThat(made.document().participants()).containsEntry("dave@d.test", Role.READER);
+  }
+
+  @Test
   void anEditThatIsDeferredIsNoLongerHeld() {
     world.server.hostReachable = false;
     bob.append("a");
