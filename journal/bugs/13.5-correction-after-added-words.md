@@ -1,5 +1,7 @@
 # 13.5: A correction lands after words that someone added meanwhile
 
+**Since 0.4.0** the move that is described here is gone: [a page never moves words](../web-no-moves.md). The placement stays. For one character the words stand in the other order, which `open-bugs.test.ts` shows.
+
 **Found by** the tester of the editor's fixes. One person added " days" to "Due in five" while offline, and another typed "ten" over "five". The host saved "Due in daysten".
 
 **Cause.** Since the fix of 4.15, a replacement follows the last item that it replaces. An insert after that item which is ordered later lands before it. Release 0.2.0 had the mirror image, for words added on the left.

@@ -1,5 +1,7 @@
 # 22.1: A page's move of added words undoes a deletion that crosses it
 
+**Fixed in 0.4.0** at its root: [a page never moves words](../web-no-moves.md). The repair below went with the move, and so did its tests. "no page moves words" and the two tests after it, in `crossings.test.ts`, took their place.
+
 **Found by** the tester of the editor's fixes, a model that did not write the code. It came with [13.5's fix](13.5-correction-after-added-words.md).
 
 **How it showed.** Alice added " days" after "5" while offline, and Bob replaced "5" with "ten". Bob saw " days" in the wrong place and deleted it, while Alice's page moved it. The saved text had " days" again.

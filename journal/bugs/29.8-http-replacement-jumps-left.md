@@ -11,7 +11,7 @@
 That changes the delta's bytes, by which a repeat is recognised. So a write whose key turns out to be taken is submitted again in the earlier form, which can then only be recognised.
 Looking the first delta up beforehand would have missed a try that was still on its way. A write that fits 256 KiB only in the earlier form is made in that form.
 
-**What is left.** One character has only two gaps. If a replacement of just one is ordered first, text that someone adds after it lands before it, which the web app corrects as in 13.5.
+**What is left.** One character has only two gaps. If a replacement of just one is ordered first, text that someone adds after it lands before it, as in 13.5.
 
 The Java client has no call that replaces. A `delete` and then an `insert` at its position do give "resolvednot ", as does a `Splice` given to `LocalConversation.edit`, which no program here makes and `Editor` does not offer.
 That is left, since it is the documented place of an insert. [Client libraries](../../docs/clients.md) gives the order that comes out right.

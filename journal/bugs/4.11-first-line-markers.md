@@ -10,6 +10,6 @@ For plain lines after the first, inserting above the line split words there, and
 
 If that writer's page closes before it hears of the other edit, the next page hands the style over, [as for added words](13.5-correction-after-added-words.md).
 
-**Still open.** Where no later page can, the style stays on the blank line. A marker cannot go before the line's own without following the last item above it. A test marked to fail shows it.
+**Still open.** Where no later page can, the style stays on the blank line. A marker cannot go before the line's own without following the last item above it, and [no other placement helps](../web-no-moves.md). A test marked to fail shows it.
 
 **Test.** first-line.test.ts, crossings.test.ts and left-edits.test.ts. **Cost.** Enter at the start of a styled line inserts at the end of the line above, so a key typed there in the same round trip can land in the new blank line.

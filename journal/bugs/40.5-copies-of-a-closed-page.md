@@ -1,5 +1,7 @@
 # 40.5, 40.8: A page that closed left a surplus copy of words
 
+**40.5 is fixed in 0.4.0** at its root: [a page never moves words](../web-no-moves.md). That entry also shows why what is left of 40.8 has no fix.
+
 **Found by** the second tester of the editor's fixes.
 
 **Cause.** A move, and the undo of a deletion, insert a copy. If someone else turns out to have deleted the words first, only the page that made the copy takes it back, from its memory.
@@ -15,5 +17,5 @@ The first tests failed because `FakeHost` dropped a repeated delete when it reba
 
 **Still open.** As in [13.5](13.5-correction-after-added-words.md), nothing is corrected if no page that gets the deltas shows the conversation, or the copy was answered as saved before its page closed.
 
-**Test.** `left-edits.test.ts`, with a seeded comparison to a page that stays open. The last two tests of `web/test/unit/open-bugs.test.ts` show what is left, and are expected to fail. In `7bc1dc8d:finds/clients`: `move_of_a_closed_page_doubles_words.mjs` and `undo_of_a_closed_page_doubles_words.mjs`.
+**Test.** `left-edits.test.ts`, with a seeded comparison to a page that stays open. The last test of `web/test/unit/open-bugs.test.ts` shows what is left, and is expected to fail. On the real programs: `undo_of_a_closed_page_doubles_words.mjs`.
 **Cost.** One more pass over history that was read anyway.

@@ -1,5 +1,7 @@
 # 47.1, 44.8: Deleted words came back across two moves, and undo doubled words
 
+**Since 0.4.0** [a page never moves words](../web-no-moves.md), so the fix and the test of 47.1 are gone.
+
 **Found by** a fixer of the editor, from a report that a replaced letter once came back in random runs with all pages open. More than 5,000 further seeds did not repeat that. Reading the code gave 47.1, which may be what was seen. One of those seeds showed 44.8, which the clients tester also found, with a redo.
 
 | Part | Cause | Fix |

@@ -137,7 +137,7 @@ test.each(["150", "0", "100"])(
   },
 );
 
-test.each(["five", "5"])("words added after %s stay after its replacement", async (word) => {
+test.each(["five", "15"])("words added after %s stay after its replacement", async (word) => {
   const { alice, bob, message } = await neighbours(`Due in ${word}`);
   const offline = await Person.arrive(ALICE, alice.id, { cuttable: true });
   await offline.point(0, word);
@@ -329,8 +329,11 @@ test("so does one that is written and erased", async () => {
   const { alice, bob, message } = await neighbours("Do NOT pay");
   await bob.point(0, "NOT");
   await bob.press("Control+Alt+m", "x", "Backspace", "Escape");
+  await bob.page.goto("/#/");
   await expect.poll(() => alice.document?.messages[1]?.gone).toBe(true);
   expect(message.editors).not.toContain(BOB);
+  await bob.page.goBack();
+  await bob.sees("Do NOT pay");
   await expect.poll(() => bob.page.locator(".anchor").count()).toBe(0);
 });
 

@@ -99,14 +99,16 @@ test("threads, inline replies, the summary and deleting", async () => {
   await bob.reads("This message was deleted");
 });
 
-test("a reply that is left empty leaves nothing to see", async () => {
+test("a reply that is left empty leaves nothing to see after the visit", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("Hello"));
   const bob = await Person.arrive(BOB, conversation.id);
   await bob.click(0, "Reply");
   await bob.point(0, "Hello");
   await bob.press("Control+Alt+m", "x", "Backspace");
   await bob.sees("Hello", "");
-  await bob.press("Escape");
+  await bob.page.goto("/#/");
+  await bob.composer.waitFor({ state: "detached" });
+  await bob.page.goBack();
   await bob.sees("Hello");
   await bob.hasStatus("Saved");
   await expect

@@ -1,10 +1,9 @@
 import { type Command, EditorState, TextSelection } from "prosemirror-state";
-import { expect, vi } from "vitest";
+import { expect } from "vitest";
 import { LocalEdits } from "../../src/app/editor/local-edits";
 import { Projection } from "../../src/app/editor/projection";
 import { lineAttrs, schema } from "../../src/app/editor/schema";
 import { UndoHistory } from "../../src/client";
-import { REPLACEMENT_PAUSE_MS } from "../../src/client/document/mending";
 import { settle, type Tab } from "./tab";
 
 /** A tab's message as an editor changes it, with no page. Each command is undone by itself. */
@@ -89,9 +88,7 @@ export async function exchange(...editors: ViewlessEditor[]): Promise<void> {
     for (const { tab } of editors) await settle(tab);
     await settle(...editors.map(({ tab }) => tab));
     const mended = editors.map((editor) => editor.refresh());
-    if (editors.some(({ history }) => history.awaitsPause))
-      await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
-    else if (!mended.includes(true)) return;
+    if (!mended.includes(true)) return;
   }
   expect.unreachable("The editors never stopped correcting.");
 }

@@ -3,7 +3,6 @@ import { deleteSelection } from "prosemirror-commands";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { joinWithPrevious, splitLine, toggleChecked } from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
-import { REPLACEMENT_PAUSE_MS } from "../../src/client/document/mending";
 import { randomFrom } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
@@ -52,13 +51,17 @@ describe.each(["Ann", "Bob"])("with %s's edit ordered first", (first) => {
   };
 
   describe.each(["five", "15", "5"])("words added on both sides of %s", (old) => {
+    // One character has no inside, so Ann's words share a gap with what takes its place.
+    const due = (word: string) =>
+      `Due in about ${old === "5" && first === "Bob" ? ` days${word}` : `${word} days`}`;
+
     test.each(Object.entries(ways))("stay there when it is %s", async (_way, replace) => {
       const { ann, bob, bothSee } = await start(`Due in ${old}.`);
       ann.at(old, "end").run(...keys(" days"));
       ann.at(old, "start").run(...keys("about "));
       replace(bob, old);
       await inOrder(ann, bob);
-      await bothSee("Due in about ten days.");
+      await bothSee(`${due("ten")}.`);
       bob.perform("undo");
       await bothSee(`Due in about ${old} days.`);
       ann.perform("undo").perform("undo");
@@ -71,7 +74,7 @@ describe.each(["Ann", "Bob"])("with %s's edit ordered first", (first) => {
       ann.at(old, "start").run(...keys("about "));
       bob.at(old).run(backspace).perform("undo");
       await inOrder(ann, bob);
-      await bothSee(`Due in about ${old} days`);
+      await bothSee(due(old));
     });
   });
 
@@ -87,6 +90,22 @@ describe.each(["Ann", "Bob"])("with %s's edit ordered first", (first) => {
       await bothSee("Due in five days");
     },
   );
+
+  test.each(["Ann", "Bob"])("so does one from which %s had deleted a letter", async (who) => {
+    const { ann, bob, bothSee } = await start("Plan");
+    const deleter = who === "Ann" ? ann : bob;
+    deleter.at("a").run(backspace);
+    await bothSee("Pln");
+    bob.at("Pln").run(...keys("X"));
+    await bothSee("X");
+    ann.at("X", "end").run(...keys(" now"));
+    bob.perform("undo");
+    await inOrder(ann, bob);
+    await bothSee("Pln now");
+    ann.perform("undo");
+    deleter.perform("undo");
+    await bothSee("Plan");
+  });
 
   test.each([
     ["Enter", [splitLine], [""]],
@@ -134,46 +153,61 @@ describe.each(["Ann", "Bob"])("with %s's edit ordered first", (first) => {
   });
 });
 
-test("added words wait until a replacement is no longer being typed", async () => {
-  const { ann, bob, bothSee } = await start("Pay 5");
-  ann.at("5", "end").run(...keys(" euros"));
-  bob.at("5");
-  for (const key of keys("7000")) {
-    bob.run(key);
-    await settle(bob.tab);
-    await settle(ann.tab);
-    expect(ann.refresh()).toBe(false);
-    await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS / 2);
-  }
-  await bothSee("Pay 7000 euros");
-});
-
-/** Bob's " days" is saved before Ann's "7", which she sees. His page is about to move it. */
-async function beforeAMove() {
+/** Bob's " days" is saved after the "7" that Ann typed over the "5", and so stands before it. */
+async function inTheOtherOrder() {
   const started = await start("Due in 5");
   const { ann, bob } = started;
   ann.at("5").run(...keys("7"));
   bob.at("5", "end").run(...keys(" days"));
   await settle(ann.tab);
   await settle(bob.tab, ann.tab);
-  for (const editor of [ann, bob]) editor.refresh();
-  await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
-  expect(ann.lines).toEqual(["Due in  days7"]);
   return started;
 }
 
-test("a deletion that crosses two moves of the same words stands, and can be undone", async () => {
-  const { host, ann, bob, bothSee } = await beforeAMove();
-  const tab = new Tab(host, PEOPLE[0]);
-  await settle(tab);
+test("no page moves words that crossed the replacement of one character", async () => {
+  const { host, ann, bob, bothSee } = await inTheOtherOrder();
+  const { version } = host;
+  for (let round = 0; round < 3; round++) {
+    await exchange(ann, bob);
+    await vi.advanceTimersByTimeAsync(1000);
+  }
+  await bothSee("Due in  days7");
+  expect(host.version).toBe(version);
+});
+
+test("so a program's deletion of those words stands, whenever it is saved", async () => {
+  const { host, ann, bob } = await inTheOtherOrder();
+  const { conversation, message } = ann.tab;
+  conversation.edit((edits) => edits.delete(message, message.items.slice(7, 12)));
+  await exchange(bob);
+  await vi.advanceTimersByTimeAsync(1000);
+  await exchange(bob);
+  await settle(ann.tab);
+  expect(host.text).toBe("Due in 7");
+});
+
+test("and so does one that their page never hears of", async () => {
+  const { host, ann, bob } = await inTheOtherOrder();
+  for (const editor of [ann, bob]) editor.refresh();
   ann.at(" days").run(backspace);
-  const third = new ViewlessEditor(tab).at("7").run(...keys("8"));
-  expect(bob.refresh()).toBe(true);
-  await exchange(third, bob);
-  expect(bob.lines).toEqual(["Due in 8 days"]);
-  await bothSee("Due in 8");
+  await vi.advanceTimersByTimeAsync(1000);
+  bob.refresh();
+  await settle(ann.tab);
+  while (bob.tab.link.upload());
+  bob.tab.close();
+  await exchange(ann);
+  expect(host.text).toBe("Due in 7");
+});
+
+test("a letter returns to its place, though its word was typed over and restored in a leap", async () => {
+  const { ann, bob, bothSee } = await start("Plan");
+  ann.at("a").run(backspace);
+  await bothSee("Pln");
+  bob.at("Pln").run(...keys("X"));
+  bob.perform("undo");
+  await leapBack(ann, bob);
   ann.perform("undo");
-  await bothSee("Due in 8 days");
+  await bothSee("Plan");
 });
 
 test("undo does not double words that were deleted second, restored and deleted again", async () => {
@@ -185,97 +219,16 @@ test("undo does not double words that were deleted second, restored and deleted 
   await bothSee("Pay now");
 });
 
-describe.each(["deletion", "move"])("a deletion crosses a move, with the %s first", (first) => {
-  const cross = async (ann: ViewlessEditor, bob: ViewlessEditor) => {
-    expect(bob.refresh()).toBe(true);
-    await (first === "move" ? exchange(bob, ann) : exchange(ann, bob));
-  };
-
-  test.each([
-    [" days", "Due in 7"],
-    ["s", "Due in 7 day"],
-    ["in  d", "Due 7ays"],
-  ])("the deletion of '%s' stands, and can be undone", async (words, rest) => {
-    const { ann, bob, bothSee } = await beforeAMove();
-    ann.at(words).run(backspace);
-    await cross(ann, bob);
-    await bothSee(rest);
-    await exchange(ann.perform("undo"), bob);
-    expect(ann.tab.message.text.split("").sort()).toEqual("Due in 7 days".split("").sort());
-    ann.perform("redo");
-    await bothSee(rest);
-  });
-
-  test("the words stay once if it is undone at once", async () => {
-    const { ann, bob } = await beforeAMove();
-    ann.at(" days").run(backspace).perform("undo");
-    await cross(ann, bob);
-    expect(ann.lines).toEqual([first === "move" ? "Due in 7 days" : "Due in  days7"]);
-  });
-
-  test("and go if it is redone at once", async () => {
-    const { ann, bob, bothSee } = await beforeAMove();
-    ann.at(" days").run(backspace).perform("undo").perform("redo");
-    await cross(ann, bob);
-    await bothSee("Due in 7");
-  });
-});
-
-test("a deletion that is undone just as a move arrives leaves the words", async () => {
-  const { ann, bob, bothSee } = await beforeAMove();
-  ann.at(" days").run(backspace);
-  bob.refresh();
-  await settle(bob.tab);
-  await settle(ann.tab);
-  ann.perform("undo");
-  await bothSee("Due in 7 days");
-});
-
-test("a deletion stands though the move came in a leap", async () => {
-  const { ann, bob, bothSee } = await beforeAMove();
-  bob.refresh();
-  for (const letter of "abc") bob.tab.type(letter, 0);
-  await settle(bob.tab);
-  ann.tab.cut();
-  while (ann.tab.link.upload() || ann.tab.link.download());
-  ann.tab.link.serve();
-  ann.at(" days").run(backspace);
-  await bothSee("cbaDue in 7");
-});
-
-test("two tabs that both move the same words leave them once", async () => {
-  const { host, ann, bob } = await start("Due in 5");
-  const tab = new Tab(host, PEOPLE[1]);
-  await settle(tab);
-  const second = new ViewlessEditor(tab);
-  ann.at("5").run(...keys("7"));
-  bob.at("5", "end").run(...keys(" now"));
-  second.at("5", "end").run(...keys(" days"));
-  await exchange(ann, bob, second);
-  expect(host.text).toBe("Due in 7 days now");
-});
-
-test("words that merely crossed are not moved when the letter before them is deleted later", async () => {
-  const { ann, bob, bothSee } = await start("A:");
-  bob.at(":", "end").run(...keys("bob"));
-  ann.at(":", "end").run(...keys("ann"));
-  await exchange(bob, ann);
-  bob.at(":").run(backspace);
-  await bothSee("Aannbob");
-});
-
-test("words and a style find their places after a leap too", async () => {
-  const { ann, bob, bothSee } = await start("Due in 5\nPlan");
-  ann.at("5").run(...keys("7"));
+test("a style finds its place after a leap too", async () => {
+  const { ann, bob, bothSee } = await start("Intro\nPlan");
   ann.at("Plan").run(FORMATS.h1.command);
   for (const letter of "abc") ann.tab.type(letter, 0);
   await settle(ann.tab);
   bob.tab.cut();
   while (bob.tab.link.upload() || bob.tab.link.download());
   bob.tab.link.serve();
-  bob.at("5", "end").run(...keys(" days"));
   bob.at("Plan", "start").run(splitLine);
-  await bothSee("cbaDue in 7 days", "", "h1 Plan");
+  await bothSee("cbaIntro", "", "h1 Plan");
 });
 
 test("text that two people deleted comes back once, also after a leap", async () => {
@@ -424,7 +377,7 @@ test("together, the corrections come to rest, and double no letter", async () =>
 });
 
 test.each(["without", "with"])(
-  "over slow links and %s undo, moves lose and double no letter, and bring none back",
+  "over slow links and %s undo, no letter is lost, doubled or brought back",
   async (undo) => {
     for (let seed = 1; seed <= 150; seed++) {
       const { host, ann, bob } = await start("abc");
@@ -450,7 +403,7 @@ test.each(["without", "with"])(
         } else if (turn < 10) {
           editor.tab.cut();
         } else if (turn < 13) {
-          await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
+          await vi.advanceTimersByTimeAsync(1000);
           editor.refresh();
         } else {
           const before = message.items.slice();

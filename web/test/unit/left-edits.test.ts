@@ -4,7 +4,7 @@ import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { LeftEdits } from "../../src/app/account/left-edits";
 import { splitLine, toggleChecked } from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
-import { REPLACEMENT_PAUSE_MS } from "../../src/client/document/mending";
+import { attributesOf, spansOf } from "../../src/client";
 import { randomFrom } from "../support/documents";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
@@ -62,12 +62,8 @@ describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => 
     bob.at("5", "end").run(...keys(" days"));
   };
 
-  test("words stay after a replaced character", async () => {
-    expect(await afterReopening("Due in 5.", addDays)).toEqual(["Due in 70 days."]);
-  });
-
-  test("also if the history cannot be read at first", async () => {
-    expect(await afterReopening("Due in 5", addDays, { failures: 1 })).toEqual(["Due in 70 days"]);
+  test("words that crossed the replacement of one character are not moved", async () => {
+    expect(await afterReopening("Due in 5.", addDays)).toEqual(["Due in  days70."]);
   });
 
   test("words that merely crossed stay where they are", async () => {
@@ -103,6 +99,10 @@ describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => 
     expect(await afterReopening("Pay now", bothSlip)).toEqual(["Pay now"]);
   });
 
+  test("also if the history cannot be read at first", async () => {
+    expect(await afterReopening("Pay now", bothSlip, { failures: 1 })).toEqual(["Pay now"]);
+  });
+
   test("undone deletions do not bring back what someone else deleted first", async () => {
     const lines = await afterReopening("Pay now", (ann, bob) => {
       ann.at(" now").run(backspace);
@@ -123,18 +123,27 @@ describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => 
     expect(lines).toEqual(["Pay now"]);
   });
 
-  test("a deletion that is saved just before a move stands", async () => {
-    const lines = await afterReopening("Due in 5", async (ann, bob) => {
-      addDays(ann, bob);
-      await settle(ann.tab);
-      await settle(bob.tab, ann.tab);
-      for (const editor of [ann, bob]) editor.refresh();
-      ann.at(" days").run(backspace);
-      await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
-      bob.refresh();
-      expect(bob.lines).toEqual(["Due in 70 days"]);
+  /** As a page of 0.3.0 does, which may have left that unsent. */
+  const moveDays = ({ tab: { conversation, message } }: ViewlessEditor) =>
+    conversation.edit((edits) => {
+      const days = message.items.slice(7, 12);
+      edits.delete(message, days);
+      const attributes = attributesOf({ restored: "moved" });
+      const steps = [{ keep: 7, kind: "format", count: 5, attributes }] as const;
+      edits.ops.push({ op: { kind: "edit", message: message.id, steps }, marked: days });
+      edits.insert(message, message.items.slice().at(-1), spansOf(days));
     });
-    expect(lines).toEqual(["Due in 70"]);
+
+  test.each([
+    ["is saved", false, "Due in 7 days!"],
+    ["leaves a deletion standing", true, "Due in 7!"],
+  ])("a move by a page of 0.3.0 %s", async (_what, deletes, text) => {
+    const lines = await afterReopening("Due in  days7", (ann, bob) => {
+      if (deletes) ann.at(" days").run(backspace);
+      moveDays(bob);
+      bob.tab.type("!");
+    });
+    expect(lines).toEqual([text]);
   });
 
   if (state === "sent") {
@@ -200,9 +209,9 @@ describe.each(["sent", "unsent"])("with the closed page's edits %s", (state) => 
 });
 
 test("a tab that has handed its edits to another leaves the mending to that one", async () => {
-  const { host, ann, bob } = await start("Due in 5");
-  ann.at("5").run(...keys("7"));
-  bob.at("5", "end").run(...keys(" days"));
+  const { host, ann, bob } = await start("Intro\nPlan");
+  ann.at("Plan").run(FORMATS.h1.command);
+  bob.at("Plan", "start").run(splitLine);
   await settle(ann.tab);
   const stored = bob.tab.close();
   const tab = new Tab(host, BOB);
@@ -215,5 +224,5 @@ test("a tab that has handed its edits to another leaves the mending to that one"
   left.show(tab.conversation);
   await settle(tab);
   await exchange(new ViewlessEditor(tab), ann);
-  expect(ann.lines).toEqual(["Due in  days7"]);
+  expect(ann.lines).toEqual(["Intro", "h1 ", "Plan"]);
 });

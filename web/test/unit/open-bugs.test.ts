@@ -2,7 +2,6 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { splitLine } from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
-import { REPLACEMENT_PAUSE_MS } from "../../src/client/document/mending";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
 import { backspace, exchange, keys, ViewlessEditor } from "../support/viewless-editor";
@@ -35,10 +34,10 @@ async function bobSendsAndCloses(): Promise<void> {
   await exchange(ann);
 }
 
-test.fails("words stay after a replaced character, though their page never returns", async () => {
+test.fails("words stay after one character that someone replaces meanwhile", async () => {
   ann.at("5").run(...keys("7"));
   bob.at("5", "end").run(...keys(" days"));
-  await bobSendsAndCloses();
+  await exchange(ann, bob);
   expect(ann.lines[0]).toBe("Due in 7 days");
 });
 
@@ -52,33 +51,6 @@ test.fails(
   },
 );
 
-test.fails("a program's deletion that crosses the move of added words stands", async () => {
-  ann.at("5").run(...keys("7"));
-  bob.at("5", "end").run(...keys(" days"));
-  await settle(ann.tab);
-  while (bob.tab.link.upload());
-  await exchange(ann);
-  const { conversation, message } = ann.tab;
-  conversation.edit((edits) => edits.delete(message, message.items.slice(7, 12)));
-  await exchange(bob);
-  await settle(ann.tab);
-  expect(host.text).toBe("Due in 7\nPlan");
-});
-
-test.fails("a deletion that crosses the move of a page that never returns stands", async () => {
-  ann.at("5").run(...keys("7"));
-  bob.at("5", "end").run(...keys(" days"));
-  await settle(ann.tab);
-  await settle(bob.tab, ann.tab);
-  ann.refresh();
-  ann.at(" days").run(backspace);
-  bob.refresh();
-  await vi.advanceTimersByTimeAsync(REPLACEMENT_PAUSE_MS);
-  bob.refresh();
-  await bobSendsAndCloses();
-  expect(host.text).toBe("Due in 7\nPlan");
-});
-
 test.fails(
   "two undone deletions leave the words once, though one's page never returns",
   async () => {
@@ -87,14 +59,3 @@ test.fails(
     expect(ann.lines[0]).toBe("Due in 5");
   },
 );
-
-test.fails("words typed after a replacement stay out of what its undo brings back", async () => {
-  bob.at("a").run(backspace);
-  await exchange(bob, ann);
-  bob.at("Pln").run(...keys("X"));
-  await exchange(bob, ann);
-  ann.at("X", "end").run(...keys(" now"));
-  bob.perform("undo");
-  await exchange(ann, bob);
-  expect(host.text).toBe("Due in 5\nPln now");
-});

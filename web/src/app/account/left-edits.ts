@@ -55,7 +55,7 @@ export class LeftEdits {
     }
   }
 
-  /** Another tab has these now. If both moved the same words, there would be two copies. */
+  /** Another tab has these now. One tab is enough to put them right. */
   forget(submissions: readonly Submission[]): void {
     for (const { writer } of submissions) this.left.delete(writer);
   }

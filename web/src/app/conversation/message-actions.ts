@@ -8,8 +8,8 @@ import type { Stage } from "./stage";
 
 /** What a person can do with whole messages. */
 export class MessageActions {
-  /** Begun during this visit. One that is left empty is taken away again. */
-  private readonly begun = new WeakSet<Message>();
+  /** During this visit. */
+  private readonly begun = new Set<Message>();
 
   constructor(private readonly stage: Stage) {}
 
@@ -69,6 +69,7 @@ export class MessageActions {
    * So is a summary, since unpinning it could unpin one that someone has chosen meanwhile.
    */
   delete(message: Message): void {
+    this.stage.undoing.movedOn();
     this.stage.change((edits) => edits.deleteMessage(message));
   }
 
@@ -90,9 +91,20 @@ export class MessageActions {
     const { stage } = this;
     if (stage.active.peek()?.editor.message === message) return;
     stage.outline.cancelReply(message);
-    if (this.begun.has(message) && !message.deleted && plainText(message) === "")
-      this.delete(message);
     stage.refresh(true);
+  }
+
+  /**
+   * Deletes the messages that were begun here and left empty, unless someone else has taken one up.
+   * A deletion is for good, so this waits for the visit's end, which is also the end of undo.
+   */
+  sweep(): void {
+    const peers = this.stage.conversation?.presence.peers ?? [];
+    for (const message of this.begun) {
+      const isTaken =
+        message.editors.length > 0 || peers.some((it) => it.place?.message === message);
+      if (!isTaken && !message.deleted && plainText(message) === "") this.delete(message);
+    }
   }
 
   /** Waits for a click to end, so that rows do not move under the pointer. */

@@ -33,9 +33,16 @@ export function MessageList({ stage }: { stage: Stage }) {
     });
     stage.list = list;
     stage.refresh(true);
+    const leaving = new AbortController();
+    const { signal } = leaving;
+    addEventListener("keydown", (event) => stage.undoing.handleKey(event), { signal });
+    // Ahead of the listener that stores what is unsent.
+    addEventListener("pagehide", () => stage.actions.sweep(), { signal, capture: true });
     return () => {
+      leaving.abort();
       stage.list = undefined;
       stage.deactivate();
+      stage.actions.sweep();
       list.destroy();
     };
   }, [stage]);

@@ -7,6 +7,7 @@ import {
   type Op,
   userOf,
 } from "../../client";
+import { isAnnouncement } from "../../client/document/restorations";
 import { describe } from "../ui/explanations";
 
 const PAGE_VERSIONS = 5000;
@@ -78,6 +79,7 @@ export class Playback {
 }
 
 export function describeChange({ ops }: Change): string {
+  if (ops.some(isAnnouncement)) return "brought back text";
   const op = ops.findLast((it) => it.kind === "deleteMessage") ?? ops.at(-1);
   return op ? describeOp(op) : "changed nothing";
 }

@@ -19,6 +19,7 @@ import { holdStill } from "./hold-still";
 import { MessageActions } from "./message-actions";
 import { Outline, type Row } from "./outline";
 import { Signposts } from "./signposts";
+import { Undoing } from "./undoing";
 
 /**
  * One document on screen: its rows, their editors, and which one is in use. Without a conversation
@@ -34,6 +35,7 @@ export class Stage implements EditorHost {
   readonly outline: Outline;
   readonly actions = new MessageActions(this);
   readonly signposts = new Signposts(this);
+  readonly undoing = new Undoing(this);
   rows: readonly Row[] = [];
   /** The message of the editor that was focused last, even after its row has gone. */
   lastUsed: Message | undefined;
@@ -131,9 +133,14 @@ export class Stage implements EditorHost {
     this.list?.reveal(id)?.animate(flash, { duration: 1600, easing: "ease-in" });
   }
 
-  /** Scrolls to a cursor, which may be far into a long message. */
-  revealPlace({ message, head }: Place): void {
-    this.reveal(message.id);
+  /** As `reveal`, for a cursor, which may be far into a long message. */
+  revealPlace(place: Place): void {
+    this.reveal(place.message.id);
+    this.scrollTo(place);
+  }
+
+  /** Scrolls only if the place is out of view. Its message must have an editor. */
+  scrollTo({ message, head }: Place): void {
     const scroller = this.list?.scroller;
     const topPx = this.editors.get(message.id)?.topPxAfter(head);
     if (!scroller || topPx === undefined) return;
@@ -172,12 +179,15 @@ export class Stage implements EditorHost {
   focused(editor: MessageEditor): void {
     const previous = this.active.peek()?.editor;
     this.active.value = { editor, state: editor.view.state };
+    if (this.lastUsed !== editor.message) this.undoing.movedOn();
     this.lastUsed = editor.message;
     this.used(editor, false);
     if (previous && previous !== editor) this.actions.tidyAfterClick(previous.message);
   }
 
   used(editor: MessageEditor, edited: boolean): void {
+    if (edited && editor.view.hasFocus()) this.undoing.movedOn();
+    else if (edited) this.undoing.changedAside(editor.message);
     if (this.active.peek()?.editor !== editor) return;
     this.active.value = { editor, state: editor.view.state };
     const place = this.outline.isDraft(editor.message) ? undefined : editor.place;
@@ -193,7 +203,8 @@ export class Stage implements EditorHost {
   }
 
   perform(action: Action, editor: MessageEditor): void {
-    this.actions.perform(action, editor);
+    if (action === "undo" || action === "redo") this.undoing.perform(action);
+    else this.actions.perform(action, editor);
   }
 
   openMessage(id: number): void {

@@ -19,7 +19,7 @@ export function lineNode(line: readonly Item[], attrs: LineAttrs, showAuthors: b
     const differs =
       item.attributes !== first?.attributes ||
       addresses.get(item) !== addresses.get(first) ||
-      (showAuthors && item.author !== first.author);
+      (showAuthors && (item.author !== first.author || item.writer !== first.writer));
     if (differs || item.char === ANCHOR_MARKER) endSpan();
     first ??= item;
     // ProseMirror would read it back as a space, and so take all the text up to it for new.
@@ -30,14 +30,11 @@ export function lineNode(line: readonly Item[], attrs: LineAttrs, showAuthors: b
   return schema.nodes.line.create(attrs, content);
 }
 
-function inlineNode(
-  { attributes, author }: Item,
-  text: string,
-  showAuthors: boolean,
-  link?: string,
-): Node {
+function inlineNode(item: Item, text: string, showAuthors: boolean, link?: string): Node {
+  const { attributes, author } = item;
   const marks = marksFrom(link ? patched(attributes, attributesOf({ link })) : attributes);
-  if (showAuthors && author) marks.unshift(schema.marks.author.create({ address: author }));
+  if (showAuthors && author)
+    marks.unshift(schema.marks.author.create({ writer: item.writer, author }));
   return text === ANCHOR_MARKER
     ? schema.nodes.anchor.create({ reply: attributes.get("reply") ?? "" }, null, marks)
     : schema.text(text, marks);

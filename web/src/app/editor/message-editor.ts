@@ -17,7 +17,6 @@ import {
   samePlace,
   UndoHistory,
 } from "../../client";
-import { REPLACEMENT_PAUSE_MS } from "../../client/document/mending";
 import { AddressEdits } from "./address-edits";
 import { mendLink } from "./address-links";
 import { copying } from "./copying";
@@ -106,7 +105,7 @@ export class MessageEditor {
   private farLinesMs = FAR_LINES_MS;
   private needsAllLines = false;
   private isFocusing = false;
-  private pauseTimer: ReturnType<typeof setTimeout> | undefined;
+  private crossingsTimer: ReturnType<typeof setTimeout> | undefined;
   /** An item of an address edited here, while someone else's edit of it may yet turn out to cross. */
   private linked: Item | undefined;
   /** When typing last left the caret, and after which item. */
@@ -124,7 +123,7 @@ export class MessageEditor {
     this.projection.hiddenAnchors = new Set(this.anchorsWithoutReply());
     this.shownRevision = this.wholeRevision = message.revision;
     const plugins = [
-      ...markdownTyping(() => this.perform("undo")),
+      ...markdownTyping(() => this.revert("undo")),
       editingKeys,
       actionKeys((action) => this.perform(action)),
       copying,
@@ -183,7 +182,8 @@ export class MessageEditor {
     );
     this.carets = new RemoteCarets(caretLayer, this.view);
     // Edits may have crossed while the message had no editor.
-    if (message.items.crossings.arePending) this.pauseTimer = setTimeout(() => this.showAllLines());
+    if (message.items.crossings.arePending)
+      this.crossingsTimer = setTimeout(() => this.showAllLines());
   }
 
   get place(): Place {
@@ -214,15 +214,18 @@ export class MessageEditor {
   }
 
   perform(action: Action): void {
-    if (action !== "undo" && action !== "redo") {
-      this.host.perform(action, this);
-    } else if (action === "undo" ? this.history.canUndo : this.history.canRedo) {
-      let caret: Item | undefined;
-      this.host.edit(this.message, (edits) => (caret = this.history[action](edits)));
-      this.typing = undefined;
-      this.show({ caret });
-      this.view.dispatch(this.view.state.tr.scrollIntoView());
-    }
+    this.host.perform(action, this);
+  }
+
+  /** Undoes or redoes an edit of this message. Returns whether there was one. */
+  revert(action: "undo" | "redo"): boolean {
+    if (!(action === "undo" ? this.history.canUndo : this.history.canRedo)) return false;
+    let caret: Item | undefined;
+    this.host.edit(this.message, (edits) => (caret = this.history[action](edits)));
+    this.typing = undefined;
+    this.show({ caret });
+    this.view.dispatch(this.view.state.tr.scrollIntoView());
+    return true;
   }
 
   /** Whether `refresh` has anything to show. `peers` are those whose cursor is in this message. */
@@ -244,8 +247,9 @@ export class MessageEditor {
     // The caret may have moved without ProseMirror having heard yet, and must not be put back.
     if (this.view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
     if (this.addressEdits.arePending) this.dispatch(this.view.state.tr);
-    const { host } = this;
-    const caret = this.reconcile();
+    const { history, host } = this;
+    if (history.needsReconciling(host.author))
+      host.edit(this.message, (edits) => history.reconcile(edits, host.author));
     const mend = this.linked && mendLink(this.message, this.linked);
     if (mend) host.edit(this.message, mend);
     if (!this.linked?.masks) this.linked = undefined;
@@ -259,7 +263,7 @@ export class MessageEditor {
       this.farLinesTimer = undefined;
     }
     this.needsAllLines = false;
-    this.show({ caret, range: isWhole ? undefined : linesInUse(this.view), byOthers: true });
+    this.show({ range: isWhole ? undefined : linesInUse(this.view), byOthers: true });
     if (!isWhole) this.farLinesTimer ??= setTimeout(() => this.showAllLines(), this.farLinesMs);
   }
 
@@ -285,27 +289,9 @@ export class MessageEditor {
 
   destroy(): void {
     clearTimeout(this.farLinesTimer);
-    clearTimeout(this.pauseTimer);
+    clearTimeout(this.crossingsTimer);
     this.carets.destroy();
     this.view.destroy();
-  }
-
-  /** Returns the item that the caret belongs after, if the text that it was in has moved. */
-  private reconcile(): Item | undefined {
-    const { history, host } = this;
-    let caret: Item | undefined;
-    if (history.needsReconciling(host.author))
-      host.edit(this.message, (edits) => {
-        const { head } = this.place;
-        const moved = history.reconcile(edits, host.author);
-        caret = head && moved.get(head);
-        if (this.typing?.caret === head && this.typing && caret) this.typing.caret = caret;
-        this.needsAllLines ||= moved.size > 0;
-      });
-    clearTimeout(this.pauseTimer);
-    if (history.awaitsPause && host.canEdit())
-      this.pauseTimer = setTimeout(() => this.showAllLines(), REPLACEMENT_PAUSE_MS);
-    return caret;
   }
 
   private anchorsWithoutReply(): Item[] {

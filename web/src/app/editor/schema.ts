@@ -128,10 +128,11 @@ export const schema = new Schema({
   marks: {
     /** Only in playback. */
     author: {
-      attrs: { address: {} },
+      attrs: { writer: {}, author: {} },
       toDOM: ({ attrs }) => {
-        const address = String(attrs.address);
-        return ["span", { class: "authored", title: address, style: `--hue:${hueOf(address)}` }, 0];
+        const [writer, author] = [String(attrs.writer), String(attrs.author)];
+        const title = writer === author ? writer : `${writer}, brought back by ${author}`;
+        return ["span", { class: "authored", title, style: `--hue:${hueOf(writer)}` }, 0];
       },
     },
     link: {

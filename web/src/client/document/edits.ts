@@ -5,7 +5,7 @@ import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limi
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
 import { randomId, type Role, ROLE_CHANGE_MARK, type Span, type Step } from "./ops";
-import { MOVED, RESTORED } from "./restorations";
+import { RESTORED } from "./restorations";
 
 const ROLES: readonly Role[] = ["reader", "editor", "owner"];
 
@@ -147,20 +147,11 @@ export class Edits {
     this.document.edited(message, message.gone);
   }
 
-  /** Deletes live items, given from left to right, and inserts copies after `left`. Returns those. */
-  move(message: Message, items: readonly Item[], left: Item): Item[] {
-    const spans = spansOf(items);
-    this.checkInsert(message, left, spans);
-    this.delete(message, items);
-    this.announceCopy(message, items, MOVED);
-    return this.insert(message, left, spans);
-  }
-
   /** Says that the next insert is a copy of these deleted items. */
-  announceCopy(message: Message, items: readonly Item[], mark = RESTORED): void {
+  announceCopy(message: Message, items: readonly Item[]): void {
     this.checkOwn(message, items);
     if (!items.every((item) => item.deleted)) throw new RangeError("That item is not deleted.");
-    this.addRanges(message, items, mark);
+    this.addRanges(message, items, RESTORED);
   }
 
   /** The ops have been taken, so a later call would never be sent. */

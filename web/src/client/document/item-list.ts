@@ -35,6 +35,8 @@ export class Masks extends Map<string, number> {
  */
 export class Item {
   deleted = false;
+  /** Greater for an item of its list that was deleted later here. 0 if it came deleted. */
+  deletedAt = 0;
   /** Inserted here, and its entry has not come back from the host. */
   unsaved = false;
   /**
@@ -53,6 +55,11 @@ export class Item {
     readonly char: string,
     public attributes: Attributes,
   ) {}
+
+  /** Whose text it is: its author's, unless that one brought it back. */
+  get writer(): string | undefined {
+    return this.chunk?.list.restorations.writerOf(this);
+  }
 
   /** Whether it describes the first line wherever it stands. See first-line.ts. */
   get isFirstMarker(): boolean {
@@ -115,6 +122,7 @@ export class ItemList {
   /** What came while this list had unsaved items, until its writer takes note. See shifts.ts. */
   readonly arrivals: Arrival[] = [];
   private unsavedCount = 0;
+  private deletions = 0;
   private readonly chunks: Chunk[] = [new Chunk(this, [])];
   private readonly allAnchors: Item[] = [];
   private readonly allFirstMarkers: Item[] = [];
@@ -228,12 +236,12 @@ export class ItemList {
   insertAfter(left: Item | undefined, items: readonly Item[]): void {
     const { chunk, index } = left ? this.placeOf(left) : { chunk: this.chunks[0], index: -1 };
     if (chunk) this.insertAt(chunk, index + 1, items);
-    this.crossings.insertedHere(left, items);
   }
 
   delete(item: Item): void {
     if (item.deleted || !item.chunk) return;
     item.deleted = true;
+    item.deletedAt = ++this.deletions;
     item.chunk.live--;
     this.length--;
   }
@@ -262,8 +270,7 @@ export class ItemList {
       if (items.length < step.count) throw new RangeError("An edit runs past its message's end.");
       if (step.kind === "delete") for (const item of items) this.deleteRemotely(item);
       else this.formatRemotely(items, step.attributes);
-      if (step.kind === "format" && announcesCopy(step))
-        this.restorations.announce(author, items, step.attributes);
+      if (announcesCopy(step)) this.restorations.announce(author, items);
       position += step.count;
     }
     return this.beforeSaved(position);
@@ -371,7 +378,6 @@ export class ItemList {
   }
 
   private deleteRemotely(item: Item): void {
-    this.crossings.deletedByOther(item);
     this.restorations.deletedByOther(item);
     if (item.deletion === "unsaved") item.deletion = "repeated";
     this.delete(item);

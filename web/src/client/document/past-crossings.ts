@@ -6,14 +6,13 @@ import type { Change, Step } from "./ops";
 import { announcesCopy } from "./restorations";
 import type { RecentHistory } from "./unsaved-deltas";
 
-/** A saved step, with the items that it acted on and their neighbours at the time. */
+/** A saved step, with the items that it acted on and the one on their left at the time. */
 interface Act {
   readonly version: number;
   readonly change: Change;
   readonly step: Step;
   readonly items: readonly Item[];
   readonly left: Item | undefined;
-  readonly right: Item | undefined;
 }
 
 /** The version that a change was made on, if it is one of the stored deltas. */
@@ -25,7 +24,6 @@ const styles = ({ step }: Act) => step.kind === "format" && !announcesCopy(step)
 export class PastCrossings {
   private readonly acts: Act[];
   private readonly inserts = new Map<Item, Act>();
-  private readonly insertsAfter = new Map<Item | undefined, Act[]>();
   private readonly deletes = new Map<Item, Act[]>();
   private readonly formats = new Map<Item, Act[]>();
 
@@ -38,7 +36,6 @@ export class PastCrossings {
   ) {
     this.acts = actsOf(message, [...saved], history);
     for (const act of this.acts) {
-      if (act.step.kind === "insert") addTo(this.insertsAfter, act.left, act);
       for (const item of act.items) {
         if (act.step.kind === "insert") this.inserts.set(item, act);
         if (act.step.kind === "delete") addTo(this.deletes, item, act);
@@ -56,7 +53,6 @@ export class PastCrossings {
       const crosses = (other: Act) =>
         other.version > base && other.version < own.version && !isSameWriter(other, own);
       if (own.step.kind === "insert") {
-        this.noteAddition(own, crosses);
         this.noteNewLine(own, crosses);
       } else if (styles(own)) {
         for (const marker of own.items.filter(isMarker)) this.noteStyle(own, marker, base);
@@ -66,7 +62,7 @@ export class PastCrossings {
   }
 
   /**
-   * The writer restored or moved text that someone else had deleted first. The copies may have stood
+   * The writer restored text that someone else had deleted first. The copies may have stood
    * for long, so they stay if anyone has worked on them since, or deleted what may have been their twin.
    */
   private noteSurplus(isStored: (act: Act) => boolean): void {
@@ -105,18 +101,6 @@ export class PastCrossings {
         if (copy && isStored(act)) yield { original, copy, act };
       }
     }
-  }
-
-  private noteAddition(own: Act, crosses: (other: Act) => boolean): void {
-    const { left } = own;
-    const removals = (left && this.deletes.get(left)) ?? [];
-    if (!left || isMarker(left) || !removals[0] || !crosses(removals[0])) return;
-    if (removals.some((removal) => isSameWriter(removal, own))) return;
-    const theirs = this.insertsAfter.get(left)?.filter(crosses) ?? [];
-    const replacement = theirs.at(-1)?.items[0];
-    const { additions } = this.list.crossings;
-    if (replacement && !additions.has(left))
-      additions.set(left, { left, replacement, end: theirs[0]?.right });
   }
 
   /** The writer put a line marker between another and its text, while someone styled that one. */
@@ -178,9 +162,9 @@ function actsOf(message: number, items: Item[], { after, changes }: RecentHistor
       });
       if (end > items.length) throw new RangeError("An edit runs past its message's end.");
       for (const { step, from, to } of placed.reverse()) {
-        const [left, right] = [items[from - 1], items[to]];
+        const left = items[from - 1];
         const own = step.kind === "insert" ? items.splice(from, to - from) : items.slice(from, to);
-        acts.push({ version: after + index + 1, change, step, items: own, left, right });
+        acts.push({ version: after + index + 1, change, step, items: own, left });
       }
     }
   return acts.reverse();

@@ -1,12 +1,10 @@
 // A deleted item never comes back, so undo inserts a copy. Just before that it formats the deleted
 // items with RESTORED, which changes nothing, and tells other editors whose text the copy is.
-// A move does the same with MOVED.
-import { type Attributes, attributesOf, sameAttributes } from "./attributes";
+import { attributesOf } from "./attributes";
 import type { Item } from "./item-list";
 import type { Op, Step } from "./ops";
 
 export const RESTORED = attributesOf({ restored: "1" });
-export const MOVED = attributesOf({ restored: "moved" });
 export const NOT_RESTORED = attributesOf({ restored: "" });
 
 export function announcesCopy(step: Step | undefined): boolean {
@@ -19,14 +17,10 @@ export function isAnnouncement(op: Op): boolean {
 
 /** The copies that other writers have made of one message's items. */
 export class Restorations {
-  /** Items that were deleted here while someone else moved them, with the copies that are left. */
-  readonly overtaken = new Map<Item, Item>();
   private readonly copies = new WeakMap<Item, Item[]>();
   /** By author, the items whose copies are to come, from `next` on. */
   private readonly announced = new Map<string, { items: Item[]; next: number }>();
-  private readonly moved = new WeakSet<Item>();
-  /** The copy that an item's first move made. A second mover takes its own back. */
-  private readonly movedTo = new WeakMap<Item, Item>();
+  private readonly writers = new WeakMap<Item, string | undefined>();
   /** The items that an undo here may act on, and so must find the copies of. */
   private followed: WeakSet<Item> | undefined;
   /** Those of them that someone else has deleted, and nobody has copied. */
@@ -65,17 +59,15 @@ export class Restorations {
     return this.copies.get(item) ?? [];
   }
 
-  /** The item, or what others' moves have made of it. */
-  afterMoves(item: Item): Item {
-    const copy = this.movedTo.get(item);
-    return copy ? this.afterMoves(copy) : item;
+  /** Who inserted the item or, if it is a copy, its first original. */
+  writerOf(item: Item): string | undefined {
+    return this.writers.get(item) ?? item.author;
   }
 
-  announce(author: string, items: readonly Item[], mark: Attributes): void {
+  announce(author: string, items: readonly Item[]): void {
     const due = this.announced.get(author) ?? { items: [], next: 0 };
     this.announced.set(author, due);
     for (const item of items) due.items.push(item);
-    if (sameAttributes(mark, MOVED)) for (const item of items) this.moved.add(item);
   }
 
   inserted(author: string, items: readonly Item[]): void {
@@ -98,8 +90,6 @@ export class Restorations {
     this.copies.set(original, [...this.copiesOf(original), copy]);
     this.missing.delete(original);
     if (this.followed?.has(original)) this.followed.add(copy);
-    if (!this.moved.delete(original)) return;
-    if (!this.movedTo.has(original)) this.movedTo.set(original, copy);
-    if (original.deletion === "repeated") this.overtaken.set(original, copy);
+    this.writers.set(copy, this.writerOf(original));
   }
 }

@@ -10,7 +10,7 @@ import {
 } from "./first-line";
 import { type Item, LINE_MARKER } from "./item-list";
 import { checkRoom } from "./limits";
-import { dueMoves, followText } from "./mending";
+import { followText } from "./mending";
 import type { Message } from "./message";
 import { NOT_RESTORED } from "./restorations";
 
@@ -49,10 +49,8 @@ export class UndoHistory {
   private readonly plainMarkers = new WeakSet<Item>();
   private readonly carets = new WeakMap<readonly Effect[], Item>();
 
-  /** Brought back or moved while their delete was unsaved, so it may yet turn out to be a repeat. */
+  /** Brought back while their delete was unsaved, so it may yet turn out to be a repeat. */
   private restoredEarly: Item[] = [];
-  /** Deleted here, but not so that their text should go: they were moved, or the delete was undone. */
-  private readonly wanted = new WeakSet<Item>();
   /** Copies that were not this writer's to make. If it had deleted them too, undo leaves them so. */
   private readonly takenBack = new WeakSet<Item>();
 
@@ -134,27 +132,17 @@ export class UndoHistory {
   needsReconciling(author: string): boolean {
     this.restoredEarly = this.restoredEarly.filter((item) => item.deletion);
     return (
-      dueMoves(this.message, author).length > 0 ||
-      this.message.items.crossings.styles.size > 0 ||
-      this.message.items.crossings.surpluses.length > 0 ||
+      this.message.items.crossings.arePending ||
       this.restoredEarly.some(isRepeat) ||
-      this.message.items.restorations.overtaken.size > 0 ||
       this.displacedMarkersOf(author).length > 0
     );
   }
 
-  /** Whether `reconcile` may have more to do after `REPLACEMENT_PAUSE_MS`. */
-  get awaitsPause(): boolean {
-    return this.message.items.crossings.additions.size > 0;
-  }
-
   /**
-   * Takes back text that was not this writer's to restore or move, and deletes what a move saved
-   * from its delete. Puts the first line's marker first, a style with its text, and added text after
-   * a replacement. Returns the copies of what it moved.
+   * Takes back text that was not this writer's to restore. Puts the first line's marker first, and a
+   * style with its text.
    */
-  reconcile(edits: Edits, author: string): ReadonlyMap<Item, Item> {
-    this.deleteOvertaken(edits);
+  reconcile(edits: Edits, author: string): void {
     for (const { copies, rivals } of this.message.items.crossings.surpluses.splice(0))
       if (!rivals.some((item) => item.deleted)) edits.delete(this.message, copies);
     const repeats = this.restoredEarly.filter(isRepeat);
@@ -169,53 +157,12 @@ export class UndoHistory {
     }
     edits.delete(this.message, [...surplus, ...displaced]);
 
-    const { styles, additions } = this.message.items.crossings;
+    const { styles } = this.message.items.crossings;
     for (const style of styles.values()) {
       const heir = followText(edits, this.message, style);
       if (heir) this.redirectFormats(style.marker, heir);
     }
     styles.clear();
-    const moved = new Map<Item, Item>();
-    for (const { addition, items, after } of dueMoves(this.message, author)) {
-      // One move may have taken another's text along.
-      if (items.some((item) => item.deleted) || after.deleted) continue;
-      additions.delete(addition.left);
-      const copies = edits.move(this.message, items, after);
-      items.forEach((item, i) => moved.set(item, copies[i] ?? item));
-    }
-    for (const [item, copy] of moved) {
-      this.copies.set(item, copy);
-      this.wanted.add(item);
-      this.restoredEarly.push(item);
-    }
-    this.message.items.restorations.follow([...moved.values()]);
-    return moved;
-  }
-
-  /** A delete that the host ordered after a move takes the copies, and its undo brings those back. */
-  private deleteOvertaken(edits: Edits): void {
-    const { restorations } = this.message.items;
-    const heirs = new Map<Item, Item>();
-    for (const [item, moved] of restorations.overtaken) {
-      const copy = restorations.afterMoves(moved);
-      let last = item;
-      for (let own = this.copies.get(last); own; own = this.copies.get(last)) last = own;
-      const isDeletedHere = last === item || (last.deleted && this.isUndoableDelete(last));
-      if (isDeletedHere && !this.wanted.has(last) && !copy.deleted) heirs.set(last, copy);
-    }
-    restorations.overtaken.clear();
-    if (heirs.size === 0) return;
-    edits.delete(this.message, [...heirs.values()]);
-    for (const group of [...this.done, ...this.undone])
-      for (const [i, effect] of group.entries())
-        if (effect.kind === "delete")
-          group[i] = { ...effect, items: effect.items.map((it) => heirs.get(it) ?? it) };
-  }
-
-  private isUndoableDelete(item: Item): boolean {
-    return [...this.done, ...this.undone].some((group) =>
-      group.some(({ kind, items }) => kind === "delete" && items.includes(item)),
-    );
   }
 
   private redirectFormats(marker: Item, heir: Item): void {
@@ -243,7 +190,13 @@ export class UndoHistory {
   }
 
   private noteEffects(effects: readonly Effect[]): void {
-    for (const { items } of effects) this.message.items.restorations.follow(items);
+    const list = this.message.items;
+    for (const { kind, items } of effects) {
+      // A copy of what follows deleted text may say where that belongs.
+      const last = kind === "delete" ? items.at(-1) : undefined;
+      const right = last && list.next(last, 1, (item) => !item.deleted);
+      list.restorations.follow(right ? [...items, right] : items);
+    }
     for (const item of effects.flatMap(({ kind, items }) => (kind === "insert" ? items : [])))
       if (item.char === LINE_MARKER && item.attributes.size === 0) this.plainMarkers.add(item);
   }
@@ -286,7 +239,6 @@ export class UndoHistory {
    * `restored` has the copies that this undo has made so far, by their originals and by themselves.
    */
   private reinsert(edits: Edits, deleted: readonly Item[], restored: Map<Item, Item>): void {
-    for (const item of deleted) this.wanted.add(item);
     const own = deleted.filter((item) => !isRepeat(item) && !this.takenBack.has(item));
     this.restoredEarly = this.restoredEarly.concat(own.filter((item) => item.deletion));
     for (const { items } of stretchesOf(this.message, own)) {
@@ -299,7 +251,7 @@ export class UndoHistory {
       edits.announceCopy(this.message, items);
       const copies = edits.insert(
         this.message,
-        items[0] && this.placeFor(items[0], restored),
+        items[0] && (this.placeInCopy(items[0]) ?? this.placeFor(items[0], restored)),
         spans,
       );
       items.forEach((item, i) => {
@@ -325,12 +277,19 @@ export class UndoHistory {
     const left = stop && !restored.has(stop) ? hingeOf(stop) : stop;
     const copy = left && restored.get(left);
     if (!copy) return first;
-    if (left === neighbour) return copy;
-    // What was deleted from it earlier keeps its place in it, unless someone's words would get in.
-    const isForeign = (item: Item) => !item.deleted && item.author !== copy.author;
-    return items.next(copy, 1, (item) => item === first || isForeign(item)) === first
-      ? first
-      : copy;
+    const isParted = items.next(copy, 1, (item) => item === first || !!hingeOf(item)) !== first;
+    return left === neighbour || isParted ? copy : first;
+  }
+
+  /** The place of an item that was missing from a piece when that was joined again on its left. */
+  private placeInCopy(first: Item): Item | undefined {
+    const { items } = this.message;
+    const isCopiedSince = (item: Item) =>
+      item.deletedAt > first.deletedAt && this.latest(item) !== item;
+    const right = items.next(first, 1, (item) => !item.deleted || isCopiedSince(item));
+    const copy = right && this.latest(right);
+    const isPassed = copy && items.positionAfter(copy) < items.positionAfter(first);
+    return isPassed ? items.next(copy, -1) : undefined;
   }
 
   private restoreAttributes(

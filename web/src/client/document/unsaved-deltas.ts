@@ -76,7 +76,7 @@ export class UnsavedDeltas {
       const items = seen.slice(position, (position += step.count));
       if (step.kind === "delete") edits.delete(message, items);
       else if (announcesCopy(step) && items.every((item) => item.deleted))
-        edits.announceCopy(message, items, step.attributes);
+        edits.announceCopy(message, items);
       else edits.format(message, items, step.attributes);
     }
   }
