@@ -8,7 +8,8 @@ from time import sleep
 from urllib.parse import urlencode
 from urllib.request import ProxyHandler, Request, build_opener
 
-from checker.churn.editor import Account, Room, now_us
+from checker.churn.editor import Account, Room
+from checker.churn.timeline import now_us
 from checker.wire import Json
 
 PATIENCE_S = 15
@@ -26,7 +27,7 @@ class Browser:
         self._words = list(WORDS)
 
     def run(self) -> list[Json]:
-        while now_us() < self._rooms[0].until_us:
+        while self._rooms[0].timeline.goes_on():
             with suppress(OSError, HTTPException):
                 entries = self._walk("")
                 self._words += [word for it in entries for word in it["snippet"].split()[:1]]

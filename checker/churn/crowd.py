@@ -1,11 +1,10 @@
 """Idle clients, enough of them for a domain's nodes to ask clients to move."""
 
 import asyncio
-from contextlib import suppress
 from random import Random
 from typing import TextIO
 
-from checker.churn.editor import Account, note, now_us
+from checker.churn.editor import Account, note
 from checker.churn.websocket import WebSocket
 from checker.wire import Json, encode, read
 
@@ -19,17 +18,16 @@ class Bystander:
         self._random = random
         self._log = log
 
-    async def run(self, until_us: int) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout((until_us - now_us()) / 1e6):
+    async def run(self) -> None:
+        """Until it is cancelled."""
+        url = self._random.choice(self._account.node_urls)
+        while True:
+            try:
+                url = await self._stay(url)
+            except (OSError, asyncio.IncompleteReadError):
                 url = self._random.choice(self._account.node_urls)
-                while True:
-                    try:
-                        url = await self._stay(url)
-                    except (OSError, asyncio.IncompleteReadError):
-                        url = self._random.choice(self._account.node_urls)
-                        await asyncio.sleep(0.5)
-                    self._note("disconnected", {})
+                await asyncio.sleep(0.5)
+            self._note("disconnected", {})
 
     async def _stay(self, url: str) -> str:
         socket = await WebSocket.connect(url)

@@ -44,6 +44,11 @@ class Draft:
             self._count(ops[-1])
         return self.delta(ops)
 
+    def first_message(self) -> bytes:
+        op = {"add_message": {"id": self._random.randrange(1, 2**53)}}
+        self._count(op)
+        return self.delta([op])
+
     def keystroke(self) -> bytes:
         message = next(iter(self._lengths))
         step = {"keep": self._random.randint(0, self._lengths[message]), "insert": {"text": "k"}}

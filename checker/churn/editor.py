@@ -2,13 +2,13 @@
 
 import asyncio
 import json
-import time
 from base64 import b64encode
 from dataclasses import dataclass
 from random import Random
 from typing import TextIO
 
 from checker.churn.draft import Draft
+from checker.churn.timeline import Timeline, now_us
 from checker.churn.websocket import WebSocket
 from checker.delta import Writer
 from checker.history import first_hash
@@ -17,10 +17,6 @@ from checker.wire import Json, encode, read
 # Whoever is absent during a burst misses enough to get a Leap.
 MAX_ABSENCE_S = 4
 BURST_DELTAS = 300
-
-
-def now_us() -> int:
-    return time.monotonic_ns() // 1000
 
 
 def note(log: TextIO, client: str, address: str, event: str, fields: Json) -> None:
@@ -44,7 +40,7 @@ class Room:
     conversation: str
     creator: str  # Is never removed, so the others are always invited back.
     guests: list[str]
-    until_us: int
+    timeline: Timeline
 
 
 class Editor:
@@ -55,13 +51,14 @@ class Editor:
         self._log = log
         self._draft: Draft | None = None
         self._unanswered: dict[tuple[Writer, int], bytes] = {}
+        self._is_shut_out = False
         self._answered: list[bytes] = []
 
     async def run(self) -> None:
         """Types until the room's time is up, and returns once every delta has its answer."""
         if self._account.address == self._room.creator:
             self._create()
-        while now_us() < self._room.until_us or self._unanswered:
+        while self._has_work():
             try:
                 await self._visit(
                     await WebSocket.connect(self._random.choice(self._account.node_urls))
@@ -71,6 +68,12 @@ class Editor:
             self._note("disconnected", {})
             if self._random.random() < 0.4:
                 await asyncio.sleep(self._random.uniform(0, MAX_ABSENCE_S))
+
+    def _has_work(self) -> bool:
+        return self._room.timeline.goes_on() or bool(self._unanswered)
+
+    def _reloads(self) -> bool:
+        return self._random.random() < 0.3
 
     def _create(self) -> None:
         empty = {"hash": first_hash(self._room.conversation)}
@@ -93,7 +96,7 @@ class Editor:
                 await asyncio.wait([listening], timeout=self._random.uniform(0, 0.15))
                 if listening.done():
                     return listening.result()
-                if self._draft and now_us() < self._room.until_us:
+                if self._draft and self._room.timeline.goes_on():
                     self._type(socket, self._draft)
         finally:
             listening.cancel()
@@ -108,8 +111,9 @@ class Editor:
             self._submit(socket, delta)
 
     def _open(self, socket: WebSocket) -> None:
-        if self._draft and self._draft.version and self._random.random() < 0.3:
-            self._draft = None  # A reload.
+        if self._draft and self._draft.version and self._reloads():
+            self._draft = None
+        self._is_shut_out = False
         request: Json = {"conversation": self._room.conversation}
         if self._draft:
             version = self._draft.version
@@ -140,7 +144,7 @@ class Editor:
             case {"leap": leap} if self._draft:
                 self._draft.leap(leap)
             case {"closed": _}:
-                self._draft = None
+                self._draft, self._is_shut_out = None, True
             case {"saved": {"writer": writer, "number": number}}:
                 self._settle(Writer(self._account.address, writer), range(number, number + 1))
             case {"refused": {"writer": writer, "number": number}}:

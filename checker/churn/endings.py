@@ -9,16 +9,16 @@ from typing import TextIO
 from urllib.error import HTTPError
 
 from checker.churn.domain import Domain
-from checker.churn.editor import now_us
 from checker.churn.holder import Holder
+from checker.churn.timeline import Timeline
 
 WAYS = ("new_password", "two_changes", "own_password", "disable", "revoke", "sign_out")
 
 
-async def end_tokens(domain: Domain, random: Random, log: TextIO, until_us: int) -> list[str]:
+async def end_tokens(domain: Domain, random: Random, log: TextIO, timeline: Timeline) -> list[str]:
     """Returns the conversations in which the tokens' holders wrote."""
     holders: list[Holder] = []
-    while now_us() < until_us:
+    while timeline.goes_on():
         ending = _Ending(domain, random.choice(WAYS), random, log)
         with suppress(OSError):  # The node that was asked is out: the token may or may not last.
             await ending.play()

@@ -9,7 +9,8 @@ from time import sleep
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
-from checker.churn.editor import Account, Room, now_us
+from checker.churn.editor import Account, Room
+from checker.churn.timeline import now_us
 from checker.wire import Json
 
 PATIENCE_S = 1  # Short, so that a paused node still holds a write when another gets its repeat.
@@ -31,7 +32,7 @@ class Program:
             guests = [{"address": guest, "role": "editor"} for guest in self._room.guests]
             name = self._room.conversation.partition("/")[2]
             self._write("conversations", {"name": name, "participants": guests})
-        while now_us() < self._room.until_us:
+        while self._room.timeline.goes_on():
             with suppress(OSError, HTTPException):
                 self._read()  # Fails until the invitation has come.
                 self._write(f"{self._path}/messages?wait={self._random.choice((0, 5))}", {})

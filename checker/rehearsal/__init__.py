@@ -1,1 +1,1 @@
-"""Churn on a federation of its own, while nodes fail or domains are upgraded."""
+"""Churn on a federation of its own, while nodes fail."""

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 from checker.churn.domain import Domain
@@ -13,14 +12,6 @@ from checker.churn.domain import Domain
 PATIENCE_S = 120
 # Nine nodes share the machine.
 ENVIRONMENT = {"LATTICE_JAVA_OPTS": "-XX:ActiveProcessorCount=1 -XX:MaxRAM=4g", **os.environ}
-
-
-def wait_until(what: str, holds: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not holds():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"after {PATIENCE_S} s it is still not so that {what}")
-        time.sleep(0.5)
 
 
 class Server:

@@ -12,6 +12,7 @@ import time
 import traceback
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
@@ -94,6 +95,9 @@ class Server:
             self.child = subprocess.Popen(
                 [self.launcher, self.kind, str(self.config)], stdin=subprocess.DEVNULL,
                 stdout=log, stderr=log, env={**os.environ, "LATTICE_JAVA_OPTS": OPTIONS})
+
+    def log(self) -> str:
+        return self.config.with_suffix(".log").read_text(errors="replace")
 
     def running(self) -> bool:
         return self.child is not None and self.child.poll() is None
@@ -223,6 +227,7 @@ class Rig:
         self.base = int(os.environ.get("BASE_PORT", "13000"))
         self.folder = Path(tempfile.mkdtemp(prefix="lattice-"))
         self.domains: list[Domain] = []
+        self.also_stop = ExitStack()
         (self.folder / "relay.toml").write_text(f'shards = ["127.0.0.1:{self.base}"]\n'
                                                 "faults.allow = true\n")
         self.relay = Server("relay", self.folder / "relay.toml")
@@ -247,6 +252,7 @@ class Rig:
         each(join, self.domains)
 
     def close(self) -> None:
+        self.also_stop.close()
         for server in [self.relay, *(node for domain in self.domains for node in domain.nodes)]:
             server.stop(signal.SIGKILL)
         if os.environ.get("KEEP"):

@@ -1,0 +1,66 @@
+"""Just after an upgrade is finished, the last release is started by mistake, on each kind of disk.
+
+The domain must save all the while, the node must not serve, and once it is upgraded again it must
+hold every post. Its disk is the one of the moment of a kill, one from before the finish, and none.
+
+Tags: quick, long
+"""
+
+import shutil
+import signal
+import time
+
+from rig import LATTICE, Rig, each, main, need
+from upgrades import OLD, finish, install, old_federation, start
+
+
+def story(rig: Rig) -> str | None:
+    alpha, beta = old_federation(rig)
+    alpha.add("alice")
+    beta.add("bob")
+    pad, posts = alpha.create("alice", "pad", "bob@beta.test"), ["first"]
+    for node in alpha.nodes:
+        install(node, LATTICE)
+    good = alpha.leader()
+    node = next(node for node in alpha.nodes if node is not good)
+    node.stop()
+    shutil.copytree(node.data, rig.folder / "earlier")
+    start(node, LATTICE)
+    finish(node)
+
+    for disk in ("its own", "an earlier", "an empty"):
+        node.stop(signal.SIGKILL)
+        if disk != "its own":
+            shutil.rmtree(node.data)
+        if disk == "an earlier":
+            shutil.copytree(rig.folder / "earlier", node.data)
+        logged, node.launcher = len(node.log()), OLD
+        node.start()
+        for _ in range(30):
+            posts.append(f"post {len(posts)}")
+            alpha.post("alice", pad, posts[-1], good)
+            if node.ready():
+                return f"on {disk} disk, the last release serves"
+            time.sleep(0.5)
+        said = node.log()[logged:]
+        need("format 4" in said, f"on {disk} disk, its log does not name the cause: {said}")
+        install(node, LATTICE)
+        if (texts := alpha.texts("alice", pad, node)) != posts:
+            return f"after {disk} disk, the node has {texts}"
+
+    alpha.stop(signal.SIGKILL)
+    for node in alpha.nodes:
+        node.launcher = OLD
+    each(lambda node: node.start(), alpha.nodes)
+    time.sleep(15)
+    if any(node.ready() for node in alpha.nodes):
+        return "all three went back, and serve"
+    alpha.stop()
+    for node in alpha.nodes:
+        node.launcher = LATTICE
+    alpha.start()
+    texts = alpha.texts("alice", pad)
+    return None if texts == posts else f"after all three had gone back, the domain has {texts}"
+
+
+main(story)
