@@ -16,4 +16,7 @@ It loads the document first. An account that a restore lost may repeat deltas th
 **Cost.** Such an account's unsent edits used to wait for a new invitation. Now they are refused, and listed under `/refused`.
 The look-up in a hash set that was made for each run of deltas is now made each time that deltas are passed on.
 
-**What remains.** The refusal comes sooner than a stranger's (390 ms against 514 in the simulation), and the document counts towards the account's share of memory until then. `itsRefusalTakesAsLongAsAStrangers` is expected to fail. No fix was tried.
+**What remained, and its fix in 0.4.0.** The refusal came sooner than a stranger's (390 ms against 514 in the simulation), since a stranger's delta went on to the host.
+Padding the one to match the other would need a model of the host's delay. So the stranger's path was deleted instead: once the copy holds all that the host had, the author's own server refuses both, in the same lines of `SubmittedRun`.
+The document is loaded only if the account may have been lost (`Access.mayBeLost`): the domain was restored, or the history is older than its store. There a large document can still delay the refusal.
+Tests: `itsRefusalTakesAsLongAsAStrangers`, which now bounds the time from both sides, and `norDoesItWaitForTheDocument`.

@@ -1,5 +1,7 @@
 # 55.1: After a departure was held, an open got a snapshot while the copy caught up
 
+Superseded by [58.4](58.4-let-in-after-a-held-departure.md), whose rule serves every caller.
+
 **Found by** the last record tester, a model, in a random load.
 
 **Cause.** A held departure shuts its author out until it leaves the outbox. That happens when its entry is logged, and the checked document, which lists the participants, may be thousands of versions behind.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.FIRST_MESSAGE;
 import static org.lattice.simulation.User.type;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,10 +39,13 @@ abstract class CallStory {
   static final String BOB = "bob@b.test";
   static final String PAD = "a.test/pad";
 
-  final Federation federation = Federation.of(1, A, B);
-  final OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of(ANN, BOB));
+  final Federation federation;
+  final OpenConversation alice;
 
-  CallStory() {
+  CallStory(String... otherDomains) {
+    List<String> domains = Lists.asList(A, B, otherDomains);
+    federation = Federation.of(1, Federation.Options.PRODUCTION, domains);
+    alice = federation.user(ALICE).create("pad", ">", List.of(ANN, BOB));
     federation.runFor(ofSeconds(3));
   }
 

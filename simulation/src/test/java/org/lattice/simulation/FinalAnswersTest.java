@@ -1,7 +1,9 @@
 package org.lattice.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -11,7 +13,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
@@ -22,6 +23,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Outcome;
@@ -182,9 +184,6 @@ class FinalAnswersTest extends CallStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "43.2: a stranger's delta goes to the host, and this one must not",
-      withExceptions = AssertionError.class)
   void itsRefusalTakesAsLongAsAStrangers() {
     String late = "late@b.test";
     save(new Op.SetParticipant(late, Role.EDITOR));
@@ -197,7 +196,24 @@ class FinalAnswersTest extends CallStory {
     long between = federation.scheduler().nanos();
     var _ = refusalOfFirstDelta(client, late, PAD);
 
-    assertThat(federation.scheduler().nanos() - between).isGreaterThan((between - start) * 9 / 10);
+    assertThat(federation.scheduler().nanos() - between)
+        .isCloseTo(between - start, withinPercentage(10));
+  }
+
+  @Test
+  void norDoesItWaitForTheDocument() {
+    String late = "late@b.test";
+    String id = "a.test/other";
+    await(write(ALICE, "k").create(id, List.of(new Op.SetParticipant(late, Role.EDITOR))));
+    federation.runFor(ofSeconds(3));
+    federation.account(late);
+    SimulatedNode node = nodeOf(late);
+
+    var refused = refusalOfFirstDelta(new RawClient(federation, late, node), late, id);
+    assertThat(refused.getCode()).isEqualTo("not_participant");
+    assertThat(answer(write(late, "k").apply(id, prefix(1)))).isEqualTo("not_found");
+    ConversationCopy copy = requireNonNull(node.domain().services()).ledger().conversation(id);
+    assertThat(copy.unchecked()).isPositive().isEqualTo(copy.version());
   }
 
   @Test

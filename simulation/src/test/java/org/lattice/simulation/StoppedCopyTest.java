@@ -7,9 +7,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Conversation;
+import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -19,13 +22,20 @@ import org.lattice.protocol.proto.ClientProto.Status;
 class StoppedCopyTest extends CallStory {
   private static final String CAT = "cat@b.test";
   private static final String EVE = "eve@b.test";
+
+  /** Its account is newer than its invitation. */
+  private static final String LATE = "late@b.test";
+
   private static final String NOTHING = "a.test/nothing";
 
   @BeforeEach
   void stopTheFollowersCopy() {
-    List.of(CAT, EVE).forEach(federation::account);
+    save(new Op.SetParticipant(LATE, Role.EDITOR));
+    federation.runFor(ofSeconds(3));
+    List.of(CAT, EVE, LATE).forEach(federation::account);
+    federation.runFor(ofSeconds(3));
     ByteString backup = backUp(A);
-    typeUpTo(4);
+    typeUpTo(alice.version() + 3);
     federation.runFor(ofSeconds(3));
     federation.linkDown(B);
     federation.domain(A).restore(backup, 3);
@@ -36,24 +46,26 @@ class StoppedCopyTest extends CallStory {
         () -> !federation.domain(B).leader().domain().inspector().status().stopped().isEmpty());
   }
 
-  @Test
-  void someoneWhoWasInvitedSinceIsNotDenied() {
+  @ParameterizedTest
+  @ValueSource(strings = {CAT, LATE})
+  void someoneWhoWasInvitedSinceIsNotDenied(String guest) {
     OpenConversation restored = federation.user(ALICE).open(PAD);
-    restored.edit(editor -> editor.setParticipant(CAT, Role.EDITOR));
+    restored.edit(editor -> editor.setParticipant(guest, Role.READER));
     federation.await("it is saved", () -> restored.saveState() == SaveState.SAVED);
 
-    assertThat(answers(CAT, PAD)).containsOnly("unavailable");
-    RawClient cat = open(CAT, pad());
+    assertThat(answers(guest, PAD)).containsOnly("unavailable");
+    RawClient client = open(guest, pad());
     federation.runFor(ofSeconds(5));
-    assertThat(cat.received(ServerMessage::hasStatus).getLast().getStatus().getState())
+    assertThat(client.received(ServerMessage::hasStatus).getLast().getStatus().getState())
         .isEqualTo(Status.State.STOPPED);
   }
 
-  @Test
-  void aStrangerIsDeniedAsForANameThatDoesNotExist() {
+  @ParameterizedTest
+  @ValueSource(strings = {EVE, LATE})
+  void aStrangerIsDeniedAsForANameThatDoesNotExist(String stranger) {
     for (String id : List.of(PAD, NOTHING)) {
-      assertThat(answers(EVE, id)).containsOnly("not_found");
-      RawClient eve = open(EVE, pad().setConversation(id));
+      assertThat(answers(stranger, id)).containsOnly("not_found");
+      RawClient eve = open(stranger, pad().setConversation(id));
       federation.runFor(ofSeconds(1));
       assertThat(closings(eve)).containsExactly(Closed.Cause.NOT_FOUND);
       assertThat(eve.received(ServerMessage::hasStatus)).isEmpty();

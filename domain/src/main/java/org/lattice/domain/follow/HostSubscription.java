@@ -215,7 +215,10 @@ public final class HostSubscription {
               Membership.newBuilder()
                   .setId(inquiry.getTicket())
                   .setConversation(copy.id())
-                  .setAddress(inquiry.getAddress()));
+                  .setAddress(inquiry.getAddress())
+                  .setAsksInvitedBy(
+                      copy.stop() != null
+                          && term.ledger().access().isBarred(copy, inquiry.getAddress())));
     }
   }
 

@@ -103,13 +103,23 @@ final class Inquiries {
     }
     ConversationCopy copy = term.ledger().conversation(membership.getConversation());
     Inquiry.Builder answer = waiter.inquiry.toBuilder();
-    if (copy.stop() != null
-        && (membership.getOutside()
-            || term.ledger().access().isBarred(copy, answer.getAddress()))) {
+    if (copy.stop() != null && (membership.getOutside() || staysBarred(copy, membership))) {
       term.loop().execute(() -> waiter.answer.accept(answer.setVersion(0).build()));
     } else if (!membership.getOutside()) {
       term.loop().execute(() -> waiter.answer.accept(answer.setTakesPart(true).build()));
     }
+  }
+
+  /** The host lists a barred account too. An invitation that the copy lacks would let it in. */
+  private boolean staysBarred(ConversationCopy copy, Membership membership) {
+    Head invitedBy = membership.getInvitedBy();
+    return term.ledger().access().isBarred(copy, membership.getAddress())
+        && invitedBy.getVersion() > 0
+        && invitedBy.getVersion() <= copy.version()
+        && term.ledger()
+            .histories()
+            .hashAt(copy, invitedBy.getVersion())
+            .equals(invitedBy.getHash());
   }
 
   private boolean isStopped(String conversation) {

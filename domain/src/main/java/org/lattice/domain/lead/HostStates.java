@@ -39,6 +39,8 @@ public final class HostStates {
    */
   private final Map<String, Long> steadyNanos = new HashMap<>();
 
+  private final Set<String> everSteady = new HashSet<>();
+
   private Set<String> confirmed = Set.of();
   private Set<String> lacking = Set.of();
 
@@ -56,6 +58,7 @@ public final class HostStates {
       if (!lackingNow.contains(host)
           && (lacking.contains(host) || !steadyNanos.containsKey(host))) {
         steadyNanos.put(host, loop.nanos());
+        everSteady.add(host);
       }
     }
     for (String host : confirmed) {
@@ -78,6 +81,11 @@ public final class HostStates {
   public boolean isSteadySince(String host, long nanos) {
     Long steady = steadyNanos.get(host);
     return steady != null && steady - nanos <= 0 && !isInDoubt(host);
+  }
+
+  /** Whether nothing of the host's was missing at some time since this node started. */
+  public boolean wasEverSteady(String host) {
+    return everSteady.contains(host);
   }
 
   public boolean isUnreachable(String host) {

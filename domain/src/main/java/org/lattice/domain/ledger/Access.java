@@ -14,9 +14,15 @@ public final class Access {
     this.invitations = invitations;
   }
 
-  /** Whether the account may read the conversation, and have it in its inbox. */
+  /**
+   * Whether the account may read the conversation, and have it in its inbox. A departure leaves the
+   * outbox before the document has it, so a document that lags counts only for those still listed.
+   */
   public boolean admits(ConversationCopy copy, Conversation document, String address) {
-    return document.role(address) != null && !isLeaving(copy, address) && !isBarred(copy, address);
+    return document.role(address) != null
+        && (document.version() >= copy.version || copy.locals.contains(address))
+        && !isLeaving(copy, address)
+        && !isBarred(copy, address);
   }
 
   /** Whether the account seems to be admitted. Only the checked document can say that it is. */
@@ -43,6 +49,17 @@ public final class Access {
       copy.unbarred.add(address);
     }
     return barred;
+  }
+
+  /** Whether the account is barred, but may have written here before a restore lost it. */
+  public static boolean mayBeLost(Ledger ledger, ConversationCopy copy, String address) {
+    if (copy.version == 0 || !ledger.access().isBarred(copy, address)) {
+      return false;
+    }
+    long beganMillis = ledger.invitations().beganMillis();
+    return ledger.cache().restores().any()
+        || beganMillis == 0
+        || ledger.histories().after(copy, 0).entries().getFirst().timeMillis() < beganMillis;
   }
 
   /** Whether the account's departure is in the outbox. */

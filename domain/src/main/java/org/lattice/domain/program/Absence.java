@@ -65,7 +65,7 @@ record Absence(DomainAccess domain, String address, String conversation) {
           : completedFuture(true);
     }
     boolean listed = ledger.access().lists(copy, address);
-    if (Access.isLeaving(copy, address) || (!listed && !ledger.trusts(copy.host()))) {
+    if (services.views().isShutOut(copy, address) || (!listed && !ledger.trusts(copy.host()))) {
       return completedFuture(true);
     }
     Predicate<ConversationCopy> arrived =

@@ -24,6 +24,7 @@ import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
@@ -149,10 +150,12 @@ public final class Write {
   /** A restore may have lost the account since. Its first answer then awaits a new invitation. */
   private CompletableFuture<Boolean> isSavedButBarred(String conversation) {
     return domain.call(
-        services ->
-            services.ledger().invitations().predatesAccount(caller.address(), conversation)
-                ? new Inspector(domain).read(conversation, this::isSaved)
-                : completedFuture(false));
+        services -> {
+          Ledger ledger = services.ledger();
+          return Access.mayBeLost(ledger, ledger.conversation(conversation), caller.address())
+              ? new Inspector(domain).read(conversation, this::isSaved)
+              : completedFuture(false);
+        });
   }
 
   private CompletableFuture<Outcome> deny(String conversation, Change change, Throwable cause) {
@@ -160,6 +163,9 @@ public final class Write {
         conversation,
         (services, document) -> {
           ConversationCopy copy = services.ledger().conversation(conversation);
+          if (!Absence.isReason(cause) && services.views().mayHaveLost(copy)) {
+            throw Submission.unanswered(); // What has yet to come back may hold the first try.
+          }
           boolean stranger = !services.ledger().access().wasInvited(copy, caller.address());
           long seen = stranger ? copy.version() : document.version();
           CompletableFuture<Void> logged =
@@ -170,16 +176,17 @@ public final class Write {
                       .request(Denials.command(copy, seen, writer, change, cause));
           return logged.thenApply(
               _ -> {
-                checkDenial(services, conversation, change);
+                checkDenial(services, document, change);
                 throw Submission.unanswered(); // Another try got in first.
               });
         });
   }
 
-  /** Gives the first answer again, if that was a denial. */
-  private void checkDenial(Services services, String conversation, Change change) {
+  /** Gives the first answer again, if that was a denial. A try that was saved came before it. */
+  private void checkDenial(Services services, Conversation document, Change change) {
+    String conversation = document.id();
     ConversationCopy copy = services.ledger().conversation(conversation);
-    Denial denial = services.ledger().refusals().denial(copy, writer);
+    Denial denial = isSaved(document) ? null : services.ledger().refusals().denial(copy, writer);
     if (denial != null && Denials.isOf(denial, change)) {
       throw new Settled(Denials.answer(denial));
     }
@@ -200,8 +207,8 @@ public final class Write {
           if (copy.version() > 0 && !isRepeat(services, document)) {
             throw exists(conversation);
           }
-          checkDenial(services, conversation, change);
-          return submit(services, conversation, change, deltas(services, document, change))
+          checkDenial(services, document, change);
+          return submit(services, document, change, deltas(services, document, change))
               .thenApply(
                   outcome -> {
                     if (outcome instanceof Outcome.Refused refused
@@ -217,13 +224,13 @@ public final class Write {
     return withDocument(
         conversation,
         (services, document) -> {
-          checkDenial(services, conversation, change);
+          checkDenial(services, document, change);
           boolean admitted = Reads.admits(services, document, caller.address());
           if (!isRepeat(services, document)) {
             if (!admitted) {
               throw DeniedException.notFound(conversation);
             }
-            return submit(services, conversation, change, deltas(services, document, change));
+            return submit(services, document, change, deltas(services, document, change));
           }
           if (!admitted) {
             return repeatFromOutside(services, document, change);
@@ -231,7 +238,7 @@ public final class Write {
           Outcome lost = onLostBase(services, document, change);
           return lost != null
               ? completedFuture(lost)
-              : submit(services, conversation, change, repeated(services, document, change));
+              : submit(services, document, change, repeated(services, document, change));
         });
   }
 
@@ -295,7 +302,7 @@ public final class Write {
                       .noneMatch(one -> one.link().equals(refusals.refusedLink(copy, one)))) {
                 throw notFound;
               }
-              return submit(services, document.id(), change, deltas);
+              return submit(services, document, change, deltas);
             })
         .exceptionally(
             failure -> {
@@ -371,11 +378,13 @@ public final class Write {
   }
 
   private CompletableFuture<Outcome> submit(
-      Services services, String conversation, Change change, List<Delta> deltas) {
-    return submit(conversation, deltas)
+      Services services, Conversation document, Change change, List<Delta> deltas) {
+    return submit(document.id(), deltas)
         .thenApply(
             outcome -> {
-              checkDenial(services, conversation, change); // Another try's may have overtaken it.
+              if (!(outcome instanceof Outcome.Saved)) {
+                checkDenial(services, document, change); // Another try's may have overtaken it.
+              }
               return outcome;
             });
   }

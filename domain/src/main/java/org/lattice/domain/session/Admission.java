@@ -155,13 +155,6 @@ final class Admission {
       return;
     }
     boolean admitted = creating || access.admits(copy, document, address);
-    if (admitted
-        && !viewer.resumes()
-        && !access.lists(copy, address)
-        && document.version() < copy.version()) {
-      viewer.needs = copy.version(); // A departure leaves the outbox before the document has it.
-      return;
-    }
     if (!admitted && !viewer.resumed) {
       turnAway(viewer, document.version());
     } else if (document.version() < viewer.open.getVersion()) {
@@ -185,7 +178,7 @@ final class Admission {
     boolean stranger = viewer.asStranger != null;
     // Were a stranger to wait only for this copy, the wait would show that there is one.
     boolean sure =
-        Access.isLeaving(copy, viewer.session.address())
+        (viewer.question == null && view.isShutOut(viewer.session.address()))
             || (!copy.hosted() && !parts.ledger().trusts(copy.host()))
             || (!copy.hosted() && copy.stop() != null && takesPart(viewer))
             || (hostEndsBy(viewer, version) && !(stranger && targets.mayBeBehind(copy.id())));
@@ -206,7 +199,7 @@ final class Admission {
     return access.lists(copy, address)
         || (viewer.question != null
             && viewer.question.takesPart()
-            && !access.isBarred(copy, address));
+            && (copy.stop() != null || !access.isBarred(copy, address)));
   }
 
   /** One whose invitation had to be fetched starts at the host's head, not at that invitation. */

@@ -14,6 +14,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.lead.HostHeads;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
@@ -102,7 +103,7 @@ final class SubmittedRun {
     this.session = session;
     this.writer = writer;
     this.progressNanos = parts.loop().nanos();
-    if (parts.ledger().access().wasInvited(copy, writer.author())) {
+    if (wasInvited()) {
       view.holders().add(writer.author());
     } else {
       asStranger = view.holders().claimForStranger(writer.author());
@@ -176,9 +177,8 @@ final class SubmittedRun {
       close();
       return;
     }
-    // A barred account's writer may have saved deltas, from before a restore lost the account.
     if (asStranger != null
-        && (parts.ledger().access().wasInvited(copy, writer.author()) || isBarred())) {
+        && (wasInvited() || Access.mayBeLost(parts.ledger(), copy, writer.author()))) {
       String full = view.holders().refusal(writer.author());
       if (full != null) {
         defer(full);
@@ -201,7 +201,7 @@ final class SubmittedRun {
     }
     Refusal refusal = parts.ledger().refusals().of(copy, writer);
     if (refusal != null) {
-      if (pending.firstKey() >= refusal.getNumber()) {
+      if (pending.firstKey() >= Math.max(refusal.getNumber(), saved + 1)) {
         refuse(refusal, document);
       }
       return;
@@ -315,8 +315,8 @@ final class SubmittedRun {
         .send(Command.newBuilder().setConversation(copy.id()).setDenial(denial).build());
   }
 
-  private boolean isBarred() {
-    return parts.ledger().access().isBarred(copy, writer.author());
+  private boolean wasInvited() {
+    return parts.ledger().access().wasInvited(copy, writer.author());
   }
 
   /** Whether the copy is known to lack nothing that the host had when this was first called. */
@@ -371,10 +371,9 @@ final class SubmittedRun {
     if (pending.firstKey() > from + 1 || pending.lastKey() <= from) {
       return;
     }
-    // The invitation may be on its way. If not, the host refuses, whether or not it has the name.
-    if (!copy.hosted()
-        && !parts.ledger().access().wasInvited(copy, writer.author())
-        && !holdsAllOfHost()) {
+    boolean outsider =
+        !wasInvited() && !(copy.hosted() && pending.firstEntry().getValue().creates());
+    if (outsider && !holdsAllOfHost()) { // The invitation may be on its way.
       if (parts.loop().nanos() - progressNanos > ORPHAN_NANOS) {
         defer(pending.firstKey(), NOT_HERE);
       }
@@ -392,17 +391,18 @@ final class SubmittedRun {
       defer(from + 1, full);
       return;
     }
-    if (isBarred()) {
-      // The host lists the address, and would take the delta.
+    if (outsider) {
+      // The host would take a barred account's delta, and it must not be told apart from a
+      // stranger.
       if (!synced) {
         parts.barrier(
             () -> {
               synced = true;
               pump();
             });
-      } else if (copy.outbox().lastNumber(writer) == 0 && holdsAllOfHost()) {
+      } else if (copy.outbox().lastNumber(writer) == 0) {
         var refusal = notParticipant();
-        deny(known + 1, document.version(), refusal.code(), refusal.getMessage());
+        deny(known + 1, seenVersion(document), refusal.code(), refusal.getMessage());
       }
       return;
     }

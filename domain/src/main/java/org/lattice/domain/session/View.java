@@ -89,6 +89,8 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
     HostHeads hostHeads();
 
+    boolean isShutOut(ConversationCopy copy, String account);
+
     /** Runs {@code done} once the host has sent what it held back, or that has taken too long. */
     void prepareRead(ConversationCopy copy, String account, Runnable done);
 
@@ -136,6 +138,10 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   HostHeads.Question askHost(String address, BooleanSupplier wanted, Runnable answered) {
     return owner.hostHeads().ask(copy.id(), address, wanted, parts.loop().guard(answered));
+  }
+
+  boolean isShutOut(String address) {
+    return owner.isShutOut(copy, address);
   }
 
   /** Runs {@code done} once the status is true of a snapshot. */

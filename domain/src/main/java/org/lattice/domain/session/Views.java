@@ -24,6 +24,7 @@ import org.lattice.domain.lead.HostHeads;
 import org.lattice.domain.lead.HostStates;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.lead.Targets;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -126,6 +127,19 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   public boolean isKeptCurrent(ConversationCopy copy, long sinceNanos) {
     return copy.hosted()
         || (hosts.isSteadySince(copy.host(), sinceNanos) && glances.isAsked(copy.id()));
+  }
+
+  /** Whether the copy may lack what this domain had before it was restored. */
+  public boolean mayHaveLost(ConversationCopy copy) {
+    return copy.hosted()
+        ? isRecovering()
+        : ledger.cache().restores().any()
+            && (copy.stop() != null || !hosts.wasEverSteady(copy.host()));
+  }
+
+  /** Whether the account has left. A departure from a backup may have been answered long ago. */
+  public boolean isShutOut(ConversationCopy copy, String account) {
+    return Access.isLeaving(copy, account) && !mayHaveLost(copy);
   }
 
   private boolean isBehind(ConversationCopy copy) {
@@ -353,6 +367,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     @Override
     public HostHeads hostHeads() {
       return hostHeads;
+    }
+
+    @Override
+    public boolean isShutOut(ConversationCopy copy, String account) {
+      return Views.this.isShutOut(copy, account);
     }
 
     @Override

@@ -1,0 +1,77 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.program.Change;
+import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.Write;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Denial;
+
+/** Bob's domain is restored from before a write of his was saved, and he repeats it. */
+class RepeatAfterRestoreTest extends CallStory {
+  private static final String C = "c.test";
+  private static final String CAROL = "carol@c.test";
+
+  RepeatAfterRestoreTest() {
+    super(C);
+  }
+
+  @Test
+  void aWriteThatTheHistoryHasIsSavedThoughItsRepeatWasDenied() {
+    Write write = write(BOB, "k");
+    Change change = message(write, 0, "kept");
+    ByteString backup = backUp(B);
+    Outcome first = await(write.apply(PAD, change));
+    federation.linkDown(B);
+    federation.domain(B).restore(backup, 3);
+    // As a server of an earlier release did, or one that no longer trusted the host.
+    Ledger ledger = requireNonNull(nodeOf(BOB).domain().services()).ledger();
+    ConversationCopy copy = ledger.conversation(PAD);
+    WriterId writer = await(reads(ALICE).changes(PAD, 1, 1)).versions().getFirst().writer();
+    Denial.Builder denial =
+        Denial.newBuilder()
+            .setRefusal(Refusals.refusal(copy, writer, 1, "not_found", "No."))
+            .setSeenVersion(copy.version())
+            .setRequest(ByteString.copyFromUtf8("a digest"));
+    Command command = Command.newBuilder().setConversation(PAD).setDenial(denial).build();
+    await(requireNonNull(nodeOf(BOB).domain().services()).leadership().request(command));
+    assertThat(ledger.refusals().denial(copy, writer)).isNotNull();
+
+    federation.heal(B);
+    federation.runFor(ofSeconds(20));
+    assertThat(await(post(BOB, "k", "kept"))).isEqualTo(first);
+  }
+
+  @Test
+  void aSavedPrivateReplyIsNotForbiddenWhileItsHostRecovers() {
+    federation.account(CAROL);
+    save(new Op.SetParticipant(CAROL, Role.EDITOR));
+    ByteString backup = backUp(B);
+    List<Op> ops =
+        List.of(
+            new Op.SetAttribute("parent", PAD + "#1"), new Op.SetParticipant(CAROL, Role.EDITOR));
+    Outcome first = await(write(BOB, "k").create("b.test/aside", ops));
+    save(new Op.RemoveParticipant(CAROL));
+    federation.runFor(ofSeconds(3));
+    federation.linkDown(C);
+    federation.domain(B).restore(backup, 3);
+    federation.runFor(ofSeconds(10));
+
+    assertThat(answer(write(BOB, "k").create("b.test/aside", ops))).isEqualTo("unavailable");
+    federation.heal(C);
+    federation.runFor(ofSeconds(20));
+    assertThat(await(write(BOB, "k").create("b.test/aside", ops))).isEqualTo(first);
+  }
+}
