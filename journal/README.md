@@ -148,6 +148,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Typing after text that is still held](web-typing-after-held-text.md) | |
 | [One status, and controls that claim nothing](web-one-status.md) | |
 | [The first line's marker](web-first-line.md) | |
+| [A page never moves words](web-no-moves.md) | |
 | [Reading pasted HTML](web-pasting.md) | |
 | [Using the app and the APIs with awkward input](using-the-app-hard.md) | Two creations of a name no longer merge: [two-creations-of-one-name](two-creations-of-one-name.md). |
 
