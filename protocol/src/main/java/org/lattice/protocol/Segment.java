@@ -21,6 +21,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * followed history is stored without anyone reading it, and so is never decoded.
  */
 public final class Segment {
+  public static final int MOST_ENTRIES = 2048;
+
   private static final int FULL_ENTRIES = 512;
   private static final int FULL_BYTES = 64 << 10;
   private static final int VERSION_WEIGHT = 200;
@@ -223,7 +225,10 @@ public final class Segment {
         : new Segment(conversation, hashAt(version), List.copyOf(versionsAfter(version)), head());
   }
 
-  /** The part up to a version. Nobody signed that end. */
+  /**
+   * The part up to a version, to be read. It is no history that others can check: nobody signed
+   * that end, and a writer's only proof may lie after it.
+   */
   public Segment prefix(long version) {
     return new Segment(
         conversation, outline.afterHash(), versions().subList(0, offset(version)), null);

@@ -23,7 +23,6 @@ import org.lattice.trust.proto.TrustProto.Proof;
 /** A segment's bytes. */
 final class SegmentCodec {
   private static final int MAX_RUN_BYTES = 2 * Limits.ENTRY_BYTES;
-  private static final int MAX_ENTRIES = 2048;
   private static final int MAX_HEADER_BYTES = 2048;
   private static final int MAX_PROOF_BYTES = 1100;
   private static final int HASH_BYTES = 32;
@@ -169,7 +168,7 @@ final class SegmentCodec {
   private static List<Signed> run(SegmentParts in) throws BadHistoryException, IOException {
     ByteString run =
         in.compressed() ? UnsafeByteOperations.unsafeWrap(inflate(in.body())) : in.body();
-    return SegmentParts.readRun(run, MAX_ENTRIES);
+    return SegmentParts.readRun(run, Segment.MOST_ENTRIES);
   }
 
   /** Segments are joined before their proofs are checked, and the result must still be readable. */

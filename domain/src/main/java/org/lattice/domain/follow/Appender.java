@@ -2,56 +2,57 @@ package org.lattice.domain.follow;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Appends;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
-import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.ledger.Seam;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Verdict;
 import org.lattice.domain.schedule.Allowance;
-import org.lattice.domain.schedule.BackgroundWork;
-import org.lattice.platform.LruMap;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Head;
 
 /** Checks one peer's segments against what this domain holds, and logs those that continue it. */
-final class Appender {
+public class Appender {
   private static final int LOOK_BACKS_PER_SECOND = 32;
+
+  protected final Screening screening;
 
   private final LeaderTerm term;
   private final Timekeeper time;
   private final Link link;
-  private final Screening screening;
   private final Forks forks;
 
   /** By conversation, the last segment that is on its way into the log. */
   private final Map<String, Segment> unapplied = new HashMap<>();
 
-  /** By hosted conversation, the peer's history, while it is being held against ours. */
-  final Map<String, Branch> branches = new HashMap<>();
+  /** By conversation that ends at a cut, the host's history, while it is being read up to there. */
+  private final Map<String, Seam> seams = new HashMap<>();
 
-  /** By hosted conversation, what its last branch showed of heads whose key had ended. */
-  private final Map<String, CoveredHeads> readAhead = new LruMap<>(Fetcher.MOST_FETCHES);
+  /** Those whose earlier history failed its check, and that must go on without it. */
+  private final Set<String> unmendable = new HashSet<>();
 
   /** Comparing an old segment with our history may decode a block. */
   private final Allowance lookBacks;
 
   /** What became of a segment that was not turned down. */
-  sealed interface Outcome {
+  public sealed interface Outcome {
     Outcome LOGGED = new Logged();
     Outcome KNOWN = new Known();
     Outcome CONFLICTS = new Conflicts();
 
     record Logged() implements Outcome {}
 
-    /** It brings nothing new. */
+    /** It brings nothing for the log. */
     record Known() implements Outcome {}
 
     /** The host signed it, and it contradicts our history. One of the two will be stopped. */
@@ -60,26 +61,21 @@ final class Appender {
     record NeedsSigners(List<Signatures.Claim> claims) implements Outcome {}
   }
 
-  Appender(
-      LeaderTerm term,
-      SignerGate signerGate,
-      Timekeeper time,
-      BackgroundWork background,
-      Link link) {
+  protected Appender(LeaderTerm term, FetchParts fetching, Link link) {
     this.term = term;
-    this.time = time;
+    this.time = fetching.time();
     this.link = link;
-    this.screening = new Screening(term.loop(), term.ledger(), signerGate);
-    this.forks = new Forks(term, signerGate, background);
+    this.screening = new Screening(term.loop(), term.ledger(), fetching.signerGate());
+    this.forks = new Forks(term, fetching.signerGate(), fetching.background());
     this.lookBacks =
         new Allowance(LOOK_BACKS_PER_SECOND, LOOK_BACKS_PER_SECOND, term.loop().nanos());
   }
 
-  /** The version that the conversation, or its branch, has once it has taken what it was given. */
-  long proposed(ConversationCopy copy) {
-    Branch branch = copy.hosted() ? branches.get(copy.id()) : null;
-    if (branch != null) {
-      return branch.reached();
+  /** The version after which the peer's history is needed, once what it gave has been taken. */
+  public long proposed(ConversationCopy copy) {
+    Seam seam = copy.endsAtCut() ? seams.get(copy.id()) : null;
+    if (seam != null) {
+      return seam.reached();
     }
     Segment last = unapplied.get(copy.id());
     return last == null ? copy.version() : last.end();
@@ -87,6 +83,12 @@ final class Appender {
 
   boolean isIdle() {
     return unapplied.isEmpty();
+  }
+
+  /** The next connection's host may have another history, which only our own head can show. */
+  void disconnected() {
+    seams.clear();
+    unmendable.clear();
   }
 
   void appended(ConversationCopy copy) {
@@ -98,6 +100,7 @@ final class Appender {
 
   /** What is on its way will not apply. Returns whether anything was. */
   boolean forget(ConversationCopy copy) {
+    seams.remove(copy.id());
     return unapplied.remove(copy.id()) != null;
   }
 
@@ -107,7 +110,7 @@ final class Appender {
    * @param suspect has its signatures checked before it is logged
    * @param hurried starts a round for it
    */
-  Outcome append(
+  public Outcome append(
       ConversationCopy copy,
       ReceivedSegment received,
       boolean inStep,
@@ -115,32 +118,23 @@ final class Appender {
       boolean hurried)
       throws BadHistoryException {
     Segment segment = received.segment();
-    Branch branch = copy.hosted() ? branches.get(copy.id()) : null;
-    if (branch != null) {
-      return read(copy, received, branch);
+    Seam seam = copy.endsAtCut() ? seams.get(copy.id()) : null;
+    if (seam != null) {
+      try {
+        return readUpToCut(copy, received, seam);
+      } catch (BadHistoryException _) {
+        seams.remove(copy.id());
+        unmendable.add(copy.id());
+      }
     }
-    Segment last = unapplied.get(copy.id());
-    long proposed = last == null ? copy.version() : last.end();
-    ByteString proposedHash = last == null ? copy.hash() : last.endHash();
-    boolean fresh = segment.end() > proposed;
-    boolean agrees =
-        fresh ? segment.hashAt(proposed).equals(proposedHash) : agreesWithHeld(copy, segment);
-    if (agrees && !fresh) {
+    long proposed = proposed(copy);
+    boolean agrees = agrees(copy, segment);
+    if (agrees && segment.end() <= proposed) {
       return Outcome.KNOWN;
     }
-    CoveredHeads ahead = copy.hosted() ? readAhead.get(copy.id()) : null;
-    boolean needsCover =
-        copy.hosted()
-            && screening.hasEndedKey(copy, segment)
-            && (ahead == null || !ahead.isBare(segment, term.loop().nanos()));
-    List<Signatures.Claim> unknown = screening.keys(copy, received, inStep, needsCover);
+    List<Signatures.Claim> unknown = screening.keys(copy, received, inStep);
     if (!unknown.isEmpty()) {
       return new Outcome.NeedsSigners(unknown);
-    }
-    if ((!agrees && copy.hosted()) || (needsCover && (ahead == null || !ahead.covers(segment)))) {
-      term.ledger().signers().signatures().verify(segment);
-      branches.put(copy.id(), new Branch(term.ledger(), agrees ? copy.version() : 0));
-      return Outcome.KNOWN;
     }
     if (!agrees && copy.isBorrowed()) {
       judgeLoan(copy, false);
@@ -155,8 +149,29 @@ final class Appender {
       }
       return Outcome.CONFLICTS;
     }
+    if (copy.endsAtCut() && proposed == copy.version() && !unmendable.contains(copy.id())) {
+      seams.put(copy.id(), new Seam(Seam.startFor(copy.version())));
+      return Outcome.KNOWN;
+    }
     // Checking here spares the siblings, when this node would have to check anyway.
-    boolean verified = received.verified() || copy.pinned() || copy.hosted() || suspect;
+    return log(copy, received, copy.pinned() || suspect, hurried);
+  }
+
+  /** Whether the segment fits the history up to {@link #proposed}. */
+  protected final boolean agrees(ConversationCopy copy, Segment segment) {
+    Segment last = unapplied.get(copy.id());
+    long proposed = last == null ? copy.version() : last.end();
+    return segment.end() > proposed
+        ? segment.hashAt(proposed).equals(last == null ? copy.hash() : last.endHash())
+        : agreesWithHeld(copy, segment);
+  }
+
+  /** Logs a segment that continues its conversation, and whose keys have passed. */
+  protected final Outcome log(
+      ConversationCopy copy, ReceivedSegment received, boolean verify, boolean hurried)
+      throws BadHistoryException {
+    Segment segment = received.segment();
+    boolean verified = received.verified() || verify;
     if (verified && !received.verified()) {
       term.ledger().signers().signatures().verify(segment);
     }
@@ -171,21 +186,29 @@ final class Appender {
     return Outcome.LOGGED;
   }
 
-  private Outcome read(ConversationCopy copy, ReceivedSegment received, Branch branch)
+  private Outcome readUpToCut(ConversationCopy copy, ReceivedSegment received, Seam seam)
       throws BadHistoryException {
-    if (received.segment().end() > branch.reached()) {
-      boolean ended = screening.hasEndedKey(copy, received.segment());
-      List<Signatures.Claim> unknown = screening.keys(copy, received, false, ended);
-      if (!unknown.isEmpty()) {
-        return new Outcome.NeedsSigners(unknown);
-      }
-      term.ledger().signers().signatures().verify(received.segment());
-      branch.read(copy, received.segment(), !ended, term.loop().nanos());
-      if (ended) {
-        readAhead.put(copy.id(), branch.heads());
-      }
+    Segment segment = received.segment();
+    if (segment.end() <= seam.reached()) {
+      return Outcome.KNOWN;
     }
-    return Outcome.KNOWN;
+    long last = Math.min(segment.end(), copy.version());
+    if (!segment.hashAt(last).equals(term.ledger().histories().hashAt(copy, last))) {
+      throw new BadHistoryException("version " + last + " is of another history");
+    }
+    List<Signatures.Claim> unknown = screening.keys(copy, received, false);
+    if (!unknown.isEmpty()) {
+      return new Outcome.NeedsSigners(unknown);
+    }
+    term.ledger().signers().signatures().verify(segment);
+    if (segment.end() <= copy.version()) {
+      seam.read(segment);
+      return Outcome.KNOWN;
+    }
+    seams.remove(copy.id());
+    term.rounds().add(seam.command(segment, term.ledger().domain(), time));
+    unapplied.put(copy.id(), segment);
+    return Outcome.LOGGED;
   }
 
   /** The command that logs a segment. For any thread. */

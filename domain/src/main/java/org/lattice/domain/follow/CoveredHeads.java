@@ -13,7 +13,7 @@ import org.lattice.protocol.Segment;
  * head signed again when the host revokes a key, so this follows the hashes to a head that counts,
  * which covers those on the way. It keeps the earliest, and another reading finds the rest.
  */
-final class CoveredHeads {
+public final class CoveredHeads {
   private static final int MOST = 1 << 14;
 
   /** After this, a reading that found no cover is repeated, since the root may acknowledge one. */
@@ -27,7 +27,7 @@ final class CoveredHeads {
   private long readNanos;
 
   /** Takes the next segment. If its head {@code counts}, that signature has been checked. */
-  void read(Segment segment, boolean counts, long nowNanos) throws BadHistoryException {
+  public void read(Segment segment, boolean counts, long nowNanos) throws BadHistoryException {
     long keyMillis = segment.versions().getLast().entry().keyTimeMillis();
     // A thief could otherwise date one last entry before his key ended.
     if (!bare.isEmpty() && (!continues(segment) || keyMillis < lastKeyMillis)) {
@@ -45,12 +45,12 @@ final class CoveredHeads {
     readNanos = nowNanos;
   }
 
-  boolean covers(Segment segment) {
+  public boolean covers(Segment segment) {
     return covered.contains(segment.endHash());
   }
 
   /** Whether no head that counts has lately been found to follow the segment's. */
-  boolean isBare(Segment segment, long nowNanos) {
+  public boolean isBare(Segment segment, long nowNanos) {
     return bare.contains(segment.endHash()) && nowNanos - readNanos < BARE_NANOS;
   }
 

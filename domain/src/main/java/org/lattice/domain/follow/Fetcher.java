@@ -30,8 +30,8 @@ import org.lattice.protocol.proto.FederationProto.Head;
  * the log. Anything else starts a {@link Fetch}, so a late or bad segment holds up no other
  * conversation.
  */
-final class Fetcher {
-  static final int MOST_FETCHES = 65_536;
+public final class Fetcher {
+  public static final int MOST_FETCHES = 65_536;
   private static final int MOST_REMEMBERED = 4096;
 
   /** For this long after an outage, what arrives may have been written during it. */
@@ -56,7 +56,7 @@ final class Fetcher {
   private final Map<String, Integer> drops = new LruMap<>(MOST_REMEMBERED);
 
   /** Whoever the history is fetched for. */
-  interface Owner {
+  public interface Owner {
     /** Whether someone in this domain waits for the conversation. */
     boolean isWatched(ConversationCopy copy);
 
@@ -74,13 +74,22 @@ final class Fetcher {
   }
 
   Fetcher(LeaderTerm term, FetchParts fetching, Link link, String host, Owner owner) {
+    this(term, fetching, link, host, owner, new Appender(term, fetching, link));
+  }
+
+  public Fetcher(
+      LeaderTerm term,
+      FetchParts fetching,
+      Link link,
+      String host,
+      Owner owner,
+      Appender appender) {
     this.term = term;
     this.link = link;
     this.host = host;
     this.waiting = fetching.waiting();
     this.owner = owner;
-    this.appender =
-        new Appender(term, fetching.signerGate(), fetching.time(), fetching.background(), link);
+    this.appender = appender;
     this.wants = new Wants(term.loop(), Wants.Peer.over(link), this::reached);
     this.signerWait =
         new SignerWait(term.loop(), fetching.signerGate(), link, this::drain, this::dropNext);
@@ -91,13 +100,14 @@ final class Fetcher {
   }
 
   /** Whether everything that is known of is in the log. */
-  boolean isIdle() {
+  public boolean isIdle() {
     return fetches.isEmpty() && appender.isIdle();
   }
 
-  /** Of our own conversations, those whose history is read into a branch, and not logged. */
-  Map<String, Branch> branches() {
-    return appender.branches;
+  /** Whether the conversation's history has lately failed a check, or not come. */
+  public boolean isFailing(String conversation) {
+    Fetch fetch = fetches.get(conversation);
+    return fetch != null && fetch.failures > 0;
   }
 
   @Nullable Fetch find(String conversation) {
@@ -109,7 +119,7 @@ final class Fetcher {
     return landing;
   }
 
-  boolean isFetching(String conversation) {
+  public boolean isFetching(String conversation) {
     return fetches.containsKey(conversation);
   }
 
@@ -117,24 +127,25 @@ final class Fetcher {
     return wants.lastId();
   }
 
-  void connected() {
+  public void connected() {
     wants.newConnection();
     fetches.values().forEach(wants::queue);
   }
 
   /** Only the connection that brought a segment can vouch for the host that sent it. */
-  void disconnected() {
+  public void disconnected() {
     signerWait.clear();
+    appender.disconnected();
     fetches.values().forEach(fetch -> dropBeyond(fetch, -1));
   }
 
   /** Forgets everything. */
-  void close() {
+  public void close() {
     List.copyOf(fetches.values()).forEach(this::end);
   }
 
   /** Nobody waits for a {@code bulk} one. */
-  void segment(ReceivedSegment received, boolean bulk) {
+  public void segment(ReceivedSegment received, boolean bulk) {
     Segment segment = received.segment();
     ConversationCopy copy =
         isOfHost(segment.conversation())
@@ -169,7 +180,7 @@ final class Fetcher {
   }
 
   /** The peer has this version. Unless it is {@code coming}, it must be wanted. */
-  boolean named(Head head, boolean coming) {
+  public boolean named(Head head, boolean coming) {
     if (!belongs(head.getConversation())) {
       return false;
     }
@@ -211,7 +222,7 @@ final class Fetcher {
   }
 
   /** Call it once the packets before the answer have been handled. */
-  void answered(Answer answer) {
+  public void answered(Answer answer) {
     Head head = answer.getHead();
     wants.closed(head.getConversation(), answer.getWant());
     Fetch fetch = fetches.get(head.getConversation());
@@ -245,7 +256,7 @@ final class Fetcher {
     endIfComplete(fetch, copy);
   }
 
-  void appended(ConversationCopy copy) {
+  public void appended(ConversationCopy copy) {
     appender.appended(copy);
     if (!landing.isEmpty()) {
       landing.computeIfPresent(
@@ -275,12 +286,17 @@ final class Fetcher {
     return fetch;
   }
 
+  /** The log dropped what this peer sent, which is asked for again after a rest. */
+  public void misfit(ConversationCopy copy) {
+    var _ = dropped(copy, null, true);
+  }
+
   /** Whether history of the conversation from this peer is on its way into the log. */
-  boolean hasProposed(ConversationCopy copy) {
+  public boolean hasProposed(ConversationCopy copy) {
     return appender.proposed(copy) > copy.version();
   }
 
-  void signersArrived() {
+  public void signersArrived() {
     signerWait.retryAll();
   }
 
@@ -288,7 +304,9 @@ final class Fetcher {
       ConversationCopy copy, ReceivedSegment received, boolean inStep, boolean bulk) {
     try {
       Outcome outcome = appender.append(copy, received, inStep, false, !bulk);
-      return outcome instanceof Outcome.Logged || outcome instanceof Outcome.Known;
+      return outcome instanceof Outcome.Logged
+          || (outcome instanceof Outcome.Known
+              && received.segment().end() <= appender.proposed(copy));
     } catch (BadHistoryException _) {
       return false; // Its fetch finds the same, and acts on it.
     }
@@ -323,7 +341,7 @@ final class Fetcher {
           case Outcome.Logged _ -> fetch.failures = 0;
           case Outcome.Known _ -> {
             if (appender.proposed(copy) < next.segment().end()) {
-              wants.ask(fetch); // A branch is read from an earlier version.
+              wants.ask(fetch); // It is being read from an earlier version.
             }
           }
         }

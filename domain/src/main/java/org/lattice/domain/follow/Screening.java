@@ -24,7 +24,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * the operator trusts now. Signatures and rebases give the same answer at any time, so they can
  * wait until a node shows the history.
  */
-final class Screening {
+public final class Screening {
   /** For how long a verdict on keys stands, whatever the operator does meanwhile. */
   private static final long VERDICT_MILLIS = 1000;
 
@@ -70,7 +70,7 @@ final class Screening {
   }
 
   /** {@code covered} says that a later head, whose key counts, stands in for this one's key. */
-  List<Signatures.Claim> keys(
+  public List<Signatures.Claim> keys(
       ConversationCopy copy, ReceivedSegment received, boolean inStep, boolean covered)
       throws BadHistoryException {
     long now = loop.wallMillis();
@@ -120,7 +120,7 @@ final class Screening {
   }
 
   /** Whether the head's key is known to be the host's, and does not count for it. */
-  boolean hasEndedKey(ConversationCopy copy, Segment segment) throws BadHistoryException {
+  public boolean hasEndedKey(ConversationCopy copy, Segment segment) throws BadHistoryException {
     Signatures.Claim head = Signatures.claims(segment).getFirst();
     Signer signer = signerGate.find(head.proof().getSigner());
     if (signer == null || !signer.domain().equals(copy.host())) {

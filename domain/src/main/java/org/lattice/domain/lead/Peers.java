@@ -22,7 +22,6 @@ import org.lattice.domain.follow.HeadRenewal;
 import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.Lender;
 import org.lattice.domain.follow.ReceivedSegment;
-import org.lattice.domain.follow.Recovery;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.follow.WaitingHistory;
 import org.lattice.domain.host.EndedRoles;
@@ -41,6 +40,7 @@ import org.lattice.domain.link.Links;
 import org.lattice.domain.presence.Exchange;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.recovery.Recovery;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.RelayPort;
 import org.lattice.platform.Worker;
@@ -288,7 +288,7 @@ final class Peers implements Links.Handler {
     // As follower.
     for (ReceivedSegment segment : segments) {
       boolean ours =
-          !recovery.takesEdits()
+          recovery.isActive()
               && Names.isHostedBy(segment.segment().conversation(), ledger.domain());
       if (!ours || !recovery.segment(link, segment)) {
         host.subscription().segment(segment, bulk);

@@ -31,6 +31,7 @@ import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.proto.LedgerProto.SeamProofs;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.domain.proto.LedgerProto.Verdict;
 import org.lattice.platform.Store;
@@ -62,6 +63,9 @@ final class Application {
 
   private long orderedBytes;
   private @Nullable Cut cut;
+
+  /** The blocks that make whole the history that had been cut at the start version. */
+  private List<Segment> mending = List.of();
 
   /** The host has contradicted the borrowed versions. */
   private boolean disowned;
@@ -104,6 +108,7 @@ final class Application {
       if (copy.version == cut.getBadVersion()) {
         copy.changedIndex = index;
         copy.retreatIndex = index;
+        copy.endsAtCut = cut.getGoodVersion() > 0;
         Retreat.to(ledger, copy, cut.getGoodVersion());
       }
     } else if (cut != null || disowned) {
@@ -112,6 +117,8 @@ final class Application {
     if (copy.version < version) {
       copy.changedIndex = index;
       announce(listener -> listener.cut(copy, locals));
+    } else if (!mending.isEmpty()) {
+      ledger.cache().mend(copy, startVersion, mending);
     }
   }
 
@@ -132,6 +139,8 @@ final class Application {
       if (format >= 3) {
         listRemovedAgain(version, localsVersion);
       }
+      // A loan begins where a block ends.
+      copy.endsAtCut = version > 0 && (before == null || version != before.getVersion());
       ledger.cache().cut(copy, version);
     }
   }
@@ -371,6 +380,9 @@ final class Application {
       announce(listener -> listener.misfit(copy));
       return;
     }
+    if (copy.endsAtCut && append.hasSeam()) {
+      mend(whole, append.getSeam());
+    }
     if (append.getBorrowed() && !copy.isBorrowed()) {
       copy.beforeLoan =
           BeforeLoan.newBuilder()
@@ -400,6 +412,15 @@ final class Application {
     }
     if (copy.stop != null) {
       setStop(null);
+    }
+  }
+
+  /** It changes only how this node stores the history, so an earlier release may leave it out. */
+  private void mend(Segment crossing, SeamProofs proofs) {
+    try {
+      mending = Seam.mend(ledger.histories().after(copy, copy.version - 1), crossing, proofs);
+    } catch (BadHistoryException _) {
+      // The block stays as the cut left it.
     }
   }
 

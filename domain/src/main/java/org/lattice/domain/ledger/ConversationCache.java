@@ -298,6 +298,15 @@ public final class ConversationCache {
     write(copy, batch);
   }
 
+  /** Makes the block that ends at a cut whole, once a log entry is applied in full. */
+  void mend(ConversationCopy copy, long cut, List<Segment> blocks) {
+    Store.Batch batch = new Store.Batch();
+    dirtyBytes -= copy.tailBytes;
+    histories.replace(copy, cut, blocks, batch);
+    weigh(copy);
+    write(copy, batch);
+  }
+
   private ConversationCopy load(String id) {
     ConversationCopy copy = new ConversationCopy(id, settings.domain(), outboxShares);
     copy.documentDueNanos = saver.nextDueNanos();

@@ -54,6 +54,9 @@ public final class ConversationCopy {
   /** The log entry that last took back history that was valid, or 0. */
   long retreatIndex;
 
+  /** Whether a cut has left its last block without signatures, on any node. See {@link Seam}. */
+  boolean endsAtCut;
+
   /** The first version ordered here after a restore, and not recovered. 0 if there is none. */
   long freshVersion;
 
@@ -218,6 +221,10 @@ public final class ConversationCopy {
     return beforeLoan != null;
   }
 
+  public boolean endsAtCut() {
+    return endsAtCut;
+  }
+
   /** The last version that is not borrowed. */
   public long versionBeforeLoan() {
     return beforeLoan == null ? version : beforeLoan.getVersion();
@@ -320,6 +327,7 @@ public final class ConversationCopy {
     freshVersion = row.getFreshVersion();
     freshIndex = row.getFreshIndex();
     retreatIndex = row.getRetreatIndex();
+    endsAtCut = row.getEndsAtCut();
     beforeLoan = row.hasBeforeLoan() ? row.getBeforeLoan() : null;
     exactFromMillis = row.getExactFromMs();
     exactFromVersion = row.getExactFromVersion();
@@ -344,6 +352,7 @@ public final class ConversationCopy {
             .setFreshVersion(freshVersion)
             .setFreshIndex(freshIndex)
             .setRetreatIndex(retreatIndex)
+            .setEndsAtCut(endsAtCut)
             .setExactFromMs(exactFromMillis)
             .setExactFromVersion(exactFromVersion)
             .setMembers(members.bytes())

@@ -101,6 +101,7 @@ public final class Histories {
     copy.tail.add(segment);
     copy.tailEntries += segment.size();
     copy.tailBytes += segment.entryBytes();
+    copy.endsAtCut = false;
     copy.version = segment.end();
     copy.hash = segment.endHash();
     copy.timeMillis = segment.outline().timeMillis();
@@ -121,7 +122,7 @@ public final class Histories {
     clearTail(copy);
   }
 
-  /** Drops the entries after a version. What is left of its segment keeps no signed head. */
+  /** Drops the entries after a version. What is left of its block needs a {@link Seam}. */
   void cut(ConversationCopy copy, long version, Store.Batch batch) {
     Segment straddling = after(copy, version);
     List<Segment> kept = new ArrayList<>(copy.tail.after(0));
@@ -143,6 +144,19 @@ public final class Histories {
     copy.hash = straddling.hashAt(version);
     copy.lastHashes.clear();
     copy.lastOwnDeltas.startAfter(version);
+    forgetBlocks();
+  }
+
+  /** Replaces the stored block that ends at a cut, and as much of the tail as the blocks hold. */
+  void replace(ConversationCopy copy, long cut, List<Segment> blocks, Store.Batch batch) {
+    batch.delete(Keys.BLOCK.of(copy.id(), cut));
+    blocks.forEach(block -> put(block, batch));
+    copy.tail.after(blocks.getLast().end()).forEach(segment -> put(segment, batch));
+    clearTail(copy);
+    forgetBlocks();
+  }
+
+  private void forgetBlocks() {
     recent.clear();
     hashes.clear();
     served.clear();

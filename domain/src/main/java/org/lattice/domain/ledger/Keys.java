@@ -115,6 +115,8 @@ public enum Keys {
   BORROWING('Y'),
   /** Host: its Audience. */
   AUDIENCE('X'),
+  /** Hosted conversation that a recovery is cutting: the Command that continues it. */
+  SEAM('u'),
   /** Stopped conversation: nothing. */
   STOPPED('x'),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

@@ -1,11 +1,17 @@
-package org.lattice.domain.follow;
+package org.lattice.domain.recovery;
+
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.follow.CoveredHeads;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Seam;
+import org.lattice.domain.ledger.Timekeeper;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 
@@ -17,21 +23,27 @@ import org.lattice.protocol.Segment;
 final class Branch {
   private final Histories histories;
   private final Hallmarks hallmarks;
+  private long start;
   private long reached;
+  private Seam seam;
   private @Nullable Parting parting;
   private ByteString hash = ByteString.EMPTY;
   private BranchEnd end = new BranchEnd(0, 0, null);
   private boolean endCounts;
   private CoveredHeads heads = new CoveredHeads();
 
-  /** The last version that both have, and the follower's hashes of it and of the next. */
-  private record Parting(long version, ByteString hash, ByteString nextHash) {}
+  /**
+   * The last version that both have, the follower's hashes of it and the next, and their segment.
+   */
+  private record Parting(long version, ByteString hash, ByteString nextHash, Segment segment) {}
 
-  /** It starts again from version 0 if the two have parted before {@code after}. */
+  /** It starts again from version 0 if the two part, since a cut needs the earlier signatures. */
   Branch(Ledger ledger, long after) {
     this.histories = ledger.histories();
     this.hallmarks = ledger.hallmarks();
+    this.start = after;
     this.reached = after;
+    this.seam = new Seam(after);
   }
 
   long reached() {
@@ -68,6 +80,11 @@ final class Branch {
         : -1;
   }
 
+  /** What continues our history with this one, once ours is cut where they part. */
+  Command crossing(String ownDomain, Timekeeper time) {
+    return seam.command(requireNonNull(parting).segment(), ownDomain, time);
+  }
+
   /** Takes a segment that we signed, and that holds the version after {@link #reached}. */
   void read(ConversationCopy copy, Segment segment, boolean counts, long nowNanos)
       throws BadHistoryException {
@@ -76,23 +93,32 @@ final class Branch {
         throw discontinuous(segment);
       }
     } else if (reached <= copy.version()) {
-      if (!agrees(copy, segment, reached)) {
-        if (reached == 0) {
-          throw discontinuous(segment);
-        }
+      boolean parted = !agrees(copy, segment, reached);
+      boolean parts = !agrees(copy, segment, Math.min(segment.end(), copy.version()));
+      if (parted && reached == 0) {
+        throw discontinuous(segment);
+      }
+      if (parted || (parts && start > Seam.startFor(reached))) {
+        start = 0;
         reached = 0;
+        seam = new Seam(0);
         heads = new CoveredHeads();
         return;
       }
-      if (!agrees(copy, segment, Math.min(segment.end(), copy.version()))) {
+      if (parts) {
         long common = reached;
         while (agrees(copy, segment, common + 1)) {
           common++;
         }
-        parting = new Parting(common, segment.hashAt(common), segment.hashAt(common + 1));
+        parting =
+            new Parting(
+                common, segment.hashAt(common), segment.hashAt(common + 1), segment.encodedOnly());
       }
     }
     heads.read(segment, counts, nowNanos);
+    if (parting == null) {
+      seam.read(segment);
+    }
     endCounts = counts;
     reached = segment.end();
     hash = segment.endHash();

@@ -1,18 +1,17 @@
-package org.lattice.domain.follow;
+package org.lattice.domain.recovery;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.lattice.domain.follow.FetchParts;
+import org.lattice.domain.follow.Fetcher;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.link.Link;
-import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.proto.LedgerProto.Cut;
-import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
 
@@ -33,12 +32,11 @@ final class Witness implements Fetcher.Owner {
 
   private final LeaderTerm term;
   private final Histories histories;
+  private final Cuts cuts;
+  private final Map<String, Branch> branches;
 
   /** The listed heads that are not yet known to be in our history, or to have been given up. */
   private final Map<String, Head> open = new LinkedHashMap<>();
-
-  /** Conversations that the log is cutting back for this follower's branch. */
-  private final Set<String> cutting = new HashSet<>();
 
   /** Conversations of which the operator has been told that neither branch can be chosen. */
   private final Set<String> disputed = new HashSet<>();
@@ -47,11 +45,14 @@ final class Witness implements Fetcher.Owner {
   private boolean asking;
   private boolean listed;
 
-  Witness(LeaderTerm term, FetchParts fetching, Link link) {
+  Witness(LeaderTerm term, FetchParts fetching, Link link, Cuts cuts) {
     this.term = term;
     this.histories = term.ledger().histories();
     this.link = link;
-    this.fetcher = new Fetcher(term, fetching, link, term.ledger().domain(), this);
+    this.cuts = cuts;
+    BranchAppender appender = new BranchAppender(term, fetching, link);
+    this.branches = appender.branches;
+    this.fetcher = new Fetcher(term, fetching, link, term.ledger().domain(), this, appender);
   }
 
   void askForMore() {
@@ -83,6 +84,14 @@ final class Witness implements Fetcher.Owner {
     fetcher.disconnected();
   }
 
+  /** The log has dropped a segment of the conversation, which may have been this follower's. */
+  void misfit(ConversationCopy copy) {
+    if (!branches.containsKey(copy.id()) && fetcher.hasProposed(copy)) {
+      link.blame(copy.id() + ": the history after version " + copy.version() + " does not apply");
+      fetcher.misfit(copy);
+    }
+  }
+
   /** Whether we have all that it holds and that is to be kept. */
   boolean isDone() {
     return listed && open.isEmpty() && fetcher.isIdle();
@@ -90,11 +99,10 @@ final class Witness implements Fetcher.Owner {
 
   /** Whether the conversation may yet grow by what this follower is sending. */
   boolean isSupplying(String conversation) {
-    Fetch fetch = fetcher.find(conversation);
     return open.containsKey(conversation)
         && link.isConnected()
-        && !fetcher.branches().containsKey(conversation)
-        && (fetch == null || fetch.failures == 0);
+        && !branches.containsKey(conversation)
+        && !fetcher.isFailing(conversation);
   }
 
   /**
@@ -105,20 +113,20 @@ final class Witness implements Fetcher.Owner {
         .removeIf(
             head ->
                 !fetcher.isFetching(head.getConversation())
-                    && !cutting.contains(head.getConversation())
+                    && !cuts.isUnderWay(head.getConversation())
                     && settles(head, growing));
   }
 
   private boolean settles(Head head, Predicate<String> growing) {
     ConversationCopy copy = term.ledger().conversation(head.getConversation());
-    Branch branch = fetcher.branches().get(copy.id());
+    Branch branch = branches.get(copy.id());
     if (branch == null) {
       if (holds(copy, head)) {
         return true;
       }
       if (!fetcher.hasProposed(copy)) {
         long last = Math.min(head.getVersion(), copy.version());
-        fetcher.branches().put(copy.id(), new Branch(term.ledger(), Math.max(0, last - 1)));
+        branches.put(copy.id(), new Branch(term.ledger(), Math.max(0, last - 1)));
         var _ = fetcher.named(head, false);
       }
       return false;
@@ -140,12 +148,12 @@ final class Witness implements Fetcher.Owner {
       }
       if (later) {
         if (!growing.test(copy.id())) {
-          cut(copy, common, head);
+          cuts.move(copy, branch, () -> follow(head));
         }
         return false;
       }
     }
-    fetcher.branches().remove(copy.id());
+    branches.remove(copy.id());
     if (common >= 0 || branch.isWithin(copy)) {
       return true;
     }
@@ -159,24 +167,11 @@ final class Witness implements Fetcher.Owner {
             && head.getHash().equals(histories.hashAt(copy, head.getVersion())));
   }
 
-  private void cut(ConversationCopy copy, long common, Head head) {
-    String id = copy.id();
-    Cut.Builder cut =
-        Cut.newBuilder()
-            .setGoodVersion(common)
-            .setBadVersion(copy.version())
-            .setBadHash(copy.hash());
-    cutting.add(id);
-    term.rounds()
-        .add(
-            Command.newBuilder().setConversation(id).setStop(Stop.newBuilder().setCut(cut)).build(),
-            () -> {
-              cutting.remove(id);
-              fetcher.branches().remove(id);
-              if (term.ledger().isRecovering()) {
-                var _ = fetcher.named(head, false);
-              }
-            });
+  private void follow(Head head) {
+    branches.remove(head.getConversation());
+    if (term.ledger().isRecovering()) {
+      var _ = fetcher.named(head, false);
+    }
   }
 
   @Override

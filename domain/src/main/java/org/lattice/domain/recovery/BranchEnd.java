@@ -1,4 +1,4 @@
-package org.lattice.domain.follow;
+package org.lattice.domain.recovery;
 
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Entry;

@@ -1,4 +1,4 @@
-package org.lattice.domain.follow;
+package org.lattice.domain.recovery;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.lattice.domain.follow.FetchParts;
+import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -31,6 +33,7 @@ public final class Recovery implements Ledger.Listener {
   private final LeaderTerm term;
   private final FetchParts fetching;
   private final Links links;
+  private final Cuts cuts;
   private final Alarm look;
   private final Map<String, Witness> witnesses = new LinkedHashMap<>();
   private final Set<String> logged = new HashSet<>();
@@ -40,6 +43,7 @@ public final class Recovery implements Ledger.Listener {
     this.term = term;
     this.fetching = fetching;
     this.links = links;
+    this.cuts = new Cuts(term, fetching.time());
     this.look = new Alarm(term.loop(), this::look);
     this.active = term.ledger().isRecovering();
     if (active) {
@@ -47,9 +51,13 @@ public final class Recovery implements Ledger.Listener {
     }
   }
 
+  public boolean isActive() {
+    return active;
+  }
+
   /** Any domain may have joined any conversation since the backup, so each waits for them all. */
   public boolean takesEdits() {
-    return !active;
+    return !active && cuts.isIdle();
   }
 
   public List<String> unreported() {
@@ -110,14 +118,8 @@ public final class Recovery implements Ledger.Listener {
 
   @Override
   public void misfit(ConversationCopy copy) {
-    for (Witness witness : witnesses.values()) {
-      if (copy.hosted()
-          && !witness.fetcher.branches().containsKey(copy.id())
-          && witness.fetcher.hasProposed(copy)) {
-        witness.link.blame(
-            copy.id() + ": the history after version " + copy.version() + " does not apply");
-        var _ = witness.fetcher.dropped(copy, null, true);
-      }
+    if (copy.hosted()) {
+      witnesses.values().forEach(witness -> witness.misfit(copy));
     }
   }
 
@@ -138,7 +140,7 @@ public final class Recovery implements Ledger.Listener {
     List<String> unreported = unreported();
     for (String peer : unreported) {
       Witness witness =
-          witnesses.computeIfAbsent(peer, _ -> new Witness(term, fetching, links.to(peer)));
+          witnesses.computeIfAbsent(peer, _ -> new Witness(term, fetching, links.to(peer), cuts));
       witness.settle(id -> witnesses.values().stream().anyMatch(other -> other.isSupplying(id)));
       witness.askForMore();
       if (witness.isDone() && logged.add(peer)) {
