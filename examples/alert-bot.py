@@ -4,7 +4,7 @@
     LATTICE_URL=http://127.0.0.1:8400 LATTICE_TOKEN=bot.secret \\
         examples/alert-bot.py disk-db1-0412 "Disk is 97% full on db1" bob@beta.test
 
-Anyone in the conversation acknowledges with a message that starts with "ack". The bot keeps no
+Anyone in the conversation acknowledges with a message whose first word is "ack". The bot keeps no
 state: run it again with the same arguments, after a crash say, and it carries on where it was.
 """
 
@@ -21,6 +21,7 @@ import urllib.request
 
 FAILURES = (OSError, http.client.HTTPException)
 OPEN = "Open: "
+SETTLED_MS = 10_000
 
 
 class Lattice:
@@ -41,16 +42,24 @@ class Lattice:
                 self._recover(failure, attempt)
 
     def changes(self, conversation, after):
-        """Yields each version after the given one, once, for as long as the caller asks."""
+        """Yields each version after the given one, once, for as long as the caller asks.
+
+        Between them it yields None every few seconds, if the server has all that the host has.
+        """
         attempt = 0
         resume = {}
         while True:
             try:
                 path = f"conversations/{conversation}/events?after={after}"
                 with self._open("GET", path, resume) as stream:
+                    live = True
                     for event, event_id, data in events(stream):
                         attempt = 0
-                        if event == "change":
+                        if event == "status":
+                            live = data["state"] == "live"
+                        elif event == "heartbeat" and live:
+                            yield None
+                        elif event == "change":
                             yield data
                             resume = {"Last-Event-ID": event_id}
                         elif event == "end" and data["cause"] == "diverged":
@@ -81,7 +90,9 @@ def events(stream):
     event = event_id = None
     for line in stream:
         field, _, value = line.decode().partition(": ")
-        if field == "event":
+        if line.startswith(b":"):
+            yield "heartbeat", None, None
+        elif field == "event":
             event = value.strip()
         elif field == "id":
             event_id = value.strip()
@@ -90,14 +101,29 @@ def events(stream):
 
 
 def await_acknowledgement(lattice, conversation, after):
-    """Returns the first message that someone makes start with "ack", and who did."""
+    """Returns the first message whose first word someone makes "ack", and who did.
+
+    Every keystroke is a version, and "ack" may be on its way to "acking". So the word must be
+    followed by something, such as a space, or else be left alone for a while.
+    """
+    unsettled = {}  # For each message that says only "ack": who made it so, and when.
+    host_ms, heard = 0, time.monotonic()
     for change in lattice.changes(conversation, after):
-        for op in change["ops"]:
+        if change:
+            host_ms, heard = change["timeMs"], time.monotonic()
+        now_ms = host_ms + 1000 * (time.monotonic() - heard)
+        for message, (author, typed_ms) in unsettled.items():
+            if now_ms - typed_ms >= SETTLED_MS:
+                return message, author
+        for op in change["ops"] if change else []:
+            unsettled.pop(op.get("message"), None)
             if op["type"] == "edit":
                 path = f"conversations/{conversation}/messages/{op['message']}"
                 text = lattice.call("GET", f"{path}?version={change['version']}")["message"]["text"]
-                if re.match(r"\s*ack\b", text, re.IGNORECASE):
+                if re.match(r"\s*ack\W", text, re.IGNORECASE):
                     return op["message"], change["author"]
+                if text.lstrip().lower() == "ack":
+                    unsettled[op["message"]] = change["author"], host_ms
 
 
 def main():

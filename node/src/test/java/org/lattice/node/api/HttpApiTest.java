@@ -383,6 +383,25 @@ class HttpApiTest extends ApiFixture {
             "Thanks. Paging stopped.");
   }
 
+  @Test
+  void theAlertBotTakesNoHalfTypedWordForAnAcknowledgement() throws Exception {
+    Process bot = example("alert-bot.py", "disk-2", "Disk full", bob.address());
+    try (BufferedReader output = bot.inputReader(UTF_8)) {
+      String alert = "conversations/" + output.readLine();
+      bob.await(alert, 1);
+      Answer typed = bob.call("POST " + alert + "/messages?wait=60", "{'text':'ack'}").ok();
+      bob.call(
+              "PATCH " + alert + "/messages/" + typed.at("/message") + "?wait=60",
+              "{'version':%s,'edits':[{'position':3,'insert':'ing is not possible'}]}"
+                  .formatted(typed.at("/version")))
+          .ok();
+      alice.call("POST " + alert + "/messages", "{'text':'ack'}").ok();
+      assertThat(output.readLine()).isEqualTo("acknowledged by " + alice.address());
+    } finally {
+      bot.destroy();
+    }
+  }
+
   private Process example(String file, String... arguments) throws Exception {
     ProcessBuilder builder = new ProcessBuilder(Path.of("..", "examples", file).toString());
     builder.command().addAll(List.of(arguments));
