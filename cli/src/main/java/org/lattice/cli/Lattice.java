@@ -62,6 +62,14 @@ public final class Lattice {
   private Lattice() {}
 
   public static void main(String[] args) {
+    for (String argument : args) {
+      if (argument.contains("\uFFFD")) { // What Java makes of bytes that it cannot decode.
+        System.err.printf(
+            "lattice: the argument %s is not %s text, as the locale says. Check LANG and LC_ALL.%n",
+            argument, System.getProperty("native.encoding"));
+        System.exit(CommandLine.ExitCode.USAGE);
+      }
+    }
     System.exit(commandLine().execute(args));
   }
 
