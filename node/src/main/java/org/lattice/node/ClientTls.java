@@ -2,26 +2,23 @@ package org.lattice.node;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
-import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.lattice.trust.folder.CertificateFiles;
 import org.lattice.trust.folder.KeysFolder;
 import org.lattice.trust.folder.RevocationCheck;
 
@@ -55,30 +52,23 @@ public final class ClientTls {
     }
   }
 
-  private static List<X509Certificate> authorities(NodeConfig config) throws IOException {
-    NodeConfig.Certificate certificate = config.listening().certificate();
-    if (certificate == null) {
-      return List.of(new KeysFolder(config.paths().keys()).root());
+  /** A proxy may show users a certificate of which the node's configuration knows nothing. */
+  private static List<X509Certificate> authorities(NodeConfig config)
+      throws IOException, GeneralSecurityException {
+    var system = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    system.init((KeyStore) null);
+    List<X509Certificate> all =
+        Lists.newArrayList(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers());
+    NodeConfig.Listening own = config.listening();
+    if (own.certificate() == null) {
+      all.add(new KeysFolder(config.paths().keys()).root());
+    } else {
+      // For an organisation's own authority, which Java may not know.
+      all.addAll(CertificateFiles.certificates(own.certificate().chain()));
     }
-    // The chain is included for an organisation's own authority, which Java may not know.
-    List<X509Certificate> all = new ArrayList<>(read(certificate.chain()));
-    try {
-      var system = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      system.init((KeyStore) null);
-      all.addAll(List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
-      return all;
-    } catch (GeneralSecurityException e) {
-      throw new IOException("cannot read Java's trusted certificates", e);
+    if (own.authority() != null) {
+      all.addAll(CertificateFiles.certificates(own.authority()));
     }
-  }
-
-  static List<X509Certificate> read(Path chain) throws IOException {
-    try (InputStream in = Files.newInputStream(chain)) {
-      return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
-          .map(X509Certificate.class::cast)
-          .toList();
-    } catch (GeneralSecurityException e) {
-      throw new IOException(chain + ": " + e.getMessage(), e);
-    }
+    return all;
   }
 }

@@ -35,12 +35,14 @@ public record NodeConfig(
    *
    * @param tls false only on loopback
    * @param certificate what clients are shown; null for the one from the domain's own root
+   * @param authority PEM certificates that the commands trust besides Java's, as for a proxy
    */
   public record Listening(
       InetSocketAddress clients,
       InetSocketAddress siblings,
       boolean tls,
       @Nullable Certificate certificate,
+      @Nullable Path authority,
       Proxies proxies) {}
 
   /** PEM files from an authority that browsers trust. */
@@ -130,7 +132,8 @@ public record NodeConfig(
       if (!tls) {
         throw table.error("certificate", "has no use when tls is false");
       }
-      certificate = new Certificate(table.path("certificate"), table.path("key"));
+      Path chain = table.path("certificate");
+      certificate = new Certificate(chain, table.has("key") ? table.path("key") : chain);
     }
     return new Listening(
         table.has("clients")
@@ -142,6 +145,7 @@ public record NodeConfig(
             : Addresses.listening(self.address(), tls),
         tls,
         certificate,
+        table.has("authority") ? table.path("authority") : null,
         readProxies(table));
   }
 

@@ -2,13 +2,12 @@ package org.lattice.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.attribute.FileTime;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,14 +17,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.Security;
 import org.lattice.network.monitor.Problem;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.OwnKey;
+import org.lattice.trust.folder.CertificateFiles;
 import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.FileKeyring;
+import org.lattice.trust.folder.KeysException;
 import org.lattice.trust.folder.TlsKeys;
+import org.lattice.trust.folder.Watched;
 import org.lattice.trust.pki.Credential;
 import org.lattice.trust.pki.Validity;
 import org.slf4j.Logger;
@@ -45,10 +48,11 @@ public final class NodeKeys {
   private final FileKeyring keyring;
   private final @Nullable TlsKeys tls;
 
-  private volatile @Nullable SslContext forClients;
+  private final @Nullable Watched<Shown> forUsers;
+  private final @Nullable Supplier<SslContext> forClients;
   private volatile @Nullable String problem;
-  private volatile long certificateExpiresMillis;
-  private List<FileTime> certificateTimes = List.of();
+
+  private record Shown(SslContext context, Instant expiry) {}
 
   NodeKeys(NodeConfig config) throws IOException {
     this.config = config;
@@ -62,10 +66,18 @@ public final class NodeKeys {
         config.listening().tls()
             ? TlsKeys.open(config.paths().keys(), FederationFolders.nodeName(config.index()))
             : null;
-    if (tls != null && config.listening().certificate() == null) {
-      forClients = build(SslContextBuilder.forServer(tls.keyManager()));
+    NodeConfig.Certificate files = config.listening().certificate();
+    if (files != null) {
+      var watched = new Watched<Shown>(List.of(files.chain(), files.key()), _ -> read(files));
+      forUsers = watched;
+      forClients = () -> watched.get().context();
+    } else {
+      forUsers = null;
+      forClients =
+          tls == null
+              ? null
+              : Suppliers.ofInstance(build(SslContextBuilder.forServer(tls.keyManager())));
     }
-    reloadCertificate();
   }
 
   Keyring keyring() {
@@ -87,7 +99,7 @@ public final class NodeKeys {
 
   /** Null for plain text. */
   @Nullable Supplier<SslContext> clients() {
-    return tls == null ? null : () -> Objects.requireNonNull(forClients);
+    return forClients;
   }
 
   public String sharedDigest() {
@@ -117,8 +129,8 @@ public final class NodeKeys {
     if (tls != null) {
       expiries.put("node", Instant.ofEpochMilli(tls.expiresMillis()));
     }
-    if (config.listening().certificate() != null) {
-      expiries.put("users", Instant.ofEpochMilli(certificateExpiresMillis));
+    if (forUsers != null) {
+      expiries.put("users", forUsers.get().expiry());
     }
     return expiries;
   }
@@ -144,7 +156,7 @@ public final class NodeKeys {
     try {
       boolean changed = keyring.reload();
       changed |= tls != null && tls.reload();
-      changed |= reloadCertificate();
+      changed |= forUsers != null && forUsers.reload();
       if (changed) {
         LOG.info("Loaded changed keys or certificates");
       }
@@ -158,31 +170,19 @@ public final class NodeKeys {
     }
   }
 
-  private boolean reloadCertificate() throws IOException {
-    NodeConfig.Certificate files = config.listening().certificate();
-    if (files == null) {
-      return false;
-    }
-    List<FileTime> times =
-        List.of(Files.getLastModifiedTime(files.chain()), Files.getLastModifiedTime(files.key()));
-    if (times.equals(certificateTimes)) {
-      return false;
-    }
+  private static Shown read(NodeConfig.Certificate files) throws KeysException {
+    Credential credential = CertificateFiles.read(files.chain(), files.key());
     try {
-      Credential credential = CertificateFiles.read(files);
-      forClients = build(SslContextBuilder.forServer(credential.key(), credential.chain()));
-      certificateExpiresMillis = credential.certificate().getNotAfter().toInstant().toEpochMilli();
-    } catch (IllegalArgumentException | IOException | GeneralSecurityException e) {
-      throw new IOException(
-          "%s and %s are not a certificate chain and its key: %s"
-              .formatted(files.chain(), files.key(), e.getMessage()),
-          e);
+      return new Shown(
+          build(SslContextBuilder.forServer(credential.key(), credential.chain())),
+          credential.certificate().getNotAfter().toInstant());
+    } catch (IllegalArgumentException | SSLException e) {
+      throw new KeysException(
+          files.chain() + " cannot be used for TLS: " + Throwables.getRootCause(e).getMessage(), e);
     }
-    certificateTimes = times;
-    return true;
   }
 
-  private static SslContext build(SslContextBuilder builder) throws IOException {
+  private static SslContext build(SslContextBuilder builder) throws SSLException {
     return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3", "TLSv1.2").build();
   }
 }

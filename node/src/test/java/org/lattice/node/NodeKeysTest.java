@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContext;
+import java.lang.ProcessBuilder.Redirect;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.budget.Budget;
 import org.lattice.network.NettyLoop;
 import org.lattice.node.admin.AdminClient;
@@ -55,11 +57,7 @@ class NodeKeysTest {
     NodeConfig config = NodeConfig.read(file);
     NodeKeys stolen = new NodeKeys(config);
     try (var loop = new NettyLoop("thief", Throwable::printStackTrace)) {
-      Router router = new Router().add("GET", "/health", _ -> Response.empty(204).now());
-      int port =
-          new HttpServer(loop, List.of(loop), router, Budget.USUAL)
-              .listen(new InetSocketAddress("localhost", 0), stolen.clients());
-      Files.writeString(file, Files.readString(file).replace("localhost:1", "localhost:" + port));
+      serve(loop, stolen);
       assertThat(AdminClient.of(NodeConfig.read(file), 0).answers()).isTrue();
 
       var folder = new KeysFolder(config.paths().keys());
@@ -117,6 +115,94 @@ class NodeKeysTest {
     keys.reload();
     assertThat(shown.get()).isNotSameAs(before);
     assertThat(keys.problems(Instant.now())).isEmpty();
+  }
+
+  @Test
+  void followsLinksThatAreSwappedToFilesOfTheSameDate() throws Exception {
+    for (String version : List.of("first", "second")) {
+      KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
+      Path folder = Files.createDirectory(dir.resolve(version));
+      for (Path written :
+          List.of(
+              Files.writeString(folder.resolve("chain.pem"), certificate(pair, "SHA256withECDSA")),
+              Files.writeString(folder.resolve("key.pem"), privateKey(pair)))) {
+        Files.setLastModifiedTime(written, FileTime.fromMillis(0));
+      }
+    }
+    Path link = Files.createSymbolicLink(dir.resolve("live"), Path.of("first"));
+    NodeKeys keys = showing("certificate = '../live/chain.pem'\nkey = '../live/key.pem'");
+    Supplier<SslContext> shown = requireNonNull(keys.clients());
+    SslContext before = shown.get();
+    keys.reload();
+    assertThat(shown.get()).isSameAs(before);
+
+    Files.delete(link);
+    Files.createSymbolicLink(link, Path.of("second"));
+    keys.reload();
+    assertThat(shown.get()).isNotSameAs(before);
+  }
+
+  @Test
+  void followsAFileThatIsOverwrittenWithTheSameSizeAndDate() throws Exception {
+    NodeConfig config = NodeConfig.read(file);
+    Path blocked = new KeysFolder(config.paths().keys()).blockedFile();
+    Files.setLastModifiedTime(Files.writeString(blocked, "b.test\n"), FileTime.fromMillis(0));
+    NodeKeys keys = new NodeKeys(config);
+    Files.setLastModifiedTime(Files.writeString(blocked, "c.test\n"), FileTime.fromMillis(0));
+    keys.reload();
+    assertThat(keys.keyring().blocked("c.test")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "openssl genrsa -traditional >key; certify; cat crt key >all",
+        "openssl ecparam -name secp384r1 -genkey >key; certify; cat key crt >all",
+        "openssl genrsa >key; certify; openssl dhparam -dsaparam 1024 | cat crt - key >all",
+        "openssl genrsa >key; certify; openssl x509 -in crt -text -addtrust serverAuth | cat - key >all",
+        "openssl genrsa >key; certify; (printf '\\357\\273\\277'; cat crt key) | sed 's/$/\\r/' >all"
+      })
+  void showsACertificateInAnyFormThatNginxTakes(String script) throws Exception {
+    make(script);
+    NodeKeys keys = showing("certificate = '../all'");
+    try (var loop = new NettyLoop("node", Throwable::printStackTrace)) {
+      serve(loop, keys);
+      assertThat(AdminClient.of(NodeConfig.read(file), 0).answers()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "openssl pkey -in key -aes128 -passout pass:sesame, the key is encrypted",
+    "openssl pkey -in key -aes128 -passout pass:sesame -traditional, the key is encrypted",
+    "cat crt, holds no private key",
+    "openssl genrsa, is not the key of",
+    "openssl genpkey -algorithm ed25519 >key; certify; cat key, must have an RSA or EC key"
+  })
+  void saysWhyAKeyCannotBeUsed(String script, String cause) throws Exception {
+    make("openssl genrsa >key; certify; (" + script + ") >other");
+    assertThatThrownBy(() -> showing("certificate = '../crt'\nkey = '../other'"))
+        .hasMessageContaining(cause);
+  }
+
+  private void make(String script) throws Exception {
+    String certify = "certify() { openssl req -x509 -key key -subj /CN=localhost >crt; }; ";
+    var builder = new ProcessBuilder("sh", "-ec", certify + script).directory(dir.toFile());
+    assertThat(builder.redirectError(Redirect.DISCARD).start().waitFor()).isZero();
+  }
+
+  private NodeKeys showing(String listen) throws Exception {
+    Files.writeString(file, Files.readString(file) + "\n[listen]\n" + listen + "\n");
+    return new NodeKeys(NodeConfig.read(file));
+  }
+
+  /** Puts the port that it gets into the configuration. */
+  private void serve(NettyLoop loop, NodeKeys keys) throws Exception {
+    Router router = new Router().add("GET", "/health", _ -> Response.empty(204).now());
+    int port =
+        new HttpServer(loop, List.of(loop), router, Budget.USUAL)
+            .listen(new InetSocketAddress("localhost", 0), keys.clients());
+    Files.writeString(file, Files.readString(file).replace("localhost:1", "localhost:" + port));
   }
 
   private static String certificate(KeyPair keys, String signature) throws Exception {

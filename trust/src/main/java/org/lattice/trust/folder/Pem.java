@@ -3,6 +3,7 @@ package org.lattice.trust.folder;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.bouncycastle.asn1.ASN1InputStream;
 import org.lattice.trust.pki.Certificates;
 import org.lattice.trust.pki.Credential;
 
@@ -48,6 +50,15 @@ final class Pem {
       }
     }
 
+    /** OpenSSL may put its settings for a certificate after it. */
+    X509Certificate leadingCertificate() throws KeysException {
+      try (ASN1InputStream values = new ASN1InputStream(der())) {
+        return Certificates.parse(values.readObject().getEncoded());
+      } catch (GeneralSecurityException | IOException | RuntimeException e) {
+        throw new KeysException(place + ": the certificate is damaged", e);
+      }
+    }
+
     X509CRL revocationList() throws KeysException {
       try {
         return (X509CRL)
@@ -71,6 +82,10 @@ final class Pem {
       if (!label.equals(expected)) {
         throw new KeysException(place + ": expected " + expected + ", found " + label);
       }
+      return der();
+    }
+
+    byte[] der() throws KeysException {
       try {
         return Base64.getDecoder().decode(base64);
       } catch (IllegalArgumentException e) {

@@ -15,7 +15,7 @@ import java.nio.file.Path;
 
 /** Reads and replaces whole files, with errors that name the file. */
 final class TextFiles {
-  private static final int MAX_BYTES = 32 << 20;
+  static final int MAX_BYTES = 32 << 20;
 
   /** Who may read a file. */
   enum Access {

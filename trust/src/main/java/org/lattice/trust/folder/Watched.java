@@ -1,41 +1,40 @@
 package org.lattice.trust.folder;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A value read from files, which is replaced whole when they change, or not at all. */
-final class Watched<T> {
-  interface Reader<T> {
+public final class Watched<T> {
+  /** Reads the files. */
+  public interface Reader<T> {
     T read(@Nullable T previous) throws KeysException;
   }
 
-  private record Stamp(@Nullable Object inode, long size, FileTime modified) {}
-
   private final List<Path> files;
   private final Reader<T> reader;
-  private List<Stamp> stamps;
+  private List<HashCode> stamps;
   private volatile T value;
 
-  Watched(List<Path> files, Reader<T> reader) throws KeysException {
+  public Watched(List<Path> files, Reader<T> reader) throws KeysException {
     this.files = files;
     this.reader = reader;
     stamps = stamps(files);
     value = reader.read(null);
   }
 
-  T get() {
+  public T get() {
     return value;
   }
 
   /** Returns whether the files had changed. Throws on every call for as long as one is bad. */
-  synchronized boolean reload() throws KeysException {
-    List<Stamp> current = stamps(files); // Before reading, so that no change is missed.
+  public synchronized boolean reload() throws KeysException {
+    List<HashCode> current = stamps(files); // Before reading, so that no change is missed.
     if (current.equals(stamps)) {
       return false;
     }
@@ -44,12 +43,13 @@ final class Watched<T> {
     return true;
   }
 
-  private static List<Stamp> stamps(List<Path> files) throws KeysException {
-    List<Stamp> stamps = new ArrayList<>();
+  /** Of the contents, since a copy can keep a file's date, size and inode. */
+  private static List<HashCode> stamps(List<Path> files) throws KeysException {
+    List<HashCode> stamps = new ArrayList<>();
     for (Path file : files) {
       try {
-        BasicFileAttributes read = Files.readAttributes(file, BasicFileAttributes.class);
-        stamps.add(new Stamp(read.fileKey(), read.size(), read.lastModifiedTime()));
+        stamps.add(
+            MoreFiles.asByteSource(file).slice(0, TextFiles.MAX_BYTES + 1L).hash(Hashing.sha256()));
       } catch (IOException e) {
         throw TextFiles.failure("read", file, e);
       }
