@@ -41,11 +41,11 @@ public final class Strangers {
     channel.closeFuture().addListener(_ -> remove(channel));
   }
 
-  /** For one that was removed and is idle now. Its owner's idle ones count like a network's. */
-  public synchronized void addIdle(Channel channel, String owner) {
+  /** Makes it the newest of a group, which counts like a network. Remove it when it closes. */
+  public synchronized void move(Channel channel, String group) {
     remove(channel);
     if (channel.isOpen()) {
-      add(channel, "idle " + owner);
+      add(channel, group);
     }
   }
 
@@ -76,12 +76,13 @@ public final class Strangers {
     return homes.size();
   }
 
-  /** Closes the one that must give way, if there is any. */
-  public void dropOne() {
+  /** Closes the one that must give way, and returns whether there was any. */
+  public boolean dropOne() {
     Channel first = takeFirst();
     if (first != null) {
       var _ = first.close();
     }
+    return first != null;
   }
 
   public static String networkOf(Channel channel) {

@@ -156,9 +156,14 @@ public final class Node {
     Router router = new Router(config.listening().proxies());
     HttpServer server = new HttpServer(loop, socketLoops, router, domain.settings().budget());
     PasswordHasher passwords = new PasswordHasher(loop);
+    Router.Handler health = _ -> Response.json(new Health(domain.logStatus().state())).now();
     router
-        .add("GET", "/health", _ -> Response.json(new Health(domain.logStatus().state())).now())
+        .add("GET", "/health", health)
         .add("GET", "/ready", _ -> ready().now())
+        // HAProxy checks with OPTIONS, and at / unless it is given a path.
+        .add("OPTIONS", "/health", health)
+        .add("OPTIONS", "/ready", _ -> ready().now())
+        .add("OPTIONS", "/", _ -> ready().now())
         .add(
             "GET",
             "/v1/server",

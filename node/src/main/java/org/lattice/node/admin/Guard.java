@@ -45,6 +45,7 @@ final class Guard {
                     log.refused(request, "was refused " + describe(request));
                   }
                 })
+            .thenRun(request::markAsOperators)
             .thenCompose(_ -> handler.handle(request));
   }
 

@@ -6,10 +6,15 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import org.lattice.domain.budget.Budget;
 import org.lattice.network.Transport;
 
-/** Which connections are closed as they are accepted, before any handshake has been paid for. */
-public final class AcceptLimits {
+/**
+ * Which connections are closed as they are accepted, before any handshake has been paid for.
+ *
+ * @param places for connections that last: see {@link Places}
+ * @param spare how many more may be open, to ask something and go
+ */
+public record AcceptLimits(int places, int spare) {
 
-  /** Kept for the store and the log. A node that cannot open a file stops serving everyone. */
+  /** For the spare connections, the store and the log. A node that cannot open a file stops. */
   private static final int RESERVED_FILES = 1000;
 
   /**
@@ -20,14 +25,14 @@ public final class AcceptLimits {
 
   private static final int TCP_ESTABLISHED = 1;
 
-  private AcceptLimits() {}
-
   public static int mostConnections() {
-    return mostConnections(Transport.mostOpenFiles());
+    return of(Transport.mostOpenFiles()).places();
   }
 
-  static int mostConnections(long files) {
-    return (int) Math.min(Budget.MOST_CONNECTIONS, files - Math.min(RESERVED_FILES, files / 2));
+  static AcceptLimits of(long files) {
+    int reserved = (int) Math.min(RESERVED_FILES, files / 2);
+    return new AcceptLimits(
+        (int) Math.min(Budget.MOST_CONNECTIONS, files - reserved), reserved / 4);
   }
 
   /** Whether its client has gone, or soon will. Only Linux says. */

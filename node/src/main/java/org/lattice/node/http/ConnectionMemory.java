@@ -19,12 +19,10 @@ final class ConnectionMemory {
   private record Shedder(Loop loop, Consumer<String> action) {}
 
   private final Traffic traffic;
-  private final Channel channel;
   private final Pool pool;
   private final String source;
   private final Pool.Claim claim;
   private @Nullable Shedder shedder;
-  private @Nullable String user;
   private long inputBytes;
   private long tlsBytes;
   private long keptBytes;
@@ -33,7 +31,6 @@ final class ConnectionMemory {
   private boolean closed;
 
   ConnectionMemory(Traffic traffic, Channel channel) {
-    this.channel = channel;
     this.traffic = traffic;
     this.pool = traffic.memory;
     this.source = Strangers.networkOf(channel);
@@ -48,9 +45,7 @@ final class ConnectionMemory {
   }
 
   void chargeTo(String account) {
-    traffic.strangers.remove(channel);
     synchronized (pool) {
-      user = account;
       keptBytes = 0;
       count();
       claim.moveTo(account);
@@ -61,10 +56,6 @@ final class ConnectionMemory {
   void chargeToSource() {
     synchronized (pool) {
       claim.moveTo(source);
-      if (user != null) {
-        traffic.strangers.addIdle(channel, user);
-        user = null;
-      }
     }
   }
 

@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -26,8 +28,13 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +42,7 @@ import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.call.EndedTokenException;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.network.NettyLoop;
+import org.lattice.network.Strangers;
 import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
 import org.slf4j.Logger;
@@ -44,7 +52,8 @@ import org.slf4j.LoggerFactory;
  * One client's HTTP/1.1 requests, answered one at a time, until it becomes a WebSocket. It runs on
  * the socket's loop, and routes run on the node's.
  */
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
+    implements Request.Caller {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
   /** A larger answer is counted, and sent in pieces. */
@@ -52,6 +61,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   /** Closing while a client still sends would reset the connection, and lose it the answer. */
   private static final long REFUSED_INPUT_NANOS = SECONDS.toNanos(10);
+
+  private static final DateTimeFormatter DATE =
+      DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.ENGLISH)
+          .withZone(ZoneOffset.UTC);
 
   private final SocketThread thread;
   private final NettyLoop loop;
@@ -63,10 +76,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private Loop.@Nullable Timer deadline;
   private @Nullable ResponseStream stream;
+
+  /** With whom it yields its place once the answer has gone. */
+  private @Nullable String group;
+
   private boolean answering;
   private boolean lastRequest;
   private boolean headOnly;
   private boolean upgraded;
+  private volatile boolean operator;
+  private volatile boolean inputEnded;
 
   HttpConnection(
       SocketThread thread,
@@ -93,6 +112,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         return headOnly || super.isContentAlwaysEmpty(response);
       }
     };
+  }
+
+  @Override
+  public boolean hasHungUp() {
+    return inputEnded || !channel.isActive();
+  }
+
+  @Override
+  public void markAsOperator() {
+    operator = true;
+    traffic.places.keep(channel);
   }
 
   @Override
@@ -125,8 +155,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       refuseInput(
           tooLarge.head(),
           new HttpException(413, "too_large", "A request's body is at most 4 MiB."));
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      endInput();
+    } else if (event instanceof SslCloseCompletionEvent) {
+      close(); // Our TLS library sends nothing after a client's close_notify.
     } else {
       context.fireUserEventTriggered(event);
+    }
+  }
+
+  /** A client may close its half, and still read the answer that is under way (RFC 9112, 9.6). */
+  private void endInput() {
+    inputEnded = true;
+    lastRequest = true;
+    if (deadline != null) {
+      close();
     }
   }
 
@@ -146,6 +189,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     answering = true;
     lastRequest = !HttpUtil.isKeepAlive(message);
     headOnly = message.method().equals(HttpMethod.HEAD);
+    operator = false;
+    traffic.places.ask(channel);
     traffic.requests.increment();
     clearDeadline();
     // The message is released on return, and the answer may come later.
@@ -161,7 +206,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private void route(FullHttpRequest head, FullHttpRequest message) {
-    if (message.method().equals(HttpMethod.OPTIONS)) {
+    if (message.method().equals(HttpMethod.OPTIONS) && isForApi(message)) {
       respond(
           head,
           Response.empty(204)
@@ -172,7 +217,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     byte[] body = ByteBufUtil.getBytes(message.content());
     var source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-    Request request = new Request(head, body, source, channel::isActive);
+    Request request = new Request(head, body, source, this);
     meter.toNode(
         body.length,
         () -> {
@@ -253,11 +298,45 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (!channel.isActive()) {
       return;
     }
+    if (!takePlace(response)) {
+      lastRequest = true;
+      if (!operator && !(response.body instanceof Response.Whole)) {
+        response =
+            HttpException.unavailable("This node has all the connections that it can take.")
+                .toResponse();
+      }
+    }
+    send(request, response);
+  }
+
+  /** Whether the connection may outlast this answer's head. A small last answer needs no place. */
+  private boolean takePlace(Response response) {
+    if (lastRequest && isSmall(response)) {
+      return false;
+    }
+    group = response.account == null ? Strangers.networkOf(channel) : "idle " + response.account;
+    boolean placed = traffic.places.take(channel, group, operator || response.account != null);
+    if (!placed && operator) {
+      traffic.places.keep(channel);
+    }
+    return placed;
+  }
+
+  private static boolean isSmall(Response response) {
+    return response.body instanceof Response.Whole whole
+        && whole.bytes().length <= SMALL_BODY_BYTES;
+  }
+
+  private static boolean isForApi(HttpRequest request) {
+    return request.uri().startsWith("/v1/");
+  }
+
+  private void send(FullHttpRequest request, Response response) {
     if (response.account != null) {
       memory.chargeTo(response.account);
     }
     switch (response.body) {
-      case Response.Whole whole when whole.bytes().length <= SMALL_BODY_BYTES ->
+      case Response.Whole whole when isSmall(response) ->
           channel.writeAndFlush(whole(request, response, whole.bytes())).addListener(this::sent);
       case Response.Whole whole -> {
         response.headers.setInt(HttpHeaderNames.CONTENT_LENGTH, whole.bytes().length);
@@ -267,11 +346,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       }
       case Response.Streamed streamed -> {
         lastRequest = true;
-        if (!request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+        if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+          // Closing is all that ends such a body, so the kernel must reset it if this process dies.
+          channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        } else {
           response.headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
         ResponseStream body = startBody(request, response, thread.node);
-        thread.toNode(() -> body.runWriter(() -> streamed.writer().accept(body)));
+        thread.toNode(
+            headOnly ? body::end : () -> body.runWriter(() -> streamed.writer().accept(body)));
       }
       case Response.Upgrade upgrade -> upgrade(request, upgrade);
     }
@@ -280,7 +363,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private HttpResponse whole(HttpRequest request, Response response, byte[] body) {
     var status = HttpResponseStatus.valueOf(response.status);
     var message = new DefaultFullHttpResponse(HTTP_1_1, status, Unpooled.wrappedBuffer(body));
-    HttpUtil.setContentLength(message, body.length);
+    if (!status.equals(HttpResponseStatus.NOT_MODIFIED)) {
+      HttpUtil.setContentLength(message, body.length);
+    }
     setHeaders(request, response, message);
     return message;
   }
@@ -303,10 +388,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private void setHeaders(HttpRequest request, Response response, HttpResponse message) {
     HttpHeaders headers = message.headers();
+    headers.set(HttpHeaderNames.DATE, DATE.format(Instant.now()));
     headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store");
     headers.set("X-Content-Type-Options", "nosniff");
     headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'none'; sandbox");
-    if (request.uri().startsWith("/v1/")) {
+    if (isForApi(request)) {
       // There are no cookies, so a page can do only what its own token allows.
       headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
       headers.set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
@@ -316,7 +402,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private void upgrade(FullHttpRequest request, Response.Upgrade upgrade) {
-    if (meter.isDiscarding()) {
+    if (meter.isDiscarding() || inputEnded) {
       close();
       return;
     }
@@ -334,10 +420,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
           }.handshake(channel, request);
     } catch (WebSocketHandshakeException e) {
       var refusal = new HttpException(426, "upgrade_required", "This path takes a WebSocket.");
-      respond(request, refusal.toResponse().header(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13"));
+      send(request, refusal.toResponse().header(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13"));
       return;
     }
     upgraded = true;
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     channel.pipeline().remove(this);
     meter.replaceDecoder(frames);
     new WebSocketConnection(thread, channel, traffic, meter, memory).start(upgrade.accept());
@@ -353,6 +440,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     } else if (channel.isOpen()) {
       answering = false;
       headOnly = false;
+      if (group != null) {
+        traffic.places.offer(channel, group);
+      }
       deadline = loop.schedule(traffic.idleNanos, this::closeIfIdle);
     }
   }

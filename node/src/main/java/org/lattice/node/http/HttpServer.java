@@ -37,9 +37,6 @@ public final class HttpServer {
   /** Otherwise the kernel takes megabytes for each client that does not read, outside any share. */
   private static final long KERNEL_UNSENT_BYTES = 64 << 10;
 
-  /** A standby is sent nothing. This finds it gone, and keeps its way through routers open. */
-  private static final int KEEPALIVE_SECONDS = 50;
-
   private static final int DEFER_ACCEPT_SECONDS = 3;
   private static final long IDLE_NANOS = SECONDS.toNanos(75);
 
@@ -58,7 +55,8 @@ public final class HttpServer {
         node,
         sockets,
         router,
-        new Traffic(sockets.getFirst(), budget, AcceptLimits.mostConnections(), IDLE_NANOS));
+        new Traffic(
+            sockets.getFirst(), budget, AcceptLimits.of(Transport.mostOpenFiles()), IDLE_NANOS));
   }
 
   HttpServer(NettyLoop node, List<NettyLoop> sockets, Router router, Traffic traffic) {
@@ -100,9 +98,7 @@ public final class HttpServer {
             // The crowd then waits in the kernel, and not here for its first bytes.
             .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
-            .childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
             // One read a turn: a client that floods us gets no more attention than one that types.
             .childOption(
@@ -152,11 +148,6 @@ public final class HttpServer {
     channel
         .pipeline()
         .addLast(meter, decoder, connection.newEncoder(), new RequestAggregator(), connection);
-    traffic.strangers.add(channel);
-    channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
-    if (traffic.connections.incrementAndGet() > traffic.mostConnections) {
-      traffic.connectionsShed.increment();
-      traffic.strangers.dropOne();
-    }
+    traffic.places.arrive(channel);
   }
 }

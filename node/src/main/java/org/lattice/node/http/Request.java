@@ -3,6 +3,7 @@ package org.lattice.node.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -15,7 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -40,16 +41,26 @@ public final class Request {
   private static final String BEARER = "Bearer ";
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+  /** A target may have these before its path (RFC 9112, 3.2.2). */
+  private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*/?");
+
+  /** What a request needs of its connection. For any thread. */
+  interface Caller {
+    boolean hasHungUp();
+
+    void markAsOperator();
+  }
+
   private final HttpRequest head;
   private final byte[] body;
-  private final BooleanSupplier connected;
+  private final Caller caller;
   private InetAddress source;
   private final String path;
   private final Map<String, List<String>> query;
   private Map<String, String> parameters = Map.of();
 
-  Request(HttpRequest head, byte[] body, InetAddress source, BooleanSupplier connected) {
-    this.connected = connected;
+  Request(HttpRequest head, byte[] body, InetAddress source, Caller caller) {
+    this.caller = caller;
     this.head = head;
     this.body = body;
     this.source = source;
@@ -57,7 +68,9 @@ public final class Request {
     String uri = new String(head.uri().getBytes(ISO_8859_1), UTF_8);
     try {
       QueryStringDecoder target =
-          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
+          QueryStringDecoder.builder()
+              .semicolonIsNormalChar(true)
+              .build(SCHEME_AND_HOST.matcher(uri).replaceFirst("/"));
       this.path = target.path();
       this.query = target.parameters();
     } catch (IllegalArgumentException e) {
@@ -69,9 +82,14 @@ public final class Request {
     return head.method().name();
   }
 
-  /** Whether its connection has closed, so that nobody will hear the answer. */
+  /** Whether the client has closed its half of the connection, and so may not hear the answer. */
   public boolean isAbandoned() {
-    return !connected.getAsBoolean();
+    return caller.hasHungUp();
+  }
+
+  /** It is answered, however long that takes and however full the node is. */
+  public void markAsOperators() {
+    caller.markAsOperator();
   }
 
   public int bodyBytes() {
@@ -89,6 +107,12 @@ public final class Request {
 
   public @Nullable String header(CharSequence name) {
     return head.headers().get(name);
+  }
+
+  /** The items of a header that is a list, from all of its lines. */
+  List<String> listed(CharSequence name) {
+    String all = String.join(",", head.headers().getAll(name));
+    return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(all);
   }
 
   /** The path segment that matched {@code {name}} in the route. */

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -163,12 +164,20 @@ public final class ResponseStream {
       }
     } else if (ending) {
       ended = true;
-      channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(_ -> sent.run());
+      channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(this::left);
     } else if (whenWritable != null && channel.isWritable()) {
       Runnable next = whenWritable;
       loop.execute(() -> runWriter(next));
       whenWritable = null;
     }
+  }
+
+  /** On the socket's loop. Closing may now be orderly, even if a reset was set for the body. */
+  private void left(Future<?> write) {
+    if (write.isSuccess() && channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, -1);
+    }
+    sent.run();
   }
 
   private void sendPiece() {

@@ -55,14 +55,20 @@ public final class Router {
         allowed.add(route.method());
       }
     }
+    boolean options = method.equals("OPTIONS");
+    if (options && request.path().equals("*")) {
+      return Response.empty(204).now();
+    }
     if (allowed.isEmpty()) {
       throw HttpException.notFound("There is nothing at this path.");
     }
-    String methods = String.join(", ", allowed);
-    return new HttpException(405, "method_not_allowed", "This path takes " + methods + ".")
-        .toResponse()
-        .header("Allow", methods)
-        .now();
+    String methods = String.join(", ", allowed).replace("GET", "GET, HEAD");
+    Response response =
+        options
+            ? Response.empty(204)
+            : new HttpException(405, "method_not_allowed", "This path takes " + methods + ".")
+                .toResponse();
+    return response.header("Allow", methods).now();
   }
 
   private static List<String> segments(String path) {

@@ -1,5 +1,6 @@
 package org.lattice.node.http;
 
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -8,7 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,7 @@ public final class StaticFiles implements Router.Handler {
           "woff2", "font/woff2");
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-  private record Asset(FileTime modified, String tag, byte[] plain, byte[] gzipped) {}
+  private record Asset(String tag, byte[] plain, byte[] gzipped) {}
 
   private final Path root;
   private final String policy;
@@ -69,9 +70,9 @@ public final class StaticFiles implements Router.Handler {
   private Response respond(Request request, Path file, Asset asset) {
     String type = TYPES.getOrDefault(MoreFiles.getFileExtension(file), "application/octet-stream");
     Response response;
-    if (asset.tag().equals(request.header(HttpHeaderNames.IF_NONE_MATCH))) {
+    if (isKnown(request, asset)) {
       response = Response.empty(304);
-    } else if (String.valueOf(request.header(HttpHeaderNames.ACCEPT_ENCODING)).contains("gzip")) {
+    } else if (takesGzip(request)) {
       response = Response.bytes(type, asset.gzipped()).header("Content-Encoding", "gzip");
     } else {
       response = Response.bytes(type, asset.plain());
@@ -86,20 +87,36 @@ public final class StaticFiles implements Router.Handler {
         .header("Referrer-Policy", "no-referrer");
   }
 
+  /** RFC 9110, 13.1.2. Tags match whether or not they are marked as weak. */
+  private static boolean isKnown(Request request, Asset asset) {
+    return request.listed(HttpHeaderNames.IF_NONE_MATCH).stream()
+        .anyMatch(tag -> tag.equals("*") || List.of(tag, "W/" + tag).contains(asset.tag()));
+  }
+
+  /** RFC 9110, 12.5.3. */
+  private static boolean takesGzip(Request request) {
+    Map<String, Boolean> taken = new HashMap<>();
+    for (String item : request.listed(HttpHeaderNames.ACCEPT_ENCODING)) {
+      String[] parts = Ascii.toLowerCase(item).split("\\s*;\\s*", 2);
+      taken.put(parts[0], parts.length == 1 || !parts[1].matches("q=0(\\.0*)?"));
+    }
+    return taken.getOrDefault("gzip", taken.getOrDefault("*", false));
+  }
+
   private Asset load(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw missing();
     }
-    FileTime modified = Files.getLastModifiedTime(file);
+    // Its date does not show a change: a copy may keep it, and builds may all have the same.
+    byte[] plain = Files.readAllBytes(file);
     Asset asset = assets.get(file);
-    if (asset == null || !asset.modified().equals(modified)) {
-      byte[] plain = Files.readAllBytes(file);
+    if (asset == null || !Arrays.equals(asset.plain(), plain)) {
       ByteArrayOutputStream gzipped = new ByteArrayOutputStream();
       try (GZIPOutputStream out = new GZIPOutputStream(gzipped)) {
         out.write(plain);
       }
       String tag = "W/\"" + Hashing.sha256().hashBytes(plain).toString().substring(0, 32) + "\"";
-      asset = new Asset(modified, tag, plain, gzipped.toByteArray());
+      asset = new Asset(tag, plain, gzipped.toByteArray());
       assets.put(file, asset);
     }
     return asset;

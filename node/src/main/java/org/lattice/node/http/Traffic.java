@@ -1,10 +1,8 @@
 package org.lattice.node.http;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Pool;
-import org.lattice.network.Strangers;
 import org.lattice.platform.Loop;
 
 /** What all of a server's connections together hold now, and have done so far. Thread safe. */
@@ -12,13 +10,11 @@ public final class Traffic {
   /** Its lock guards it, its claims and {@link #queuedOutputBytes}. */
   final Pool memory;
 
-  final int mostConnections;
+  final Places places;
 
   /** How long a connection may wait for its next request to begin. */
   final long idleNanos;
 
-  final AtomicInteger connections = new AtomicInteger();
-  final Strangers strangers = new Strangers();
   final LongAdder requests = new LongAdder();
   final LongAdder framesReceived = new LongAdder();
   final LongAdder framesSent = new LongAdder();
@@ -26,15 +22,15 @@ public final class Traffic {
   long queuedOutputBytes;
 
   /** The loop decides whom to shed. It is one of the sockets', so a busy node delays nothing. */
-  Traffic(Loop loop, Budget budget, int mostConnections, long idleNanos) {
+  Traffic(Loop loop, Budget budget, AcceptLimits limits, long idleNanos) {
     this.idleNanos = idleNanos;
-    this.mostConnections = mostConnections;
+    places = new Places(limits, connectionsShed);
     memory =
         new Pool(task -> loop.execute(() -> locked(task)), budget.connections(), "connections");
   }
 
   public int connections() {
-    return connections.get();
+    return places.open();
   }
 
   public long queuedOutputBytes() {

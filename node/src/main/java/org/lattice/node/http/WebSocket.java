@@ -55,6 +55,7 @@ public final class WebSocket {
   public void chargeTo(String account) {
     signedIn = true;
     memory.chargeTo(account);
+    connection.keepPlace();
   }
 
   /**
@@ -86,7 +87,7 @@ public final class WebSocket {
 
   /** Whether an eighth of the server's connections are still free. */
   public boolean serverHasRoom() {
-    return traffic.connections() <= traffic.mostConnections - traffic.mostConnections / 8;
+    return traffic.places.haveRoom();
   }
 
   /** Bytes waiting for the client to read. */

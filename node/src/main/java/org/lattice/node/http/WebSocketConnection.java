@@ -36,6 +36,8 @@ final class WebSocketConnection {
   private static final long FIRST_MESSAGE_NANOS = SECONDS.toNanos(30);
   private static final long CLOSING_NANOS = SECONDS.toNanos(5);
 
+  private static final int PONGS_PER_IDLE_LIMIT = 3;
+
   private static final long STOP_READING_BYTES = 4 << 20;
 
   /** Up to this much may be one update that a crowd shares, so it counts only once it is stuck. */
@@ -114,6 +116,27 @@ final class WebSocketConnection {
     traffic.framesSent.increment();
     takenBytes += message.size();
     enqueue(FrameQueue.BINARY, message);
+  }
+
+  /** For any thread. */
+  void keepPlace() {
+    traffic.places.keep(channel);
+  }
+
+  /**
+   * A standby is sent no messages, and proxies close a socket that is silent for a minute or less.
+   * A pong needs no answer (RFC 6455, 5.5.3). It also finds out that the client has gone.
+   */
+  private void pongWhileSilent() {
+    deadline =
+        loop.schedule(
+            traffic.idleNanos / PONGS_PER_IDLE_LIMIT,
+            () -> {
+              if (takenBytes == 0) {
+                enqueue(FrameQueue.PONG, ByteString.EMPTY);
+                pongWhileSilent();
+              }
+            });
   }
 
   void setBacklogged(boolean backlogged) {
@@ -229,6 +252,9 @@ final class WebSocketConnection {
       switch (frame) {
         case BinaryWebSocketFrame _ -> {
           clearDeadline();
+          if (takenBytes == 0) {
+            pongWhileSilent();
+          }
           traffic.framesReceived.increment();
           meter.toNode(payload.size(), () -> deliver(payload));
         }

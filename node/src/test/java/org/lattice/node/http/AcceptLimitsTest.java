@@ -23,7 +23,7 @@ class AcceptLimitsTest {
   @ParameterizedTest
   @CsvSource({"65536, 20000", "20000, 19000", "4096, 3096", "1024, 512"})
   void leavesFilesForTheStore(long files, int connections) {
-    assertThat(AcceptLimits.mostConnections(files)).isEqualTo(connections);
+    assertThat(AcceptLimits.of(files).places()).isEqualTo(connections);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -320,6 +321,88 @@ class HttpServerTest {
     for (String path : List.of("/../secret", "/%2e%2e/secret", "/assets", "//secret", "/%00")) {
       assertThat(send(to(path)).statusCode()).isEqualTo(404);
     }
+  }
+
+  @Test
+  void theWebAppFollowsConditionsCodingsAndItsFiles(@TempDir Path web) throws Exception {
+    Path index = Files.writeString(web.resolve("index.html"), "old");
+    router.add("GET", "/*", new StaticFiles(loop, web, List.of()));
+    String tag = send(to("/")).headers().firstValue("ETag").orElseThrow();
+    for (String known : List.of("\"a\", " + tag, tag.substring("W/".length()), "*")) {
+      HttpResponse<String> same = send(to("/").header("If-None-Match", known));
+      assertThat(same.statusCode()).as(known).isEqualTo(304);
+      assertThat(same.headers().map()).doesNotContainKey("content-length");
+    }
+    var twoLines = to("/").header("If-None-Match", "\"a\"").header("If-None-Match", tag);
+    assertThat(send(twoLines).statusCode()).isEqualTo(304);
+    for (String plain : List.of("gzip;q=0", "br, gzip ; q=0.0, *", "*;q=0, identity", "br")) {
+      assertThat(send(to("/").header("Accept-Encoding", plain)).body()).as(plain).isEqualTo("old");
+    }
+    for (String packed : List.of("br, GZIP", "gzip;q=0.05", "*")) {
+      assertThat(send(to("/").header("Accept-Encoding", packed)).headers().map())
+          .containsEntry("content-encoding", List.of("gzip"));
+    }
+
+    FileTime date = Files.getLastModifiedTime(index);
+    Files.setLastModifiedTime(Files.writeString(index, "new"), date);
+    assertThat(send(to("/").header("If-None-Match", tag)).body()).isEqualTo("new");
+  }
+
+  @Test
+  void everyAnswerIsDatedAndATargetMayBeAbsolute() throws Exception {
+    router.add("GET", "/find", r -> Response.json(r.query("q")).now());
+    String dated = "date: \\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT";
+    assertThat(raw("GET http://a.test:1/find?q=x HTTP/1.0\r\n\r\n"))
+        .containsPattern(dated)
+        .endsWith("\"x\"");
+    assertThat(raw("nonsense\r\n\r\n")).containsPattern(dated);
+  }
+
+  @Test
+  void answersAClientThatHasClosedItsHalf() throws Exception {
+    CompletableFuture<Request> asked = new CompletableFuture<>();
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    router.add("GET", "/slow", r -> asked.complete(r) ? answer : Response.empty(500).now());
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+      socket.shutdownOutput();
+      while (!asked.get().isAbandoned()) {
+        Thread.sleep(5);
+      }
+      loop.execute(() -> answer.complete(Response.json("late")));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("\"late\"");
+    }
+    for (String unfinished :
+        List.of("", "GET / HT", "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n")) {
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        socket.getOutputStream().write(unfinished.getBytes(US_ASCII));
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+      }
+    }
+    while (server.traffic().connections() > 0) {
+      Thread.sleep(5);
+    }
+  }
+
+  @Test
+  void headOfAStreamDoesNotStartIt() throws Exception {
+    router.add("GET", "/endless", _ -> Response.stream("text/plain", _ -> {}).now());
+    assertThat(raw("HEAD /endless HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void optionsIsAPreflightForTheApiAndIsRoutedElsewhere() throws Exception {
+    router.add("OPTIONS", "/ready", _ -> Response.empty(503).now());
+    router.add("GET", "/metrics", _ -> Response.empty(200).now());
+    String request = "OPTIONS %s HTTP/1.0\r\n\r\n";
+    assertThat(raw(request.formatted("/v1/any"))).contains(" 204 ", "Allow-Methods");
+    assertThat(raw(request.formatted("/ready"))).contains(" 503 ");
+    assertThat(raw(request.formatted("/raedy"))).contains(" 404 ");
+    assertThat(raw(request.formatted("/metrics"))).contains(" 204 ", "Allow: GET, HEAD");
+    assertThat(raw(request.formatted("*"))).contains(" 204 ");
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.lattice.network.NettyLoop;
 class UnfinishedInputTest {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final long NEVER = HOURS.toNanos(1);
+  private static final AcceptLimits FIVE_PLACES = new AcceptLimits(5, 2);
 
   private static ByteBuf inLargeBuffer(String text) {
     return Unpooled.buffer(BUFFER_BYTES).writeBytes(text.getBytes(US_ASCII));
@@ -76,7 +77,7 @@ class UnfinishedInputTest {
   @Test
   void anUnfinishedTlsRecordCountsUntilItEnds() {
     try (var loop = new NettyLoop("test", NettyLoop::halt)) {
-      Traffic traffic = new Traffic(loop, Budget.USUAL, 1, NEVER);
+      Traffic traffic = new Traffic(loop, Budget.USUAL, FIVE_PLACES, NEVER);
       var channel =
           new EmbeddedChannel(
               new TlsMeter(new ConnectionMemory(traffic, new Remote()), () -> true));
@@ -104,7 +105,8 @@ class UnfinishedInputTest {
       Router router =
           new Router().add("GET", "/own", _ -> Response.empty(204).forAccount("amy").now());
       int port =
-          new HttpServer(loop, List.of(loop), router, new Traffic(loop, Budget.USUAL, 5, NEVER))
+          new HttpServer(
+                  loop, List.of(loop), router, new Traffic(loop, Budget.USUAL, FIVE_PLACES, NEVER))
               .listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
       for (int i = 0; i < 20; i++) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
@@ -128,7 +130,8 @@ class UnfinishedInputTest {
       Router router =
           new Router().add("GET", "/own", _ -> Response.empty(204).forAccount("amy").now());
       int port =
-          new HttpServer(loop, List.of(loop), router, new Traffic(loop, Budget.USUAL, 5, NEVER))
+          new HttpServer(
+                  loop, List.of(loop), router, new Traffic(loop, Budget.USUAL, FIVE_PLACES, NEVER))
               .listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
       for (int i = 0; i < 6; i++) {
         sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
@@ -151,7 +154,7 @@ class UnfinishedInputTest {
                   loop,
                   List.of(loop),
                   new Router(),
-                  new Traffic(loop, Budget.USUAL, 5, SECONDS.toNanos(1)))
+                  new Traffic(loop, Budget.USUAL, FIVE_PLACES, SECONDS.toNanos(1)))
               .listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
       try (Socket slow = new Socket(InetAddress.getLoopbackAddress(), port)) {
         slow.getOutputStream()

@@ -37,7 +37,7 @@ import org.lattice.network.NettyLoop;
 @ParameterizedClass
 @ValueSource(ints = {0, 2})
 class WebSocketTest {
-  private static final String HANDSHAKE =
+  static final String HANDSHAKE =
       """
       GET /echo HTTP/1.1\r
       Connection: Upgrade\r
@@ -302,6 +302,30 @@ class WebSocketTest {
     assertThat(heard.take()).isEqualTo(bytes(5));
     for (Socket client : clients) {
       client.close();
+    }
+  }
+
+  @Test
+  void aSocketThatIsSentNothingGetsPongsSoThatProxiesKeepIt() throws IOException {
+    var standby =
+        new WebSocket.Listener() {
+          @Override
+          public void receive(ByteString message) {}
+
+          @Override
+          public void closed() {}
+        };
+    var router = new Router().add("GET", "/echo", _ -> Response.webSocket(_ -> standby).now());
+    var traffic = new Traffic(loop, Budget.USUAL, AcceptLimits.of(100), SECONDS.toNanos(2));
+    int quick =
+        new HttpServer(loop, sockets, router, traffic)
+            .listen(InetSocketAddress.createUnresolved("127.0.0.1", 0), null);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), quick)) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(HANDSHAKE.getBytes(US_ASCII));
+      assertThat(FullServerTest.head(socket)).contains(" 101 ");
+      socket.getOutputStream().write(new byte[] {(byte) 0x82, (byte) 0x80, 0, 0, 0, 0});
+      assertThat(socket.getInputStream().readNBytes(4)).containsExactly(0x8A, 0, 0x8A, 0);
     }
   }
 }
