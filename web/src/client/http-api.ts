@@ -1,6 +1,7 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { decodeChange } from "./document/codec";
 import type { Change, Role } from "./document/ops";
+import { isWholeHistory } from "./history-file";
 import { UpdateSchema } from "./generated/lattice/client_pb";
 
 /** For a response's headers. */
@@ -125,6 +126,8 @@ interface Call {
   readonly idempotencyKey?: string;
   /** The status that a repeat gets, when the first answer was lost. */
   readonly alsoFine?: number;
+  /** For a body that comes without its length. */
+  readonly isWhole?: (body: Blob) => Promise<boolean>;
 }
 
 /** The calls of the HTTP API that an interactive client needs beside its socket. */
@@ -215,7 +218,9 @@ export class HttpApi {
 
   async export(conversation: string, format: ExportFormat): Promise<Blob> {
     const path = `conversations/${conversation}/export`;
-    return (await this.call(path, { query: { format }, accept: "*/*" })).blob();
+    // The other formats come with their length, which `fetch` checks.
+    const isWhole = format === "history" ? isWholeHistory : undefined;
+    return (await this.call(path, { query: { format }, accept: "*/*", isWhole })).blob();
   }
 
   async refused(): Promise<RefusedText[]> {
@@ -296,6 +301,8 @@ export class HttpApi {
         },
       });
       const whole = await new Response(response.body?.pipeThrough(progress)).blob();
+      if (response.ok && (await call.isWhole?.(whole)) === false)
+        return Response.json({ message: "The download was cut short." }, { status: 502 });
       return new Response(whole.size > 0 ? whole : null, response);
     } finally {
       clearInterval(timer);

@@ -72,3 +72,15 @@ test.each([502, 504])("asks the next node after a proxy's %i", async (status) =>
   );
   expect(await api.server()).toEqual(SERVER);
 });
+
+test("takes no history that ends before its last page, however cleanly", async () => {
+  // Each page is its length, a segment and a version. The second also says that it is the last.
+  const history = Uint8Array.of(6, 0x22, 2, 0x30, 1, 0x28, 1, 7, 0x22, 1, 9, 0x28, 2, 0x30, 1);
+  const first = (bytes: number) => () => new Response(history.slice(0, bytes));
+  for (let bytes = 0; bytes < history.length; bytes++) {
+    answerWith(first(bytes), first(bytes));
+    await expect(api.export("host.example/talk", "history")).rejects.toThrow("cut short");
+  }
+  answerWith(first(7), first(history.length));
+  expect((await api.export("host.example/talk", "history")).size).toBe(history.length);
+});

@@ -46,13 +46,17 @@ abstract class DomainCommand implements Callable<Integer> {
 
   /** The configuration's own node if it serves, or else a sibling that does. */
   static AdminClient servingNode(NodeConfig config) throws IOException {
+    StringBuilder causes = new StringBuilder();
     for (int i = 0; i < config.nodes().size(); i++) {
       AdminClient node = AdminClient.of(config, (config.index() + i) % config.nodes().size());
-      if (node.ready()) {
+      try {
+        node.requireReady();
         return node;
+      } catch (IOException e) {
+        causes.append("\n  ").append(e.getMessage());
       }
     }
-    throw new IOException("no node of " + config.domain() + " is serving; see lattice status");
+    throw new IOException("no node of " + config.domain() + " is serving this command:" + causes);
   }
 
   static List<Integer> servingSiblings(NodeConfig config) throws IOException {

@@ -46,6 +46,8 @@ record DomainStatus(String domain, List<Answer> nodes) {
     } catch (AdminClient.RefusedException e) {
       String state = e.status() == 401 ? "running, with another admin secret" : "running";
       return new Answer(node, url, state, null, e.getMessage());
+    } catch (AdminClient.ObstructedException e) {
+      return new Answer(node, url, "unknown", null, e.getMessage());
     } catch (IOException e) {
       return new Answer(node, url, "down", null, e.getMessage());
     }

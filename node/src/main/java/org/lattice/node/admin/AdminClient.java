@@ -2,19 +2,27 @@ package org.lattice.node.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
+import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.HttpHostConnectException;
 import org.apache.hc.client5.http.classic.HttpClient;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
@@ -26,10 +34,12 @@ import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuil
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ConnectionClosedException;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.MalformedChunkCodingException;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
@@ -41,9 +51,11 @@ import org.lattice.node.admin.Admin.Head;
 import org.lattice.node.admin.Admin.History;
 import org.lattice.node.admin.Admin.NewAccount;
 import org.lattice.node.admin.Admin.Range;
-import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Json;
+import org.lattice.protocol.export.ExportPages;
+import org.lattice.replication.copy.DumpCopy;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One node's admin API. Calls block, may come from any thread, and take lists of any length. Each
@@ -53,6 +65,9 @@ public final class AdminClient {
   private static final Timeout QUICK = Timeout.ofSeconds(5);
   private static final Timeout PATIENT = Timeout.ofMinutes(10);
   private static final int MOST_CONNECTIONS = 1024;
+
+  /** With these a proxy says that it gets no answer either. */
+  private static final Set<Integer> GATEWAY_FAILURES = Set.of(502, 503, 504);
 
   private final HttpClient http;
   private final URI url;
@@ -92,6 +107,11 @@ public final class AdminClient {
   /** Whether the node answers at all. */
   public boolean answers() {
     return succeeds("/health");
+  }
+
+  /** Throws, with the cause, unless the node answers and serves clients. */
+  public void requireReady() throws IOException {
+    send(request("GET", "/ready", QUICK)).close();
   }
 
   private boolean succeeds(String path) {
@@ -200,17 +220,42 @@ public final class AdminClient {
   public String export(String conversation, OutputStream out) throws IOException {
     ClassicHttpResponse response =
         execute(request("/admin/export?conversation=" + encode(conversation)));
-    try (InputStream in = bodyOf(response)) {
-      in.transferTo(out);
-    }
+    download(response, out, ExportPages::transfer);
     Header state = response.getFirstHeader("Lattice-Status");
     return state == null ? "unknown" : state.getValue();
   }
 
   /** Writes a backup of the whole domain. Unless this returns, what was written is not one. */
   public void backup(OutputStream out) throws IOException {
-    try (InputStream in = send(request("/admin/backup"))) {
-      in.transferTo(out);
+    download(execute(request("/admin/backup")), out, AdminClient::transferBackup);
+  }
+
+  private static void transferBackup(InputStream in, OutputStream out) throws IOException {
+    for (int next = 0; next != '\n'; out.write(next)) { // The line that names the domain.
+      next = in.read();
+      if (next < 0) {
+        throw new EOFException();
+      }
+    }
+    DumpCopy.transfer(in, out);
+  }
+
+  /** Copies a format that marks its own end. */
+  private interface Transfer {
+    void run(InputStream in, OutputStream out) throws IOException;
+  }
+
+  /** HTTP cannot say that a body is whole: a proxy may end a broken one as if it were. */
+  private void download(ClassicHttpResponse response, OutputStream out, Transfer transfer)
+      throws IOException {
+    try (InputStream in = bodyOf(response)) {
+      transfer.run(in, out);
+    } catch (EOFException
+        | ConnectionClosedException
+        | MalformedChunkCodingException
+        | SocketException
+        | SSLException e) {
+      throw new IOException("the download from " + url + " was cut short", e);
     }
   }
 
@@ -226,6 +271,11 @@ public final class AdminClient {
   /** Stops waiting for the peers that have not reported since a restore. */
   public void endRecovery() throws IOException {
     command("/admin/end-recovery");
+  }
+
+  /** Raises the domain's active format, after which no node can go back to an earlier release. */
+  public void finishUpgrade() throws IOException {
+    command("/admin/finish-upgrade");
   }
 
   /** Follows a stopped conversation again. */
@@ -287,6 +337,11 @@ public final class AdminClient {
     try {
       return http.executeOpen(HttpHost.create(url), request, null);
     } catch (IOException e) {
+      if (e instanceof SSLPeerUnverifiedException
+          || Throwables.getCausalChain(e).stream()
+              .anyMatch(CertificateException.class::isInstance)) {
+        throw new ObstructedException(url + " cannot be asked: " + reason(e));
+      }
       throw new IOException(url + " does not answer: " + reason(e), e);
     }
   }
@@ -295,10 +350,27 @@ public final class AdminClient {
     HttpEntity entity = response.getEntity();
     InputStream body = entity == null ? InputStream.nullInputStream() : entity.getContent();
     if (response.getCode() >= 300) {
-      String message = parse(body, HttpException.Problem.class).message();
-      throw new RefusedException(response.getCode(), url + ": " + message);
+      throw failure(response, body);
     }
     return body;
+  }
+
+  private IOException failure(ClassicHttpResponse response, InputStream body) throws IOException {
+    int status = response.getCode();
+    try (body) {
+      JsonNode problem = Json.MAPPER.readTree(body);
+      if (problem.path("error").isString() && problem.path("message").isString()) {
+        return new RefusedException(status, url + ": " + problem.path("message").asString());
+      }
+    } catch (JacksonException notOurs) {
+      // Answered below.
+    }
+    String message =
+        "%s: a proxy or another server answered %d %s"
+            .formatted(url, status, Strings.nullToEmpty(response.getReasonPhrase()));
+    return GATEWAY_FAILURES.contains(status)
+        ? new IOException(message)
+        : new ObstructedException(message);
   }
 
   private <T> T parse(InputStream body, Class<T> type) throws IOException {
@@ -314,6 +386,9 @@ public final class AdminClient {
     return switch (root) {
       case UnknownHostException _ -> "unknown host";
       case HttpHostConnectException _ -> "cannot connect";
+      case CertPathBuilderException _ ->
+          "its certificate is from an authority that is not trusted here; name that authority's"
+              + " certificate as [listen] authority";
       default -> Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
     };
   }
@@ -324,6 +399,13 @@ public final class AdminClient {
 
   private static String encode(String value) {
     return URLEncoder.encode(value, UTF_8);
+  }
+
+  /** A certificate or a proxy is in the way, so it is not known whether the node runs. */
+  public static final class ObstructedException extends IOException {
+    ObstructedException(String message) {
+      super(message);
+    }
   }
 
   /** The node answered with an error. Status 503 means that trying again may work. */

@@ -46,7 +46,7 @@ class LocalNodeTest {
   @Test
   void waitsThroughALostAnswerAndAPauseInService() throws Exception {
     answers.add(HttpExchange::close);
-    answers.add(json(503, "{\"message\": \"no leader\"}"));
+    answers.add(json(503, "{\"error\":\"refused\",\"message\": \"no leader\"}"));
     answers.add(json(200, "{\"relay_connected\": false}"));
     answers.add(json(200, "{\"relay_connected\": true}"));
     node.awaitRelay(List.of());
@@ -55,7 +55,7 @@ class LocalNodeTest {
 
   @Test
   void aRefusalEndsTheWait() {
-    answers.add(json(401, "{\"message\": \"wrong secret\"}"));
+    answers.add(json(401, "{\"error\":\"refused\",\"message\": \"wrong secret\"}"));
     assertThatThrownBy(() -> node.awaitRelay(List.of())).hasMessageEndingWith("wrong secret");
   }
 

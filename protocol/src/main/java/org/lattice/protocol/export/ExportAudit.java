@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -101,7 +99,7 @@ public final class ExportAudit {
       Predicate<Version> excused,
       Predicate<Signatures.Claim> excusedHead)
       throws IOException, BadHistoryException {
-    Page first = nextPage(in);
+    Page first = ExportPages.next(in);
     if (first == null || !Names.isConversation(first.getConversation())) {
       throw new BadHistoryException("the file is not an exported history");
     }
@@ -152,7 +150,7 @@ public final class ExportAudit {
     Page page = first;
     checkPage(page);
     while (!page.getLast()) {
-      page = nextPage(in);
+      page = ExportPages.next(in);
       if (page == null) {
         throw new BadHistoryException("the file is cut short, or a page cannot be read");
       }
@@ -279,18 +277,6 @@ public final class ExportAudit {
   }
 
   /** Null at the end of the file, or if what follows is no page. */
-  private static @Nullable Page nextPage(InputStream in) throws IOException {
-    try {
-      // Not parseDelimitedFrom, which accepts a page that is cut between two fields.
-      int first = in.read();
-      int size = first < 0 ? -1 : CodedInputStream.readRawVarint32(first, in);
-      byte[] bytes = in.readNBytes(Math.max(0, size));
-      return bytes.length == size ? Page.parseFrom(bytes) : null;
-    } catch (InvalidProtocolBufferException e) {
-      return null;
-    }
-  }
-
   private static String span(Segment segment) {
     return "versions " + (segment.after() + 1) + " to " + segment.end();
   }

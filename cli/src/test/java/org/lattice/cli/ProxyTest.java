@@ -1,0 +1,223 @@
+package org.lattice.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.lattice.cli.OperationsFixture.HTTP;
+import static org.lattice.cli.OperationsFixture.SECRET;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
+
+/** A domain behind nginx and HAProxy, set up as their manuals' first examples are. */
+@Timeout(300)
+class ProxyTest {
+  private static final String PAD = "alpha.test/pad";
+
+  @TempDir static Path dir;
+  private static LocalFederation federation;
+  private static LocalNode node;
+
+  @BeforeAll
+  static void start() throws Exception {
+    federation = LocalFederation.start(LocalFederation.Options.of(dir, List.of("alpha.test")));
+    node = federation.nodes().getFirst();
+    OperationsFixture.user(federation.domain("alpha.test"), "alice").close();
+    var create =
+        asAlice(node.url().getPort(), "/v1/conversations?wait=60")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"name\":\"pad\",\"text\":\"hello\"}"));
+    assertThat(HTTP.send(create.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(201);
+  }
+
+  @AfterEach
+  void leaveEveryNodeServing() throws IOException {
+    for (LocalNode each : federation.nodes()) {
+      if (!each.process().isRunning()) {
+        each.process().start();
+      }
+    }
+    Run.on(node.process().config(), "status", "--wait", 120).succeeds();
+  }
+
+  @AfterAll
+  static void stop() {
+    federation.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "export"})
+  void aDownloadThatEndsEarlyButCleanlyFailsAndLeavesNoFile(String command, @TempDir Path saved)
+      throws Exception {
+    Path file = saved.resolve("file");
+    List<IntUnaryOperator> cuts = List.of(_ -> 0, _ -> 10, all -> all / 2, all -> all - 1);
+    for (IntUnaryOperator cut : cuts) {
+      assertThat(download(command, file, cut).fails()).contains("cut short");
+      assertThat(saved).isEmptyDirectory();
+    }
+    assertThat(download(command, file, all -> all).succeeds()).contains("Saved");
+    if (command.equals("export")) {
+      Run.lattice("verify", file, "--keys", node.config().paths().keys()).succeeds();
+    }
+  }
+
+  /** Between nginx and the node, ends the download as an earlier release's death does. */
+  private static Run download(String command, Path file, IntUnaryOperator kept) throws Exception {
+    try (var cutter = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        Proxy nginx = Proxy.nginx(dir, "", passTo(cutter.getLocalPort()))) {
+      Thread.startVirtualThread(() -> forward(cutter, kept));
+      Path config = through(nginx);
+      return command.equals("backup")
+          ? Run.on(config, command, file)
+          : Run.on(config, command, PAD, file);
+    }
+  }
+
+  private static void forward(ServerSocket cutter, IntUnaryOperator kept) {
+    while (!cutter.isClosed()) {
+      try (Socket from = cutter.accept();
+          Socket to = new Socket(InetAddress.getLoopbackAddress(), node.url().getPort())) {
+        String request = "";
+        while (!request.endsWith("\r\n\r\n")) {
+          request += new String(from.getInputStream().readNBytes(1), ISO_8859_1);
+        }
+        to.getOutputStream().write(request.getBytes(ISO_8859_1));
+        byte[] answer = to.getInputStream().readAllBytes();
+        int head = new String(answer, ISO_8859_1).indexOf("\r\n\r\n") + 4;
+        int body = answer.length - head;
+        int length = head + (request.contains("/admin/") ? kept.applyAsInt(body) : body);
+        from.getOutputStream().write(answer, 0, length);
+      } catch (IOException closed) {
+        return;
+      }
+    }
+  }
+
+  @Test
+  void anyReaderCanTellThatANodeDiedInTheMiddleOfAnAnswer() throws Exception {
+    try (Proxy nginx = Proxy.nginx(dir, "", passTo(node.url().getPort()));
+        InputStream events =
+            HTTP.send(asAlice(nginx.port(), "/v1/events").build(), BodyHandlers.ofInputStream())
+                .body()) {
+      assertThat(events.read()).isPositive();
+      node.process().kill();
+      assertThatThrownBy(events::readAllBytes).isInstanceOf(IOException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"option httpchk /ready", "option httpchk"})
+  void haproxyTakesANodeOutOfUseOnceItHasNoSiblings(String check) throws Exception {
+    try (Proxy haproxy = Proxy.haproxy(dir, check, node.url().getPort())) {
+      await().atMost(User.PATIENCE).until(() -> health(haproxy.port()) == 200);
+      federation.nodes().stream().skip(1).forEach(sibling -> sibling.process().kill());
+      await().atMost(User.PATIENCE).until(() -> health(haproxy.port()) == 503);
+      assertThat(health(node.url().getPort())).isEqualTo(200);
+      leaveEveryNodeServing();
+      await().atMost(User.PATIENCE).until(() -> health(haproxy.port()) == 200);
+    }
+  }
+
+  @Test
+  void theCommandsWorkWhenOnlyNginxHoldsTheCertificate() throws Exception {
+    run(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=proxy"
+            + " -addext subjectAltName=IP:127.0.0.1 -keyout public.key -out public.pem");
+    String tls =
+        "ssl; ssl_certificate %s/public.pem; ssl_certificate_key %<s/public.key".formatted(dir);
+    try (Proxy nginx = Proxy.nginx(dir, tls, passTo(node.url().getPort()))) {
+      Path config = through(nginx);
+      String text = Files.readString(config).replace("tls = false", "").replace("http:", "https:");
+      Files.writeString(config, text);
+      assertThat(Run.on(config, "status").fails())
+          .containsPattern("node 0: .* an authority that is not trusted here")
+          .containsPattern(nginx.port() + " .* unknown\n");
+      assertThat(Run.on(config, "accounts", "list").fails()).contains("not trusted here");
+
+      String tools = System.getProperty("java.home") + "/bin/";
+      run(
+          tools
+              + "keytool -importcert -noprompt -file public.pem -keystore roots -storepass sesame");
+      assertThat(
+              run(
+                  "%sjava -Djavax.net.ssl.trustStore=roots -Djavax.net.ssl.trustStorePassword=sesame -cp %s %s accounts list -c %s"
+                      .formatted(
+                          tools,
+                          System.getProperty("java.class.path"),
+                          Lattice.class.getName(),
+                          config)))
+          .contains("alice");
+
+      Files.writeString(config, text + "[listen]\nauthority = \"../public.pem\"\n");
+      assertThat(Run.on(config, "accounts", "list").succeeds()).contains("alice");
+    }
+  }
+
+  @Test
+  void aProxysOwnErrorIsNamedByItsStatus() throws Exception {
+    try (Proxy nginx = Proxy.nginx(dir, "", "deny all")) {
+      assertThat(Run.on(through(nginx), "status").fails())
+          .containsPattern("node 0: .* 403 Forbidden")
+          .containsPattern(nginx.port() + " .* unknown\n");
+    }
+    node.process().kill();
+    try (Proxy nginx = Proxy.nginx(dir, "", passTo(node.url().getPort()))) {
+      assertThat(Run.on(through(nginx), "status").fails())
+          .containsPattern("node 0: .* 502 Bad Gateway")
+          .containsPattern(nginx.port() + " .* down\n");
+    }
+  }
+
+  private static String passTo(int port) {
+    return "proxy_pass http://127.0.0.1:" + port;
+  }
+
+  /** The first node's configuration, with the proxy's address as its own. */
+  private static Path through(Proxy proxy) throws IOException {
+    Path own = node.process().config();
+    String text =
+        Files.readString(own).replace(node.url() + "", "http://127.0.0.1:" + proxy.port());
+    return Files.writeString(own.resolveSibling("proxied.toml"), text);
+  }
+
+  private static HttpRequest.Builder asAlice(int port, String path) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+        .header("Authorization", "Bearer alice" + SECRET);
+  }
+
+  private static int health(int port) throws Exception {
+    return HTTP.send(asAlice(port, "/health").build(), BodyHandlers.discarding()).statusCode();
+  }
+
+  private static String run(String command) throws Exception {
+    Process process =
+        new ProcessBuilder("sh", "-c", command)
+            .directory(dir.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}
