@@ -201,7 +201,7 @@ class Domain:
         key, end = os.urandom(8).hex(), time.monotonic() + 60
         while True:
             code, answer = self.api(user, method, path, body, key, node)
-            if code in (200, 201):
+            if code in (200, 201, 204):
                 return answer
             need(code in (0, 202, 404, 503) and time.monotonic() < end, f"{path}: {code} {answer}")
             time.sleep(0.2)
