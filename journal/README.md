@@ -167,6 +167,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Conversations that nobody touches again](quiet-conversations-in-the-simulation.md) | |
 | [What the simulation catches](planted-bugs.md) | |
 | [The independent checker](independent-checker.md) | |
+| [System tests, and the upgrade test](system-tests.md) | |
 | [Tests that give the same answer every time](tests-that-repeat.md) | |
 | [The code, read against what it relies on](reading-the-libraries.md) | RocksDB does stop the loop: [heartbeats-and-crowds](heartbeats-and-crowds.md). |
 | [One script for every machine](one-script-for-every-machine.md) | |

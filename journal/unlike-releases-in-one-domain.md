@@ -16,4 +16,4 @@ refused by those two and applied by the third, which then served version 3 where
 | Raise the siblings' protocol, and the format | Chosen. An upgraded node waits apart while the old two carry on. The format keeps 0.1.0 off upgraded data. |
 
 It costs each domain one restart of all three nodes. Under churn, upgrading three domains in turn kept every promise,
-over 24,631 deltas. `checker.rehearsal --upgrade-from` repeats that, and fails if an upgraded node joins older siblings.
+over 24,631 deltas. `checker.rehearsal --upgrade-from` repeated that, up to commit 7bc1dc8d. [System tests](system-tests.md) now upgrade a running domain.

@@ -1,0 +1,56 @@
+# System tests, and the upgrade test
+
+## Problem
+
+Testers had left 204 scripts in `finds/`, with four harnesses among them. Nothing ran them: CI only linted the folder, and those with an earlier release needed one built beforehand.
+A rolling upgrade also had no test, and only the real 0.3.0 can show that it reads what 0.4.0 writes. The simulation has one release's code.
+
+## Which cases stay
+
+| Option | Verdict |
+|---|---|
+| Keep all | A case takes 15 to 120 s and up to nine JVMs, so all would take hours on four cores, mostly to repeat what CI knows. |
+| Delete each whose bug note names a test | Too many. A named test often sees one class (`RoleSearchTest`), or a neighbouring story: the test named for 31.3 changes no role. |
+| Delete each whose story a test in CI tells with the real logic | Chosen. We compared each script's story with that test, by its body where its name left doubt. We did not undo each fix to see the test fail. |
+
+117 went, and `git show 7bc1dc8d:finds/README.md` lists them. What stays needs earlier releases, wrong clocks, failing disks, thin links, a race between processes or Firefox, or has only a unit test.
+Ten were ported to the one Python harness, and their peers now have one node where only the other domain matters.
+
+A table of cases would be a file that every fix edits. So the runner finds the scripts, and each says in its first comment whether CI runs it.
+Earlier releases are built from the repository's history, in about a minute each. Archives of them would add hundreds of megabytes to it.
+
+## The upgrade test
+
+`rolling_upgrade.py` takes a domain through 14 steps beside a 0.3.0 peer and relay, and the independent checker reads the record.
+
+**Churn cannot time an upgrade.** Its writers leave for up to 4 s with deltas unanswered, so the checker saw waits of 3 to 5 s in most steps.
+Typists that stay, and reconnect at once, give the servers' share. They have a process and a record of their own.
+
+| Step | Typists alone, s | With churn and a second test on the same four cores, s |
+|---|---|---|
+| A follower is upgraded | 0.09 | 0.76 |
+| It is rebuilt from 0.3.0 siblings | 0.04 | 1.03 |
+| The other follower is upgraded | 0.03 | 0.93 |
+| The 0.3.0 leader restarts | 0.10 | 0.63 |
+| It is rebuilt from 0.4.0 siblings | 0.02 | 0.66 |
+| The last node is upgraded | 0.03 | 0.47 |
+| A follower goes back | 0.03 | 0.23 |
+| The other is killed, and goes back | 0.05 | 0.38 |
+| The 0.4.0 leader goes back | 0.06 | 0.53 |
+| Each is upgraded again | 0.10 | 0.51 |
+| The upgrade is finished | 0.02 | 0.27 |
+| A node tries to go back | 0.03 | 0.74 |
+
+Each is the longest wait from a delta's sending to a client of the other domain, in one run, on loopback. Eight typists send about 75 keys a second, which is less than the everyday load.
+In the second column the cores were full, and the longest wait before the first step was 2.4 s. So CI requires every promise, and no time.
+
+Restores have a case of their own, since the checker takes an account or a token that a restore loses for a broken promise.
+
+## What trying to break it found
+
+- A domain that first starts with nodes of both releases takes the new format if a new node leads, and the old node stops.
+- After an upgrade is finished, 0.3.0 restores an older backup but cannot read the data that it sets aside. Later changes of passwords, and disablings, are then undone.
+- 0.3.0 never served on a finished domain, with the disk of a kill, an earlier one or an empty one, and the node had every post once it was upgraded again.
+
+**Wrong guesses.** One case first required held posts to be saved in the order of their holding. The HTTP API says that they may not be.
+And the forked recorders inherited the harness's handler of SIGTERM, so a failed story hung instead of ending. The harness now kills them.
