@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestProject } from "vitest/node";
 
-const PORTS = 19;
+const PORTS = 20;
 
 export interface Domain {
   readonly name: string;
@@ -70,7 +70,7 @@ async function up(dir: string): Promise<() => Promise<void>> {
 /** The first of enough free ports in a row, below those that Java's tests and the system use. */
 async function freePorts(): Promise<number> {
   for (;;) {
-    const base = 9000 + PORTS * Math.floor(Math.random() * 52);
+    const base = 9000 + PORTS * Math.floor(Math.random() * 50);
     const free = await Promise.all(Array.from({ length: PORTS }, (_, i) => isFree(base + i)));
     if (!free.includes(false)) return base;
   }

@@ -57,7 +57,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "The first of 6N+1 ports (default: 8400 if free, or else any free ones).")
+      description = "The first of 6N+2 ports (default: 8400 if free, or else any free ones).")
   private int basePort;
 
   /** An entry of federation.json, which tells scripts and tests what is running. */
@@ -83,7 +83,7 @@ final class UpCommand implements Callable<Integer> {
       }
       Files.deleteIfExists(dir.resolve("federation.json"));
       out().printf("Starting a relay and %d nodes in %s%n", domains * NODES, dir.toAbsolutePath());
-      Layout layout = layout().withMonitors();
+      Layout layout = layout();
       Layout.Shard relay = layout.relay().getFirst();
       try (LocalFederation federation = LocalFederation.start(layout, dir)) {
         serve(federation, URI.create("http://" + relay.host() + ":" + relay.monitorPort()));
@@ -95,12 +95,12 @@ final class UpCommand implements Callable<Integer> {
   private Layout layout() throws IOException {
     List<String> names = DOMAINS.subList(0, domains);
     if (basePort != 0) {
-      return Layout.loopback(names, NODES, 1, basePort);
+      return Layout.monitored(names, NODES, basePort);
     }
     try {
-      return Layout.loopback(names, NODES, 1, USUAL_BASE_PORT);
+      return Layout.monitored(names, NODES, USUAL_BASE_PORT);
     } catch (IOException taken) {
-      return Layout.loopback(names, NODES, 1, 0);
+      return Layout.monitored(names, NODES, 0);
     }
   }
 

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -18,7 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.node.launch.Layout;
 
 /** The package's bin/lattice, on the classes under test. */
 @Timeout(300)
@@ -42,6 +46,10 @@ class LauncherTest {
                 .collect(joining(" ")));
     Path lib = Files.createDirectory(home.resolve("lib"));
     new JarOutputStream(Files.newOutputStream(lib.resolve("lattice-cli-0.jar")), manifest).close();
+    for (String name : List.of("server.options", "node.options")) {
+      Files.write(
+          lib.resolve(name), Resources.toByteArray(Resources.getResource(Layout.class, name)));
+    }
   }
 
   @ParameterizedTest
@@ -60,6 +68,33 @@ class LauncherTest {
   void anArgumentThatIsNotInTheLocalesEncodingIsRefused() throws Exception {
     assertThat(shell("bin/lattice keys init example.org --keys $'donn\\351es'").fails())
         .contains("is not UTF-8 text");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-XX:MaxRAM=1g, 260, has 1024 MiB of memory",
+    "-XX:MaxRAM=2g -Xmx1536m, 1024, beside its heap of 1536 MiB",
+    "-XX:MaxRAM=2g, 520, keys",
+    "-XX:MaxRAM=4g -Xmx600m, 400, keys",
+    "-XX:MaxRAM=4g, 1024, keys"
+  })
+  void aNodeFitsItsMemoryOrRefusesToStart(String options, long firstHeapMib, String cause)
+      throws Exception {
+    // Without keys, a node that has the memory ends at its next step.
+    Files.writeString(
+        home.resolve("node.toml"),
+        """
+        domain = "a.test"
+        node = 0
+        data = "data"
+        relay = "127.0.0.1:1"
+        tls = false
+        nodes = [{ url = "http://127.0.0.1:2", address = "127.0.0.1:3" }]
+        """);
+    String all = options + " -XX:-AlwaysPreTouch -Xlog:gc+init";
+    assertThat(shell("LATTICE_JAVA_OPTS='" + all + "' bin/lattice node node.toml").fails())
+        .contains("Initial Capacity: " + firstHeapMib + "M")
+        .containsPattern("lattice: .*" + cause);
   }
 
   /** The script is a file, so that this JVM's own locale cannot garble it. */

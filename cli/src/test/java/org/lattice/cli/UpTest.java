@@ -89,6 +89,8 @@ class UpTest {
         URI.create(
             Json.MAPPER.readTree(dir.resolve("federation.json")).get("relay_monitor").asString());
 
+    int firstPort = config().urls().getFirst().getPort();
+    assertThat(monitor.getPort()).as("the last of 6N+2 ports").isEqualTo(firstPort + 7);
     assertThat(Files.readString(dir.resolve("output"))).contains(monitor + "/health");
     try (HttpClient http = HttpClient.newHttpClient()) {
       var metrics = HttpRequest.newBuilder(monitor.resolve("/metrics")).build();

@@ -25,6 +25,7 @@ public final class NodeMain {
 
   /** Returns once the node listens. Its threads keep the process alive until a signal comes. */
   public static void run(NodeConfig config) throws IOException {
+    MemoryCheck.requireRoom();
     // A thread that has died has left its work undone, and the siblings can do without this node.
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> NettyLoop.halt(cause));
     Compilers.lowerOptimising();

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,22 @@ class MonitorTest {
               "\nlattice_relay_nodes{shard=\"0\"} 1\n",
               "\nlattice_relay_accepted_bytes_total{shard=\"0\"} 5\n",
               "\nlattice_relay_delivered_frames_total{shard=\"1\"} 1\n");
+    }
+  }
+
+  @Test
+  void answersHeadWithALengthAndNoWarning() throws Exception {
+    Logger jdk = Logger.getLogger("com.sun.net.httpserver");
+    List<String> logged = new CopyOnWriteArrayList<>();
+    jdk.setFilter(line -> logged.add(line.getMessage()));
+    try (var _ = new TestRelay(dir, "monitor = '" + address + "'")) {
+      var head = HttpRequest.newBuilder(URI.create("http://" + address + "/health")).HEAD();
+      HttpResponse<String> answer = http.send(head.build(), BodyHandlers.ofString());
+      assertThat(answer.statusCode()).isEqualTo(200);
+      assertThat(answer.headers().firstValue("Content-Length")).isPresent();
+      assertThat(logged).isEmpty();
+    } finally {
+      jdk.setFilter(null);
     }
   }
 

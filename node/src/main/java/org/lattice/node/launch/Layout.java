@@ -36,8 +36,19 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
    */
   public static Layout loopback(List<String> names, int nodes, int shards, int basePort)
       throws IOException {
+    return loopback(names, nodes, shards, basePort, false);
+  }
+
+  /** The same with one relay shard, which serves its health and metrics on the next port. */
+  public static Layout monitored(List<String> names, int nodes, int basePort) throws IOException {
+    return loopback(names, nodes, 1, basePort, true);
+  }
+
+  private static Layout loopback(
+      List<String> names, int nodes, int shards, int basePort, boolean monitors)
+      throws IOException {
     int total = names.size() * nodes;
-    int count = 2 * total + shards;
+    int count = 2 * total + (monitors ? 2 : 1) * shards;
     int base = basePort == 0 ? Ports.freeRange(count) : basePort;
     if (!Ports.areFree(base, count)) {
       throw new IOException("Ports " + base + " to " + (base + count - 1) + " are not all free");
@@ -53,36 +64,14 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
                   .toList()));
     }
     List<Shard> relay =
-        IntStream.range(0, shards)
-            .mapToObj(i -> new Shard(LOOPBACK, base + 2 * total + i))
+        IntStream.range(base + 2 * total, base + 2 * total + shards)
+            .mapToObj(port -> new Shard(LOOPBACK, port, monitors ? port + shards : 0))
             .toList();
     return new Layout(List.copyOf(domains), relay, false);
   }
 
   public Layout withFaultInjection() {
     return new Layout(domains, relay, true);
-  }
-
-  /**
-   * For a layout on this machine: each relay shard serves its health and metrics on a free port.
-   */
-  public Layout withMonitors() throws IOException {
-    List<Shard> monitored = new ArrayList<>();
-    for (Shard shard : relay) {
-      int port = Ports.freeRange(1);
-      while (uses(port)) {
-        port = Ports.freeRange(1);
-      }
-      monitored.add(new Shard(shard.host(), shard.port(), port));
-    }
-    return new Layout(domains, List.copyOf(monitored), faultInjection);
-  }
-
-  private boolean uses(int port) {
-    return relay.stream().anyMatch(shard -> shard.port() == port)
-        || domains.stream()
-            .flatMap(domain -> domain.nodes().stream())
-            .anyMatch(node -> node.clientPort() == port || node.siblingPort() == port);
   }
 
   /** Plain text is for a federation that is all on 127.0.0.1. */
