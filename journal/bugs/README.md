@@ -280,6 +280,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 55.1 | [After a departure was held, an open got a snapshot while the copy caught up](55.1-snapshot-after-a-held-departure.md) |
 | 56.1, 56.2 | [Two fixes of the editor had been narrowed too far](56.1-fixes-that-were-too-narrow.md) |
 | 57.1 | [On a thin link, a follower stopped a conversation for a key that it had hardly asked for](57.1-patience-for-a-signer.md) |
+| 58.1 | [A cut took the signatures of what it kept](58.1-cut-takes-signatures.md) |
+| 58.2 | [A held edit was saved under a revoked key](58.2-repeat-under-a-replaced-key.md) |
 | 60.4 | [Undo after ticking another's box erased one's own typing](60.4-undo-after-a-tick.md) |
 | 60.5 | [Leaving an emptied new message deleted it](60.5-emptied-message.md) |
 | 60.8 | [Playback called the undoer the writer](60.8-writer-of-restored-words.md) |

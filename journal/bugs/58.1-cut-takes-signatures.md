@@ -1,0 +1,38 @@
+# 58.1: A cut took the signatures of what it kept
+
+**Found by** a tester, a model, on the real programs. After a second restore had cut an abandoned branch, the host's export failed `verify`, and no newcomer could follow the conversation.
+
+**Cause.** A block has one signed head and each foreign writer's last proof. A cut inside a block keeps entries whose proof lay after it. The host can sign a head again, but not for another domain.
+It is one kind with the cost that [6.1](6.1-shown-versions-dropped.md) accepted: a follower that cut off a bad entry never verified again, even after its host had sent good history.
+
+| Place | Finding |
+|---|---|
+| A recovery's cut | Wrong. An override and one restore lead to the same cut. |
+| A follower's cut of failed history | Wrong. |
+| A disowned loan | Sound: no block is joined across the start of a loan. |
+| A restore or an override alone | Sound: blocks and their row are stored together, and a *suffix* keeps every last proof. |
+| Serving, lending, exporting | Sound: they give whole blocks, and blocks end at removals. |
+
+**Fix.** Whoever holds the good branch holds the missing proofs, since each of its segments can be checked alone. The leader reads that history from 2,048 versions before the cut, which no block can span, and keeps the proofs (`Seam`).
+It logs the segment that crosses the cut with them. Each node then replaces its own last block. That changes only how a node stores its history, so it needs no new format.
+A recovery stores that command in a row before it logs the cut (`Cuts`). Any later leader logs it again, ahead of every edit.
+
+**Not chosen.**
+
+| Option | Why not |
+|---|---|
+| Cut where a block ends | Each node's blocks end elsewhere. Only version 0 is common to all. |
+| Cut to 0, or to the follower's boundary, and fetch again | A follower that then falls silent takes saved versions with it. |
+| Cut and continue in one log entry | Needs the new format, and readers learn of a cut by seeing the version fall. |
+| Read the proofs after the cut, as a follower does | A follower that is lost just then, and an `end-recovery`, would leave the damage for good. |
+| Keep every proof, or join only checked history | A signature for each stored keystroke, to serve a rare event. |
+
+**A wrong guess.** The follower's test first passed without the fix. The same author wrote again just after the cut, and an audit joins an unsigned block to the next, so that proof covered the earlier ones.
+
+**Tests.** `CutBranchTest`: all three cases fail without the mending, and the one that kills the leader at the cut fails without the row. `ShownVersionsTest.whatIsLeftOfTheBlockVerifiesOnceTheHostGoesOnHonestly`: all four fail without it.
+
+**Cost.** Up to 2,048 versions are read again after each cut. One flag in a conversation's row, and one table that is nearly always empty.
+A follower's export still fails from its cut until the host sends the next version, and for good if the host's earlier history then fails its check.
+A node of 0.3.0 ignores the proofs, and what it has cut stays as it is. Nothing in such a block can replace a proof that is gone: only a restore from before it, and a follower's copy, bring it back.
+
+The same change moved the host's recovery from `follow` to `recovery`. `Appender` had mixed both sides' rules behind `copy.hosted()`; the host's are now in `BranchAppender`.
