@@ -44,7 +44,8 @@ public final class Router {
     List<String> allowed = new ArrayList<>();
     for (Route route : routes) {
       Map<String, String> parameters = route.match(path);
-      if (parameters == null || (route.isWildcard() && !allowed.isEmpty())) {
+      // A path that has only a health check is still the wildcard's for other methods.
+      if (parameters == null || (route.isWildcard() && !List.of("OPTIONS").containsAll(allowed))) {
         continue;
       }
       if (route.method().equals(method)) {
