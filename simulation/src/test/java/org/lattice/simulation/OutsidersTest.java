@@ -1,6 +1,7 @@
 package org.lattice.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,10 +11,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.program.Change;
+import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
+import org.lattice.platform.Store;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
@@ -82,6 +88,40 @@ class OutsidersTest extends CallStory {
         .extracting(probe -> answer(write(writer, "k").apply(PAD, probe)))
         .containsOnly("not_found");
     assertThat(answer(write(writer, "k").apply(PAD, reply))).isEqualTo("no_message");
+  }
+
+  /** Release 0.2.0 noted the request only in its kept text, which its author could discard. */
+  @ParameterizedTest
+  @ValueSource(strings = {ANN, BOB})
+  void aRefusalOfAnUnknownRequestAnswersEveryOneAlike(String writer) {
+    save(new Op.SetParticipant(writer, Role.READER));
+    federation.runFor(ofSeconds(3));
+    Outcome first = await(write(writer, "k").apply(PAD, insertAt(2, 0)));
+    assertThat(first).isInstanceOf(Outcome.Refused.class);
+    List.of(Keys.KEPT, Keys.REFUSED_LINK).forEach(table -> empty(table, writer));
+    save(new Op.RemoveParticipant(writer));
+    federation.runFor(ofSeconds(1));
+    typeUpTo(5);
+    federation.runFor(ofSeconds(3));
+
+    assertThat(List.of(insertAt(2, 0), insertAt(2, 99), insertAt(5, 0), insertAt(6, 0)))
+        .extracting(request -> await(write(writer, "k").apply(PAD, request)))
+        .containsOnly(first);
+  }
+
+  private void empty(Keys table, String address) {
+    for (SimulatedNode node : federation.domain(Names.domainOf(address)).nodes()) {
+      Store store = requireNonNull(node.domain().services()).ledger().store();
+      Store.Batch batch = new Store.Batch();
+      store.scan(
+          table.of(),
+          Keys.end(table.of()),
+          (key, _) -> {
+            batch.delete(key);
+            return true;
+          });
+      store.write(batch);
+    }
   }
 
   @Test

@@ -287,15 +287,19 @@ public final class Write {
    */
   private CompletableFuture<Outcome> repeatFromOutside(
       Services services, Conversation document, Change change) {
+    ConversationCopy copy = services.ledger().conversation(document.id());
+    Refusals refusals = services.ledger().refusals();
+    Outcome unknown = change.base() > 0 ? refusalOfUnknownRequest(refusals, copy) : null;
+    if (unknown != null) {
+      return completedFuture(unknown);
+    }
     Settled notFound = new Settled(DeniedException.notFound(document.id()));
     return completedFuture(change)
         .thenCompose(
             _ -> {
               List<Delta> deltas = deltas(services, document, change);
               Delta delta = deltas.getFirst();
-              ConversationCopy copy = services.ledger().conversation(document.id());
-              Refusals refusals = services.ledger().refusals();
-              // A refusal covers any delta, and earlier releases did not always note whose it was.
+              // A refusal covers any delta.
               if (change.base() > 0
                   && refusals.covering(copy, delta) != null
                   && deltas.stream()
@@ -310,6 +314,21 @@ public final class Write {
                   ? unavailable
                   : notFound;
             });
+  }
+
+  /**
+   * Earlier releases did not always note which request they refused. Any then passes for it, which
+   * shows nothing of the document.
+   */
+  private @Nullable Outcome refusalOfUnknownRequest(Refusals refusals, ConversationCopy copy) {
+    List<Op> ops = List.of(new Op.RemoveParticipant(caller.address()));
+    Delta any = Delta.of(writer, 1, copy.version(), copy.hash(), ByteString.EMPTY, ops);
+    var refusal = refusals.covering(copy, any);
+    return refusal != null
+            && refusals.refusedLink(copy, any) == null
+            && refusals.denial(copy, writer) == null
+        ? new Outcome.Refused(refusal.getCode(), refusal.getReason())
+        : null;
   }
 
   /** Fails if the operations would bring an outsider into a private reply. */
