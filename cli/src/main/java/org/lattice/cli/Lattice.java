@@ -9,6 +9,7 @@ import org.lattice.cli.operate.AccountsCommand;
 import org.lattice.cli.operate.BackupCommand;
 import org.lattice.cli.operate.EndRecoveryCommand;
 import org.lattice.cli.operate.ExportCommand;
+import org.lattice.cli.operate.FinishUpgradeCommand;
 import org.lattice.cli.operate.ProceedWithoutCommand;
 import org.lattice.cli.operate.ReplaceNodeCommand;
 import org.lattice.cli.operate.RestoreCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceNodeCommand.class,
       ProceedWithoutCommand.class,
       EndRecoveryCommand.class,
+      FinishUpgradeCommand.class,
       ResumeCommand.class,
       ExportCommand.class,
       BenchCommand.class,
