@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.ProtocolException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.pki.Subject;
 
@@ -45,6 +46,10 @@ public final class Connection {
   private long queuedBytes;
   private boolean flushDue;
 
+  /** Where the connection is to go on, once {@link Listener#opened} has returned. */
+  record Move(NettyLoop loop, Supplier<Listener> listener) {}
+
+  @Nullable Move move;
   @Nullable Subject peer;
   @Nullable String closeReason;
   boolean sentSinceHeartbeat;
@@ -100,6 +105,14 @@ public final class Connection {
   /** Runs a task in a later turn, once nothing is queued. Called while something is. */
   public void whenDrained(Runnable task) {
     whenDrained = task;
+  }
+
+  /**
+   * For {@link Listener#opened}: goes on as a new connection, on that loop, whose listener hears
+   * the same greeting. The peer must send nothing until it has heard from that one.
+   */
+  void moveTo(NettyLoop other, Supplier<Listener> listener) {
+    move = new Move(other, listener);
   }
 
   /** However many other sockets are ready, this one does not go unread for long. */

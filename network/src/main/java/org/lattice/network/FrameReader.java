@@ -16,6 +16,7 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
+import org.lattice.trust.pki.Subject;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -142,10 +143,57 @@ final class FrameReader extends ByteToMessageDecoder {
       throw foreign();
     }
     connection.peer = endpoint.security().identify(channel);
-    listener.opened(connection, hello.substring(prefix.length()));
+    String greeting = hello.substring(prefix.length());
+    listener.opened(connection, greeting);
     place.admit();
     open = true;
     silentBeats = 0;
+    Connection.Move move = connection.move;
+    if (move != null) {
+      endpoint.loop().execute(() -> leave(move, greeting));
+    }
+  }
+
+  private void leave(Connection.Move move, String greeting) {
+    if (move.loop().eventLoop().isShuttingDown()) {
+      connection.close("its part has stopped");
+    }
+    if (connection.closeReason != null || heartbeat == null) {
+      return;
+    }
+    heartbeat.cancel();
+    channel.pipeline().remove(place).remove(this);
+    Endpoint there =
+        new Endpoint(move.loop(), endpoint.security(), endpoint.protocol(), endpoint.greeting());
+    Runnable arrive =
+        () ->
+            new FrameReader(there, channel, place, move.listener().get())
+                .arrive(connection.peer, greeting);
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                move.loop()
+                    .eventLoop()
+                    .register(channel)
+                    .addListener(
+                        registered -> {
+                          if (registered.isSuccess() && channel.isActive()) {
+                            move.loop().guard(arrive);
+                          }
+                        }));
+  }
+
+  private void arrive(@Nullable Subject peer, String greeting) {
+    channel.pipeline().addLast(this);
+    connection.peer = peer;
+    heartbeat = endpoint.loop().schedule(HEARTBEAT_NANOS, this::beat);
+    try {
+      listener.opened(connection, greeting);
+      open = true;
+    } catch (ProtocolException e) {
+      connection.close(String.valueOf(e.getMessage()));
+    }
   }
 
   private ProtocolException foreign() {

@@ -5,14 +5,20 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Mesh;
 import org.lattice.platform.Siblings;
 
 /**
- * A node's channels to the other nodes of its domain. Each pair of nodes shares one connection,
- * which the lower-numbered one dials. A channel keeps its messages in order and does not wait for
- * another channel's. Messages for a node that is not connected, or is far behind, are dropped.
+ * A node's channels to the other nodes of its domain. Each pair of parts has a connection of its
+ * own, on the parts' own loops, so that none waits for another's messages. All arrive at one port.
+ *
+ * <p>A channel keeps its messages in order and does not wait for another channel's. Messages for a
+ * part that cannot be reached, or is far behind, are dropped.
  */
 public final class TcpSiblings {
   public static final int CHANNELS = 4;
@@ -30,50 +36,38 @@ public final class TcpSiblings {
   private static final Protocol PROTOCOL =
       new Protocol("lattice-siblings/3", Multiplexer.MAX_FRAME_BYTES, 4L << 20);
 
+  /** The domain, the node and, unless both are 0, the dialing part and the one that it wants. */
+  private static final Pattern GREETING =
+      Pattern.compile("(\\S+) ([0-9]{1,4})(?: ([0-9]{1,5}) ([0-9]{1,5}))?");
+
   private final Members members;
-  private final Endpoint endpoint;
-  private final @Nullable Multiplexer[] links;
-  private final Siblings.@Nullable Receiver[] receivers = new Siblings.Receiver[CHANNELS];
+  private final Security security;
+  private final Map<Integer, MeshPart> parts = new ConcurrentHashMap<>();
+  private final MeshPart first;
   private volatile boolean cut;
 
+  /** Part 0 runs on this loop, and takes the connections of all. */
   public TcpSiblings(NettyLoop loop, Security security, Members members) {
     this.members = members;
-    this.endpoint = new Endpoint(loop, security, PROTOCOL, members.domain() + " " + members.self());
-    this.links = new Multiplexer[members.nodes().size()];
+    this.security = security;
+    this.first = new MeshPart(this, 0, loop);
+    parts.put(0, first);
   }
 
   /** Listens and dials. Called once, from outside the loop. */
   public void start() throws IOException {
-    int self = members.self();
-    endpoint.listen(members.listen(), () -> new Peer(0, self - 1));
-    for (int node = self + 1; node < links.length; node++) {
-      endpoint.dial(members.nodes().get(node), new Peer(node, node));
-    }
+    endpoint(first.loop(), "").listen(members.listen(), Caller::new);
+    first.loop().execute(first::dialFirstParts);
   }
 
-  /** The channel with a number below {@link #CHANNELS}. */
+  /** Part 0's channel with a number below {@link #CHANNELS}. */
   public Siblings channel(int channel) {
-    Objects.checkIndex(channel, CHANNELS);
-    return new Siblings() {
-      @Override
-      public void send(int node, byte[] message) {
-        TcpSiblings.this.send(channel, node, message);
-      }
+    return first.channel(channel);
+  }
 
-      @Override
-      public void flush() {
-        for (Multiplexer link : links) {
-          if (link != null) {
-            link.connection().flush();
-          }
-        }
-      }
-
-      @Override
-      public void listen(Receiver receiver) {
-        receivers[channel] = receiver;
-      }
-    };
+  /** Adds a part, which others can reach from then on. Any thread. */
+  public Mesh part(int part, NettyLoop loop) {
+    return parts.computeIfAbsent(part, _ -> new MeshPart(this, part, loop));
   }
 
   /** A fault for tests: while cut, every message to or from this node is lost. Any thread. */
@@ -81,78 +75,72 @@ public final class TcpSiblings {
     this.cut = cut;
   }
 
+  /** As part 0 knows it, on its loop. */
   public boolean isConnected(int node) {
-    return links[node] != null;
+    return first.isConnected(node);
   }
 
-  private void send(int channel, int node, byte[] message) {
-    if (message.length > MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException("a message of " + message.length + " bytes is too long");
-    }
-    Multiplexer link = links[node];
-    if (link != null && !cut) {
-      link.send(channel, message);
-    }
+  Members members() {
+    return members;
   }
 
-  /** The other end of a connection, which must be a node within a range. */
-  private final class Peer implements Connection.Listener {
-    private final int lowest;
-    private final int highest;
-    private int node;
+  boolean isCut() {
+    return cut;
+  }
 
-    Peer(int lowest, int highest) {
-      this.lowest = lowest;
-      this.highest = highest;
-    }
+  @Nullable MeshPart localPart(int part) {
+    return parts.get(part);
+  }
+
+  Endpoint endpoint(NettyLoop loop, String parts) {
+    return new Endpoint(loop, security, PROTOCOL, members.domain() + " " + members.self() + parts);
+  }
+
+  static ProtocolException unexpected(String greeting) {
+    return new ProtocolException("it says it is \"" + greeting + "\", which is not expected here");
+  }
+
+  /** Finds whose an accepted connection is. One that stays on this loop goes on through here. */
+  private final class Caller implements Connection.Listener {
+    private Connection.@Nullable Listener stayed;
 
     @Override
     public void opened(Connection connection, String greeting) throws ProtocolException {
       connection.requireNodeOf(members.domain());
-      node = identify(greeting);
-      Multiplexer stale = links[node];
-      if (stale != null) {
-        stale.connection().close("the node has connected again");
+      Matcher said = GREETING.matcher(greeting);
+      if (!said.matches() || !said.group(1).equals(members.domain())) {
+        throw unexpected(greeting);
       }
-      // Heartbeats that waited behind a crowd of clients would depose the leader.
-      connection.readUrgently();
-      links[node] = new Multiplexer(connection, this::deliver);
+      int node = Integer.parseInt(said.group(2));
+      if (said.group(3) == null && node < members.self()) {
+        stayed = first.accept(node);
+        stayed.opened(connection, greeting);
+      } else if (said.group(3) == null
+          || node == members.self()
+          || node >= members.nodes().size()) {
+        throw unexpected(greeting);
+      } else {
+        MeshPart wanted = parts.get(Integer.parseInt(said.group(4)));
+        if (wanted == null) {
+          throw new ProtocolException("this node has no part " + said.group(4) + " yet");
+        }
+        int caller = Mesh.address(node, Integer.parseInt(said.group(3)));
+        connection.moveTo(wanted.loop(), () -> wanted.accept(caller));
+      }
     }
 
     @Override
     public void received(Connection connection, ByteBuf frame) throws ProtocolException {
-      Multiplexer link = links[node];
-      if (link != null) {
-        link.receive(frame);
+      if (stayed == null) {
+        throw new ProtocolException("it sent a frame before its part had answered");
       }
+      stayed.received(connection, frame);
     }
 
     @Override
     public void closed(Connection connection) {
-      Multiplexer link = links[node];
-      if (link != null && link.connection() == connection) {
-        links[node] = null;
-        for (Siblings.Receiver receiver : receivers) {
-          if (receiver != null && !cut) {
-            receiver.disconnected(node);
-          }
-        }
-      }
-    }
-
-    private int identify(String greeting) throws ProtocolException {
-      for (int candidate = lowest; candidate <= highest; candidate++) {
-        if (greeting.equals(members.domain() + " " + candidate)) {
-          return candidate;
-        }
-      }
-      throw new ProtocolException("it says it is \"" + greeting + "\", which is not expected here");
-    }
-
-    private void deliver(int channel, byte[] message) {
-      Siblings.Receiver receiver = receivers[channel];
-      if (receiver != null && !cut) {
-        receiver.receive(node, message);
+      if (stayed != null) {
+        stayed.closed(connection);
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.lattice.network;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.network.Waiting.next;
 import static org.lattice.network.Waiting.until;
@@ -22,8 +23,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.platform.Mesh;
 import org.lattice.platform.Siblings;
 import org.lattice.trust.folder.FederationFolders;
 import org.lattice.trust.folder.TlsKeys;
@@ -206,6 +210,64 @@ class TcpSiblingsTest {
         }
       }
     }
+  }
+
+  @Test
+  void partsOnOtherLoopsReachEachOtherFromTheFirstMessageOn() throws Exception {
+    List<Integer> addresses =
+        List.of(Mesh.address(0, 5), Mesh.address(0, 6), Mesh.address(1, 5), Mesh.address(2, 7));
+    List<NettyLoop> loops = NettyLoop.several("parts", addresses.size(), bugs::add);
+    Map<List<Integer>, BlockingQueue<Integer>> heard = new ConcurrentHashMap<>();
+    List<Siblings> channels = new ArrayList<>();
+    for (int own : addresses) {
+      NettyLoop loop = loops.get(channels.size());
+      channels.add(nodes.get(Mesh.nodeOf(own)).siblings.part(Mesh.partOf(own), loop).channel(1));
+      addresses.forEach(from -> heard.put(List.of(from, own), new LinkedBlockingQueue<>()));
+      Siblings channel = channels.getLast();
+      loop.call(
+          () -> {
+            channel.listen(
+                (from, message) ->
+                    requireNonNull(heard.get(List.of(from, own)))
+                        .add(loop.eventLoop().inEventLoop() ? message.length : -1));
+            return true;
+          });
+    }
+    // All at once, so that both ends of a pair may dial.
+    for (int i = 0; i < addresses.size(); i++) {
+      Siblings channel = channels.get(i);
+      for (int length : List.of(1, 100_000, 2)) {
+        loops.get(i).execute(() -> addresses.forEach(to -> channel.send(to, new byte[length])));
+      }
+    }
+
+    try {
+      for (BlockingQueue<Integer> lengths : heard.values()) {
+        assertThat(List.of(next(lengths), next(lengths), next(lengths)))
+            .containsExactly(1, 100_000, 2);
+      }
+    } finally {
+      loops.forEach(NettyLoop::close);
+    }
+  }
+
+  @Test
+  void aPartThatBeginsLaterIsReached() throws Exception {
+    Node early = nodes.get(2);
+    Node late = nodes.get(0);
+    Siblings channel = early.siblings.part(5, early.loop).channel(1);
+    Runnable knock = () -> channel.send(Mesh.address(0, 5), new byte[1]);
+    early.loop.execute(knock);
+    BlockingQueue<Integer> callers = new LinkedBlockingQueue<>();
+    late.loop.execute(
+        () -> late.siblings.part(5, late.loop).channel(1).listen((from, _) -> callers.add(from)));
+
+    until(
+        () -> {
+          early.loop.execute(knock);
+          return !callers.isEmpty();
+        });
+    assertThat(callers).containsOnly(Mesh.address(2, 5));
   }
 
   @Test

@@ -6,8 +6,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Mesh;
 import org.lattice.platform.Siblings;
 
 /** The network inside one domain. Until told otherwise it is in order, lossless and quick. */
@@ -15,6 +18,7 @@ public final class SimulatedNetwork {
   private final Scheduler scheduler;
   private final int nodeCount;
   private final Map<Address, Port> ports = new HashMap<>();
+  private final Set<Integer> parts = new TreeSet<>();
   private final boolean[][] cut;
   private final long[][] lastArrivalNanos;
   private long minDelayNanos = 50_000;
@@ -26,7 +30,7 @@ public final class SimulatedNetwork {
   private long bytesSent;
   private long nanosPerByte;
 
-  private record Address(int node, int channel) {}
+  private record Address(int number, int channel) {}
 
   public SimulatedNetwork(Scheduler scheduler, int nodeCount) {
     this.scheduler = scheduler;
@@ -35,15 +39,21 @@ public final class SimulatedNetwork {
     lastArrivalNanos = new long[nodeCount][nodeCount];
   }
 
-  /** Connects a process as a node, in place of any earlier one. Channels do not hear each other. */
-  public Siblings attach(int node, int channel, SimulatedProcess process) {
-    Port port = new Port(new Address(node, channel), process);
+  /**
+   * Connects a process at a {@link Mesh#address}, in place of any earlier one. Channels do not hear
+   * each other.
+   */
+  public Siblings attach(int address, int channel, SimulatedProcess process) {
+    Port port = new Port(new Address(address, channel), process);
     ports.put(port.address, port);
+    parts.add(Mesh.partOf(address));
     process.onKill(
         () -> {
           for (int other = 0; other < nodeCount; other++) {
-            if (other != node) {
-              port.carry(other, 0, receiver -> receiver.disconnected(node));
+            if (other != Mesh.nodeOf(address)) {
+              for (int part : parts) {
+                port.carry(Mesh.address(other, part), 0, peer -> peer.disconnected(address));
+              }
             }
           }
         });
@@ -130,7 +140,7 @@ public final class SimulatedNetwork {
       if (process.isAlive()) {
         messagesSent++;
         bytesSent += message.length;
-        carry(node, message.length, target -> target.receive(address.node, message));
+        carry(node, message.length, target -> target.receive(address.number, message));
       }
     }
 
@@ -139,12 +149,17 @@ public final class SimulatedNetwork {
       this.receiver = receiver;
     }
 
-    void carry(int to, int bytes, Consumer<Receiver> arrival) {
-      int from = address.node;
+    void carry(int target, int bytes, Consumer<Receiver> arrival) {
+      int from = Mesh.nodeOf(address.number);
+      int to = Mesh.nodeOf(target);
+      Runnable delivery = () -> deliver(new Address(target, address.channel), arrival);
+      if (from == to) {
+        delivery.run();
+        return;
+      }
       if (cut[from][to] || chance(loss)) {
         return;
       }
-      Runnable delivery = () -> deliver(new Address(to, address.channel), arrival);
       if (chance(strays)) {
         scheduler.schedule(scheduler.random().nextLong(maxStrayNanos), delivery);
         if (chance(0.5)) {

@@ -1,0 +1,242 @@
+package org.lattice.network;
+
+import io.netty.buffer.ByteBuf;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Mesh;
+import org.lattice.platform.Siblings;
+
+/**
+ * One part's connections. Between two nodes' parts 0, the lower-numbered node dials from the start.
+ * Any other part is dialed by whoever first has something for it. If both ends do so at once, each
+ * sends on one connection for as long as that lasts, and listens on both.
+ */
+final class MeshPart implements Mesh {
+  /** The first frame from a dialed part other than 0, once the connection is on its loop. */
+  private static final byte[] READY = {0};
+
+  /** What may wait for a part's first connection. */
+  private static final int MOST_EARLY_BYTES = 1 << 20;
+
+  private final TcpSiblings node;
+  private final int part;
+  private final int address;
+  private final NettyLoop loop;
+  private final Map<Integer, Peer> peers = new HashMap<>();
+  private final Map<Integer, Handover> locals = new HashMap<>();
+  private final Siblings.@Nullable Receiver[] receivers =
+      new Siblings.Receiver[TcpSiblings.CHANNELS];
+
+  MeshPart(TcpSiblings node, int part, NettyLoop loop) {
+    this.node = node;
+    this.part = part;
+    this.address = Mesh.address(node.members().self(), part);
+    this.loop = loop;
+  }
+
+  NettyLoop loop() {
+    return loop;
+  }
+
+  @Override
+  public Siblings channel(int channel) {
+    Objects.checkIndex(channel, TcpSiblings.CHANNELS);
+    return new Siblings() {
+      @Override
+      public void send(int to, byte[] message) {
+        MeshPart.this.send(channel, to, message);
+      }
+
+      @Override
+      public void flush() {
+        peers.values().forEach(Peer::flush);
+      }
+
+      @Override
+      public void listen(Receiver receiver) {
+        receivers[channel] = receiver;
+      }
+    };
+  }
+
+  void dialFirstParts() {
+    for (int other = address + 1; other < node.members().nodes().size(); other++) {
+      peer(other).dial();
+    }
+  }
+
+  boolean isConnected(int other) {
+    return !peer(other).open.isEmpty();
+  }
+
+  Connection.Listener accept(int caller) {
+    return peer(caller).new End(false);
+  }
+
+  private Peer peer(int other) {
+    return peers.computeIfAbsent(other, Peer::new);
+  }
+
+  private void send(int channel, int to, byte[] message) {
+    if (message.length > TcpSiblings.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException("a message of " + message.length + " bytes is too long");
+    }
+    if (Mesh.nodeOf(to) != Mesh.nodeOf(address)) {
+      if (!node.isCut()) {
+        peer(to).send(channel, message);
+      }
+      return;
+    }
+    MeshPart local = node.localPart(Mesh.partOf(to));
+    if (local == null) {
+      return;
+    }
+    Runnable delivery = () -> local.deliver(address, channel, message);
+    if (local.loop.equals(loop)) {
+      loop.execute(delivery);
+    } else {
+      locals.computeIfAbsent(to, _ -> new Handover(loop, local.loop)).pass(delivery);
+    }
+  }
+
+  private void deliver(int from, int channel, byte[] message) {
+    Siblings.Receiver receiver = receivers[channel];
+    if (receiver != null) {
+      receiver.receive(from, message);
+    }
+  }
+
+  /** A part of another node. */
+  private final class Peer {
+    private final int other;
+    private final boolean bothFirst;
+
+    /** Oldest first, and that is the one to send on. */
+    private final List<End> open = new ArrayList<>(2);
+
+    /** Null once the first attempt to connect has ended. */
+    private @Nullable List<Runnable> early;
+
+    private long earlyBytes;
+    private boolean dialing;
+
+    Peer(int other) {
+      this.other = other;
+      this.bothFirst = part == 0 && Mesh.partOf(other) == 0;
+      this.early = bothFirst ? null : new ArrayList<>();
+    }
+
+    void dial() {
+      dialing = true;
+      node.endpoint(loop, bothFirst ? "" : " " + part + " " + Mesh.partOf(other))
+          .dial(node.members().nodes().get(Mesh.nodeOf(other)), new End(true));
+    }
+
+    void send(int channel, byte[] message) {
+      if (!open.isEmpty()) {
+        open.getFirst().link().send(channel, message);
+        return;
+      }
+      if (!dialing && !bothFirst) {
+        dial();
+      }
+      if (early != null && earlyBytes < MOST_EARLY_BYTES) {
+        early.add(() -> send(channel, message));
+        earlyBytes += message.length;
+      }
+    }
+
+    void flush() {
+      if (!open.isEmpty()) {
+        open.getFirst().link().connection().flush();
+      }
+    }
+
+    /** This end of the connections that it dials, or of one that it has accepted. */
+    final class End implements Connection.Listener {
+      private final boolean dialed;
+      private @Nullable Multiplexer link;
+
+      End(boolean dialed) {
+        this.dialed = dialed;
+      }
+
+      Multiplexer link() {
+        return Objects.requireNonNull(link);
+      }
+
+      @Override
+      public void opened(Connection connection, String greeting) throws ProtocolException {
+        if (dialed) {
+          connection.requireNodeOf(node.members().domain());
+          if (!greeting.equals(node.members().domain() + " " + Mesh.nodeOf(other))) {
+            throw TcpSiblings.unexpected(greeting);
+          }
+        } else {
+          for (End stale : List.copyOf(open)) {
+            if (!stale.dialed) {
+              open.remove(stale);
+              stale.link().connection().close("the node has connected again");
+            }
+          }
+        }
+        if (bothFirst || !dialed) {
+          begin(connection);
+        }
+      }
+
+      private void begin(Connection connection) {
+        if (!bothFirst && !dialed) {
+          connection.send(READY);
+        }
+        // Heartbeats that waited behind a crowd of clients would depose the leader.
+        connection.readUrgently();
+        link = new Multiplexer(connection, this::arrived);
+        open.add(this);
+        List<Runnable> waiting = early;
+        early = null;
+        if (waiting != null) {
+          waiting.forEach(Runnable::run);
+        }
+      }
+
+      @Override
+      public void received(Connection connection, ByteBuf frame) throws ProtocolException {
+        if (link == null) {
+          begin(connection);
+        } else {
+          link.receive(frame);
+        }
+      }
+
+      private void arrived(int channel, byte[] message) {
+        if (!node.isCut()) {
+          deliver(other, channel, message);
+        }
+      }
+
+      @Override
+      public void closed(Connection connection) {
+        link = null;
+        early = null;
+        if (open.remove(this) && !node.isCut()) {
+          for (Siblings.Receiver receiver : receivers) {
+            if (receiver != null) {
+              receiver.disconnected(other);
+            }
+          }
+        }
+      }
+
+      @Override
+      public void failed(String reason) {
+        early = null;
+      }
+    }
+  }
+}
