@@ -59,6 +59,7 @@ public final class Domain implements DomainAccess {
 
   public void start() {
     environment.siblings().listen(this::fromSibling);
+    environment.neighbours().calls().listen(this::fromOtherShard);
     environment.log().start(new Machine());
   }
 
@@ -139,6 +140,12 @@ public final class Domain implements DomainAccess {
     }
   }
 
+  private void fromOtherShard(int address, byte[] message) {
+    if (services != null) {
+      services.shardCalls().receive(address, message);
+    }
+  }
+
   /** Lets an operator read a history that the node does not serve, as it is not the leader's. */
   private final class AnyHistory implements DomainAccess {
     @Override
@@ -207,7 +214,7 @@ public final class Domain implements DomainAccess {
 
     @Override
     public long historyId() {
-      byte[] row = requireNonNull(services).ledger().store().get(Keys.EPOCH.of());
+      byte[] row = environment.store().get(Keys.EPOCH.of());
       return row == null ? 0 : Stored.parse(Position.parser(), row).getEpoch();
     }
 

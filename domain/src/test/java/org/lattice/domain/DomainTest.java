@@ -6,15 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.shard.Neighbours;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.RelayPort;
+import org.lattice.platform.Siblings;
+import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedNetwork;
+import org.lattice.replication.Fork;
 import org.lattice.replication.ReplicatedLog;
+import org.lattice.replication.scope.Heritage;
 import org.lattice.trust.testing.TestFederation;
 
 class DomainTest {
@@ -36,6 +45,7 @@ class DomainTest {
             store,
             new Log(),
             siblings,
+            new Alone(siblings),
             new NoRelay(),
             keyring,
             List.of());
@@ -71,12 +81,41 @@ class DomainTest {
     public void barrier(Runnable task) {}
 
     @Override
+    public void fork(Fork fork) {}
+
+    @Override
     public void stepDown() {}
 
     @Override
     public Status status() {
       return new Status(0, NO_LEADER, false, false, "opening");
     }
+  }
+
+  private record Alone(Siblings calls) implements Neighbours {
+    @Override
+    public int address() {
+      return 0;
+    }
+
+    @Override
+    public ShardMap map() {
+      return ShardMap.first(1);
+    }
+
+    @Override
+    public void mapped(ShardMap map) {}
+
+    @Override
+    public void holds(KeyRange keys) {}
+
+    @Override
+    public boolean copyTo(int child, Consumer<Storage> prepare) {
+      return false;
+    }
+
+    @Override
+    public void forked(int child, @Nullable Heritage heritage) {}
   }
 
   private static final class NoRelay implements RelayPort {

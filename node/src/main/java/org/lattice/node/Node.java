@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
+import org.lattice.domain.Shards;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.proto.LedgerProto.Withdrawal;
-import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
@@ -31,10 +31,8 @@ import org.lattice.node.session.PasswordHasher;
 import org.lattice.node.session.SignIn;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
-import org.lattice.platform.Worker;
 import org.lattice.platform.local.DataFolder;
-import org.lattice.platform.local.ThreadWorker;
-import org.lattice.relay.CrossThreadPort;
+import org.lattice.platform.local.ShardFolders;
 import org.lattice.relay.RelayClient;
 import org.lattice.replication.Replica;
 import org.lattice.replication.ReplicaSettings;
@@ -45,8 +43,6 @@ import org.slf4j.LoggerFactory;
 /** Puts a {@link Domain} on real sockets and a real disk, with one event loop for its logic. */
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final int LOG_CHANNEL = 0;
-  private static final int DOMAIN_CHANNEL = 1;
   private static final long HANDOVER_NANOS = SECONDS.toNanos(3);
   private static final long START_WATCH_NANOS = MILLISECONDS.toNanos(50);
 
@@ -58,8 +54,6 @@ public final class Node {
    */
   private static final int CORES_FOR_HELPERS = 3;
 
-  private static final int MOST_SPARE_CORES = 4;
-
   /** More would write faster than the one loop can give them anything to write. */
   private static final int MOST_SOCKET_THREADS = 4;
 
@@ -68,7 +62,8 @@ public final class Node {
   private final NettyLoop loop;
   private final NettyLoop relayLoop;
   private final List<NettyLoop> socketLoops;
-  private final DataFolder data;
+  private final ShardHardware shardHardware;
+  private final Shards shards;
   private final TcpSiblings siblings;
   private final RelayClient relay;
   private final Replica log;
@@ -102,7 +97,8 @@ public final class Node {
         socketThreads > 0
             ? NettyLoop.several("sockets", socketThreads, NettyLoop::halt)
             : List.of(loop);
-    data = NodeData.openOnceWritable(config, loop::execute, () -> sleepUninterruptibly(1, SECONDS));
+    DataFolder data =
+        NodeData.openOnceWritable(config, loop::execute, () -> sleepUninterruptibly(1, SECONDS));
     var addresses = config.nodes().stream().map(NodeConfig.Member::address).toList();
     siblings =
         new TcpSiblings(
@@ -113,38 +109,24 @@ public final class Node {
     relay =
         new RelayClient(
             relayLoop, keys.relay(), new RelayClient.Target(config.domain(), config.relay()));
-    log =
-        new Replica(
-            ReplicaSettings.of(config.index(), config.nodes().size()),
-            loop,
-            siblings.channel(LOG_CHANNEL),
-            hardware.storage().apply(data.storage(), loop));
+    shardHardware =
+        new ShardHardware(
+            hardware,
+            new ShardHardware.Shared(loop, relayLoop, relay, siblings),
+            data,
+            new ShardFolders(config.paths().data()));
     var urls = config.urls().stream().map(URI::toString).toList();
-    domain =
-        new Domain(
+    shards =
+        new Shards(
             Settings.of(config.domain(), config.index(), urls)
                 .withSocketThreads(socketThreads)
                 .withBudget(
                     new Budget(Runtime.getRuntime().maxMemory(), AcceptLimits.mostConnections())),
-            new Environment(
-                loop,
-                data.encoder(),
-                data.storage().store(),
-                log,
-                siblings.channel(DOMAIN_CHANNEL),
-                new MeteredPort(loop, helped ? new CrossThreadPort(loop, relayLoop, relay) : relay),
-                keys.keyring(),
-                spareCores(hardware.cores())));
-  }
-
-  /**
-   * Half of the cores, once the loop has one to itself. Sockets and the collector need the rest.
-   */
-  private List<Worker> spareCores(int cores) {
-    return IntStream.range(0, Math.min(MOST_SPARE_CORES, cores / 2))
-        .<Worker>mapToObj(
-            n -> new ThreadWorker("packets-" + n, Thread.NORM_PRIORITY, loop::execute))
-        .toList();
+            ReplicaSettings.of(config.index(), config.nodes().size()),
+            keys.keyring(),
+            shardHardware);
+    log = shards.root().log();
+    domain = shards.root().domain();
   }
 
   /** See journal/sockets-on-other-threads.md. */
@@ -184,7 +166,7 @@ public final class Node {
     Path folder = config.paths().data();
     List<Withdrawal> withdrawals = WithdrawalsFile.read(folder);
     loop.execute(() -> domain.withdraw(withdrawals, () -> WithdrawalsFile.delete(folder)));
-    loop.execute(domain::start);
+    loop.execute(shards::start);
     loop.execute(() -> watchStart(server, loop.nanos()));
     server.listen(config.listening().clients(), keys.clients());
     siblings.start();
@@ -193,6 +175,10 @@ public final class Node {
     Exhaustion.watch();
     LOG.info(
         "Node {} of {} is listening at {}", config.index(), config.domain(), config.self().url());
+  }
+
+  Shards shards() {
+    return shards;
   }
 
   private void watchStart(HttpServer server, long sinceNanos) {
@@ -218,7 +204,7 @@ public final class Node {
     loop.close();
     socketLoops.forEach(NettyLoop::close);
     relayLoop.close();
-    data.close();
+    shardHardware.close();
     LOG.info("Stopped");
   }
 

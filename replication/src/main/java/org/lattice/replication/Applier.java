@@ -41,6 +41,9 @@ final class Applier {
   private long flushed;
   private boolean flushing;
 
+  /** The entry that was applied last is not finished, so none follows. */
+  private boolean held;
+
   Applier(Scope scope, ReplicaSettings settings, DiskLog log, Member member, Position settled) {
     this.member = member;
     this.scope = scope;
@@ -62,10 +65,24 @@ final class Applier {
     return settled;
   }
 
+  boolean isHeld() {
+    return held;
+  }
+
+  void hold() {
+    held = true;
+  }
+
+  /** The held entry is finished, and all of its effects are in the store. */
+  void release() {
+    held = false;
+    settle(applied);
+  }
+
   void applySlice(ReplicatedLog.StateMachine machine) {
     long end = Math.min(member.commitIndex(), applied + SLICE_ENTRIES);
     long startNanos = scope.nanos();
-    while (applied < end && !scope.hasEnded()) {
+    while (applied < end && !held && !scope.hasEnded()) {
       ByteString payload = log.read(applied + 1).payload();
       applied++;
       if (payload != null) {

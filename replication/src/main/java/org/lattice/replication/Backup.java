@@ -14,10 +14,9 @@ import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
 import org.lattice.replication.copy.Dump;
 import org.lattice.replication.copy.DumpLoader;
-import org.lattice.replication.log.LogFiles;
+import org.lattice.replication.log.FirstEntry;
 import org.lattice.replication.log.NodeState;
 import org.lattice.replication.log.Position;
-import org.lattice.replication.log.SettledMark;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 
 /** A store as it was at one moment, to be written out while the node carries on. */
@@ -110,15 +109,7 @@ public final class Backup implements AutoCloseable {
         new Position(
             (head.getAppliedIndex() / Position.RESTORE_GAP + 1) * Position.RESTORE_GAP,
             NodeState.firstTermOf(era));
-    try (NodeState state = new NodeState(storage.disk());
-        LogFiles files = new LogFiles(storage.disk())) {
-      state.setTerm(base.term(), NodeState.NO_VOTE);
-      state.setEra(era, origin);
-      state.save();
-      files.create(base, origin);
-    }
-    SettledMark.write(storage.store(), base, head.getFormat());
-    storage.store().flush();
+    FirstEntry.write(storage, base, origin, head.getFormat());
   }
 
   /** Lets nodes find out whether they were restored alike. */

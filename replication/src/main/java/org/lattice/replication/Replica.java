@@ -21,6 +21,7 @@ import org.lattice.platform.StorageException;
 import org.lattice.replication.copy.Need;
 import org.lattice.replication.copy.Rebuild;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.scope.Heritage;
 import org.lattice.replication.scope.Scope;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ public final class Replica implements ReplicatedLog {
   private final Opening opening;
   private @Nullable StateMachine machine;
   private Scope scope;
+  private @Nullable Heritage heritage;
   private @Nullable Running running;
   private @Nullable Rebuild rebuild;
   private String state = "opening";
@@ -78,8 +80,24 @@ public final class Replica implements ReplicatedLog {
   private boolean warnedOfMessage;
 
   public Replica(ReplicaSettings settings, Loop loop, Siblings siblings, Storage storage) {
+    this(settings, loop, siblings, storage, null);
+  }
+
+  /** {@code heritage} comes from the {@link Fork} that has just made this storage. */
+  public Replica(
+      ReplicaSettings settings,
+      Loop loop,
+      Siblings siblings,
+      Storage storage,
+      @Nullable Heritage heritage) {
     this.settings = settings;
-    world = new Scope.World(settings.node(), settings.nodeCount(), loop, siblings, storage);
+    this.heritage = heritage;
+    int node = settings.node();
+    world =
+        heritage == null
+            ? new Scope.World(node, settings.nodeCount(), loop, siblings, storage)
+            : new Scope.World(
+                node, settings.nodeCount(), loop, siblings, storage, heritage.lives());
     opening = new Opening(storage);
     scope = new Scope(world, this::recover);
   }
@@ -109,7 +127,7 @@ public final class Replica implements ReplicatedLog {
   public void barrier(Runnable task) {
     Running current = current();
     if (current != null) {
-      current.member().barrier(task);
+      current.barrier(task);
     }
   }
 
@@ -119,6 +137,11 @@ public final class Replica implements ReplicatedLog {
     if (current != null) {
       current.settle(index);
     }
+  }
+
+  @Override
+  public void fork(Fork fork) {
+    requireNonNull(running).fork(fork);
   }
 
   @Override
@@ -282,7 +305,8 @@ public final class Replica implements ReplicatedLog {
 
   private Scope startOver() {
     leave();
-    Scope life = new Scope(world, this::recover);
+    Scope life = new Scope(world, this::recover, heritage);
+    heritage = null;
     scope = life;
     // Until the store has been closed, its failures belong to the last life.
     life.inBackground(() -> world.storage().store().onFailure(life::fail), () -> {});

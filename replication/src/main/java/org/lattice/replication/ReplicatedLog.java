@@ -35,6 +35,12 @@ public interface ReplicatedLog {
   /** Every effect of the entries up to {@code index} has been written to the store. */
   void settled(long index);
 
+  /**
+   * For the end of {@link StateMachine#apply}, once every effect so far is in the store. The state
+   * machine is then closed, and opened again at this entry when the fork is done.
+   */
+  void fork(Fork fork);
+
   /** Passes leadership to a sibling, if this node leads. */
   void stepDown();
 
@@ -49,6 +55,11 @@ public interface ReplicatedLog {
    * @param state a few words for operators, such as "rebuilding: 1.2 of 3.0 GB"
    */
   record Status(long term, int leader, boolean leading, boolean serving, String state) {
+    /** The same, for a node that must neither lead nor serve. */
+    public Status idle(String why) {
+      return new Status(term, leader, false, false, why);
+    }
+
     /** How many restores and overrides came before this term. Each may have lost entries. */
     public int era() {
       return NodeState.eraOf(Math.toIntExact(term));
@@ -77,6 +88,7 @@ public interface ReplicatedLog {
     /**
      * A random number that the first leader of a new or restored domain has logged, or 0 until that
      * is applied. Nodes whose numbers differ hold different histories, whatever their terms say.
+     * This is asked during a fork too.
      */
     default long historyId() {
       return 0;
@@ -87,7 +99,9 @@ public interface ReplicatedLog {
       return false;
     }
 
-    /** The store is about to be replaced. Forget everything; waiting barriers are dropped. */
+    /**
+     * The store is about to be replaced or forked. Forget everything; waiting barriers are dropped.
+     */
     void close();
   }
 }

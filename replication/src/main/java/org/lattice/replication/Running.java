@@ -2,9 +2,11 @@ package org.lattice.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Alarm;
+import org.lattice.platform.Storage;
 import org.lattice.replication.ReplicatedLog.StateMachine;
 import org.lattice.replication.ReplicatedLog.Status;
 import org.lattice.replication.copy.Donor;
@@ -12,6 +14,7 @@ import org.lattice.replication.copy.Dump;
 import org.lattice.replication.copy.Need;
 import org.lattice.replication.log.CommitMark;
 import org.lattice.replication.log.DiskLog;
+import org.lattice.replication.log.FirstEntry;
 import org.lattice.replication.log.NodeState;
 import org.lattice.replication.log.Position;
 import org.lattice.replication.log.SettledMark;
@@ -42,12 +45,22 @@ final class Running implements Member.Owner, Donor.Owner {
   private final Donor donor;
   private @Nullable Status published;
   private boolean sliceScheduled;
+  private @Nullable Runnable afterApplying;
 
   /** Entries wait while the store's disk is behind, so that the loop never does. */
   private boolean paused;
 
   private long pausedNanos;
   private final Alarm resume;
+
+  /** How often the state machine has been closed for a fork. */
+  private int forks;
+
+  /**
+   * The log's end when the last fork was done. The state machine that was opened then has proposed
+   * none of that, so in that term it leads only once all of it is applied.
+   */
+  private Position forkedEnd = Position.START;
 
   /**
    * @param rebuild runs after the scope has ended
@@ -84,6 +97,59 @@ final class Running implements Member.Owner, Donor.Owner {
     applier.settle(index);
   }
 
+  void barrier(Runnable task) {
+    int before = forks;
+    member.barrier(
+        () -> {
+          if (forks == before) {
+            task.run();
+          }
+        });
+  }
+
+  void fork(Fork fork) {
+    applier.hold();
+    Position base = log.position(applier.applied());
+    // Otherwise an earlier start may have made the copy, and voted with it, on a disk now lost.
+    boolean first = member.isProvenBefore(base.index());
+    int format = SettledMark.format(scope.storage().store());
+    AtomicBoolean made = new AtomicBoolean();
+    afterApplying =
+        () -> {
+          forks++;
+          machine.close();
+          scope.inBackground(
+              () -> made.set(fork.copy(child -> prepare(child, fork, base, format))),
+              () -> forked(fork, first && made.get()));
+        };
+  }
+
+  private static void prepare(Storage child, Fork fork, Position base, int format) {
+    child.store().open();
+    try {
+      child.store().write(fork.childRows());
+      FirstEntry.write(child, base, fork.origin(), format);
+    } finally {
+      child.store().close();
+    }
+  }
+
+  private void forked(Fork fork, boolean childIsProven) {
+    scope.storage().store().write(fork.parentRows());
+    applier.release();
+    fork.done(childIsProven ? scope.bequeath() : null);
+    forkedEnd = new Position(log.last(), member.term());
+    machine.open(applier.applied());
+    published = null;
+    advance();
+  }
+
+  private boolean isLeading() {
+    return member.isLeading()
+        && !applier.isHeld()
+        && (member.term() != forkedEnd.term() || applier.applied() >= forkedEnd.index());
+  }
+
   /** If so, only the reports of a new start can tell. A later era has this node rebuilt anyway. */
   boolean mayHaveForkedFrom(int peer, Envelope message) {
     return scope.isStrangerTo(peer, message) && NodeState.eraOf(message.getTerm()) <= state.era();
@@ -98,8 +164,10 @@ final class Running implements Member.Owner, Donor.Owner {
   }
 
   Status status() {
-    return new Status(
-        member.term(), member.leader(), member.isLeading(), member.isServing(), member.describe());
+    return applier.isHeld()
+        ? new Status(member.term(), member.leader(), false, false, "splitting")
+        : new Status(
+            member.term(), member.leader(), isLeading(), member.isServing(), member.describe());
   }
 
   Replica.Figures figures() {
@@ -184,10 +252,18 @@ final class Running implements Member.Owner, Donor.Owner {
     } else {
       applier.applySlice(machine);
     }
+    Runnable next = afterApplying;
+    if (next != null) {
+      afterApplying = null;
+      next.run();
+    }
     publish();
     member.releaseBarriers();
     marker.advance();
-    if (applier.applied() < member.commitIndex() && !paused && !sliceScheduled) {
+    if (applier.applied() < member.commitIndex()
+        && !paused
+        && !applier.isHeld()
+        && !sliceScheduled) {
       sliceScheduled = true;
       scope.execute(
           () -> {
@@ -199,10 +275,11 @@ final class Running implements Member.Owner, Donor.Owner {
 
   private void publish() {
     if (!scope.hasEnded()
+        && !applier.isHeld()
         && (published == null
             || published.term() != member.term()
             || published.leader() != member.leader()
-            || published.leading() != member.isLeading()
+            || published.leading() != isLeading()
             || published.serving() != member.isServing())) {
       published = status();
       logger.info(

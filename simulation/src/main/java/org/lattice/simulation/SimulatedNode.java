@@ -3,21 +3,25 @@ package org.lattice.simulation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.lattice.domain.Domain;
-import org.lattice.domain.setup.Environment;
+import org.lattice.domain.Shards;
+import org.lattice.domain.setup.Machine;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.shard.ShardKey;
+import org.lattice.platform.Mesh;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
 import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.replication.Replica;
+import org.lattice.replication.ReplicaSettings;
 import org.lattice.trust.Keyring;
 
 /** One node of a simulated domain, through all its lives. */
 public final class SimulatedNode {
   private static final long SPARE_CORE_NANOS = 100_000;
-  private static final int LOG_CHANNEL = 0;
-  private static final int DOMAIN_CHANNEL = 1;
 
   private final Federation federation;
   private final SimulatedDomain owner;
@@ -27,7 +31,7 @@ public final class SimulatedNode {
   private Life life;
   private long clockErrorMillis;
 
-  private record Life(SimulatedProcess process, Replica replica, Domain domain) {}
+  private record Life(SimulatedProcess process, Shards shards) {}
 
   SimulatedNode(Federation federation, SimulatedDomain owner, Settings settings) {
     this.federation = federation;
@@ -46,12 +50,25 @@ public final class SimulatedNode {
     return life.process();
   }
 
-  public Replica replica() {
-    return life.replica();
+  public Shards shards() {
+    return life.shards();
   }
 
+  /** The root's. */
+  public Replica replica() {
+    return shards().root().log();
+  }
+
+  /** The root. */
   public Domain domain() {
-    return life.domain();
+    return shards().root().domain();
+  }
+
+  /** The copy here that holds a conversation by this node's map, or the root until that runs. */
+  public Domain domainOf(String conversation) {
+    long key = ShardKey.of(conversation, settings.domain());
+    Shards.Copy copy = shards().copy(shards().map().holding(key).number());
+    return copy == null ? domain() : copy.domain();
   }
 
   public SimulatedStorage storage() {
@@ -105,36 +122,13 @@ public final class SimulatedNode {
     return settings.domain() + "/" + settings.node();
   }
 
-  private void opened() {
-    federation.observer().opened(this, requireNonNull(domain().services()).ledger());
-  }
-
   private Life boot() {
-    int node = settings.node();
     SimulatedProcess process = federation.scheduler().newProcess(toString());
     process.jumpWallClock(clockErrorMillis);
-    Storage mounted = storage.mount(process);
-    Replica replica =
-        new Replica(
-            federation.options().replica().apply(node),
-            process,
-            owner.network().attach(node, LOG_CHANNEL, process),
-            mounted);
-    Domain domain =
-        new Domain(
-            settings,
-            new Environment(
-                process,
-                mounted.background(),
-                mounted.store(),
-                new WatchedLog(replica, this::opened),
-                owner.network().attach(node, DOMAIN_CHANNEL, process),
-                federation.relay().attach(settings.domain(), process),
-                keyring,
-                // So that a domain has nodes of both kinds.
-                node == 1 ? List.of(spareCore(process), spareCore(process)) : List.of()));
-    process.execute(domain::start);
-    return new Life(process, replica, domain);
+    ReplicaSettings sizes = federation.options().replica().apply(settings.node());
+    Shards shards = new Shards(settings, sizes, keyring, new Hardware(process, storage));
+    process.execute(shards::start);
+    return new Life(process, shards);
   }
 
   private static Worker spareCore(SimulatedProcess process) {
@@ -142,5 +136,45 @@ public final class SimulatedNode {
       job.run();
       process.schedule(SPARE_CORE_NANOS, done);
     };
+  }
+
+  /** All shards share the process's one loop. */
+  private final class Hardware implements Machine {
+    private final SimulatedProcess process;
+    private final SimulatedStorage disk;
+
+    Hardware(SimulatedProcess process, SimulatedStorage disk) {
+      this.process = process;
+      this.disk = disk;
+    }
+
+    @Override
+    public Set<Integer> storedShards() {
+      return disk.shards();
+    }
+
+    @Override
+    public Equipment equip(int shard) {
+      Storage mounted = disk.shard(shard).mount(process);
+      return new Equipment(
+          process,
+          mounted,
+          mounted.background(),
+          channel -> owner.network().attach(Mesh.address(number(), shard), channel, process),
+          federation.relay().attach(settings.domain(), process),
+          // So that a domain has nodes of both kinds.
+          number() == 1 ? List.of(spareCore(process), spareCore(process)) : List.of());
+    }
+
+    @Override
+    public boolean fork(int parent, int child, Consumer<Storage> prepare) {
+      return disk.fork(parent, child, process, prepare);
+    }
+
+    @Override
+    public void opened(int shard) {
+      Domain domain = requireNonNull(shards().copy(shard)).domain();
+      federation.observer().opened(SimulatedNode.this, requireNonNull(domain.services()).ledger());
+    }
   }
 }

@@ -55,11 +55,7 @@ public final class Operator {
    * the next entry is applied.
    */
   public void flushRest() {
-    Services services = requireNonNull(domain.services());
-    ConversationCache cache = services.ledger().cache();
-    while (cache.settledIndex() < services.ledger().appliedIndex()) {
-      cache.flushOldest();
-    }
+    requireNonNull(domain.services()).ledger().cache().flushAll();
   }
 
   /**
@@ -84,6 +80,14 @@ public final class Operator {
    */
   public CompletableFuture<List<Integer>> finishUpgrade() {
     return domain.call(Services::finishUpgrade);
+  }
+
+  /**
+   * At the root: begins to split a shard into halves. Completes with false if another split began
+   * meanwhile.
+   */
+  public CompletableFuture<Boolean> halve(int shard) {
+    return domain.call(services -> services.halve(shard));
   }
 
   /** Follows a stopped conversation again. It stops again if the host's history still conflicts. */

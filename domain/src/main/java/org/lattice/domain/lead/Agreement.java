@@ -81,11 +81,7 @@ public final class Agreement implements Ledger.Listener {
   public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
     return !hasDiverged()
         ? status
-        : new ReplicatedLog.Status(
-            status.term(),
-            status.leader(),
-            false,
-            false,
+        : status.idle(
             "holds another history of "
                 + ledger.divergences().conversations().getFirst()
                 + " than the leader's");

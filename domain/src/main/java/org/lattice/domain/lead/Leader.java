@@ -104,7 +104,9 @@ public final class Leader implements Ledger.Listener {
     peers.links().paced().inherit((double) before.getPace());
     listeners().forEach(ledger::listen);
     peers.start();
-    relay.claim(termNumber, peers.links());
+    if (ledger.keys().hasFollowed()) {
+      relay.claim(termNumber, peers.links());
+    }
     lease.keepRenewing();
     rootConflicts.start();
     for (ConversationCopy copy : ledger.copiesWithOutbox()) {
@@ -120,7 +122,9 @@ public final class Leader implements Ledger.Listener {
 
   public void close() {
     scope.close();
-    relay.release();
+    if (ledger.keys().hasFollowed()) {
+      relay.release();
+    }
     listeners().forEach(ledger::forget);
   }
 
@@ -145,6 +149,7 @@ public final class Leader implements Ledger.Listener {
   /** A command from one of this domain's nodes. */
   public void command(Command command) {
     if (term.rounds().overloaded()
+        || (!command.getConversation().isEmpty() && !ledger.holds(command.getConversation()))
         || (!command.getToken().isEmpty() && !accountCheck.admits(command.getToken()))) {
       return;
     }

@@ -96,7 +96,8 @@ final class Application {
       case VERDICT -> judge(command.getVerdict());
       case CHECKED -> checked(command.getChecked());
       case LEADERS_HEAD -> compare(command.getLeadersHead());
-      case ROWS, KIND_NOT_SET -> throw new IllegalStateException("unknown command at " + index);
+      case ROWS, SPLIT, KIND_NOT_SET ->
+          throw new IllegalStateException("unknown command at " + index);
     }
   }
 

@@ -51,7 +51,7 @@ public final class ConversationCache {
 
   private final Settings settings;
   private final Loop loop;
-  private final Store store;
+  private final HeldRows store;
   private final Histories histories;
   private final LongConsumer settled;
   private final Map<String, ConversationCopy> copies = new HashMap<>();
@@ -84,7 +84,7 @@ public final class ConversationCache {
       Settings settings,
       ScopedLoop loop,
       Worker aside,
-      Store store,
+      HeldRows store,
       Histories histories,
       LongConsumer settled) {
     this.settings = settings;
@@ -100,7 +100,11 @@ public final class ConversationCache {
     this.saver = new DocumentSaver(loop, aside, settings.cacheBytes() / 8, this::write);
   }
 
-  /** The id must be well formed. */
+  /**
+   * The id must be well formed.
+   *
+   * @throws org.lattice.domain.call.NotHeldException if it is another shard's
+   */
   public ConversationCopy get(String id) {
     ConversationCopy copy = copies.get(id);
     if (copy == null) {
@@ -192,6 +196,13 @@ public final class ConversationCache {
   public void flushOldest() {
     if (!dirty.isEmpty()) {
       flush(List.of(dirty.getFirst()));
+    }
+  }
+
+  /** Makes the store one moment of the shard, until the next entry is applied. */
+  public void flushAll() {
+    while (!dirty.isEmpty()) {
+      flushOldest();
     }
   }
 

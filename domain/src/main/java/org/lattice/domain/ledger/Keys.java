@@ -1,6 +1,8 @@
 package org.lattice.domain.ledger;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
@@ -15,119 +17,143 @@ import org.lattice.document.WriterId;
  * under 'n'.
  */
 public enum Keys {
+  /** No parts: Shards. */
+  SHARDS('M', Owner.ROOT),
+  /** No parts: Holding. */
+  HOLDING('9', Owner.EACH),
+  /** No parts, after a split: the key from which this node has yet to delete the other side's. */
+  SHEDDING('0', Owner.EACH),
   /** Name: the log index that created the account. */
-  CREATED('A'),
+  CREATED('A', Owner.ACCOUNTS),
   /** No parts: when the domain last started from an empty store or a backup, in milliseconds. */
-  BEGAN('B'),
+  BEGAN('B', Owner.EACH),
   /** Log index, conversation, address whose standing there may need stating: nothing. */
-  REVIEW('V'),
+  REVIEW('V', Owner.CONVERSATION_AFTER_INDEX),
   /** As {@link #REVIEW}, for what nobody is waiting to see. */
-  LATE_REVIEW('W'),
+  LATE_REVIEW('W', Owner.CONVERSATION_AFTER_INDEX),
   /** A number, an address or "" for all: the {@link #INBOX} key to go on from in reviewing it. */
-  SWEEP('T'),
+  SWEEP('T', Owner.EACH),
   /** No parts: nothing. The invitations from release 0.1.0 have been given their sweep. */
-  SWEPT('U'),
+  SWEPT('U', Owner.EACH),
   /** No parts: nothing. This store has no long hosted document in an outdated format. */
-  REBUILT('D'),
+  REBUILT('D', Owner.EACH),
   /** Name: AccountRow. */
-  ACCOUNT('a'),
+  ACCOUNT('a', Owner.ACCOUNTS),
   /** Conversation, last version: a Segment. */
-  BLOCK('b'),
+  BLOCK('b', Owner.CONVERSATION),
   /** Log index, hosted conversation: nothing. Each conversation stands at its last change. */
-  CHANGE('c'),
+  CHANGE('c', Owner.CONVERSATION_AFTER_INDEX),
   /** Conversation: this node's checked document, at some version of the stored history. */
-  DOCUMENT('d'),
+  DOCUMENT('d', Owner.CONVERSATION),
   /**
    * No parts: a Position whose epoch, plus the log's era, is this domain's epoch. It began after
    * that index.
    */
-  EPOCH('e'),
+  EPOCH('e', Owner.EACH),
   /** Host: the Position up to which we hold its changes. */
-  CURSOR('f'),
+  CURSOR('f', Owner.HOME),
   /** Conversation: a filter of its text, left by a search on this node. */
-  TRIGRAMS('g'),
+  TRIGRAMS('g', Owner.CONVERSATION),
   /** Conversation: ConversationRow. */
-  CONVERSATION('h'),
+  CONVERSATION('h', Owner.CONVERSATION),
   /** Address, conversation that they were once added to: the log index that last did so. */
-  INBOX('i'),
+  INBOX('i', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, version counted down, history hash: this node's checked document then. */
-  CHECKPOINT('j'),
+  CHECKPOINT('j', Owner.CONVERSATION),
   /** Author, conversation, writer, number: KeptRow. */
-  KEPT('k'),
+  KEPT('k', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, author, writer: the link of the last delta before those in the outbox. */
-  LINK('l'),
+  LINK('l', Owner.CONVERSATION),
   /** Address, conversation: the version that they have read, and what tells it from another. */
-  READ('m'),
+  READ('m', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, author, writer, number: a delta. */
-  OUTBOX('o'),
+  OUTBOX('o', Owner.CONVERSATION),
   /** Domain that shares a conversation with us: nothing. */
-  PEER('p'),
+  PEER('p', Owner.EACH),
   /** Conversation, another that once named it as its parent: nothing. */
-  REPLY('q'),
+  REPLY('q', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, author, writer: Refusal. */
-  REFUSAL('r'),
+  REFUSAL('r', Owner.CONVERSATION),
   /** Conversation, author, writer, number: the link of the first such delta to be refused. */
-  REFUSED_LINK('F'),
+  REFUSED_LINK('F', Owner.CONVERSATION),
   /** Conversation, author, writer: the Denial of an HTTP write. */
-  DENIAL('N'),
+  DENIAL('N', Owner.CONVERSATION),
   /** Conversation, address, time: a LastRole that a restore has yet to act on. */
-  LAST_ROLE('P'),
+  LAST_ROLE('P', Owner.CONVERSATION),
   /** Conversation, address: the time of the latest LastRole that this restore has acted on. */
-  SETTLED_ROLE('I'),
+  SETTLED_ROLE('I', Owner.CONVERSATION),
   /** No parts, while restored nodes log their withdrawals; and each node: how many it has left. */
-  WITHDRAWING('O'),
+  WITHDRAWING('O', Owner.EACH),
   /** Signer id: signer info. */
-  SIGNER('s'),
+  SIGNER('s', Owner.EACH),
   /** Name, SHA-256 of the token: TokenRow. */
-  TOKEN('t'),
+  TOKEN('t', Owner.ACCOUNTS),
   /** As {@link #TOKEN}, for one whose row has been deleted: nothing. */
-  ENDED_TOKEN('E'),
+  ENDED_TOKEN('E', Owner.ACCOUNTS),
   /** Host, signer id: the host's Vouching for that key's root. */
-  VOUCHING('v'),
+  VOUCHING('v', Owner.EACH),
   /** Conversation, domain, id of a signer of that domain whose Vouching it relies on: nothing. */
-  VOUCHED('w'),
+  VOUCHED('w', Owner.CONVERSATION),
   /** No parts: this node's {@link KeyClock}, in milliseconds. */
-  KEY_CLOCK('z'),
+  KEY_CLOCK('z', Owner.EACH),
   /** No parts, while key time lags: since which key time, and the last shown time believed. */
-  LAG('G'),
+  LAG('G', Owner.EACH),
   /** Host: the Vouching with the corrections of its clock. Our own is not signed. */
-  CORRECTIONS('K'),
+  CORRECTIONS('K', Owner.EACH),
   /** No parts: the secret of {@link Hallmarks}. "upgraded": nothing, if the domain is older. */
-  HALLMARK('H'),
+  HALLMARK('H', Owner.EACH),
   /** No parts: the epochs of the backups that this store descends from, oldest first. */
-  LINEAGE('C'),
+  LINEAGE('C', Owner.EACH),
   /** Followed conversation: a SignedHead that stands in for the one stored with that version. */
-  RENEWED_HEAD('J'),
+  RENEWED_HEAD('J', Owner.CONVERSATION),
   /** Host: the id of the last of its keys for which its conversations' heads were renewed. */
-  RENEWED_FOR('Q'),
+  RENEWED_FOR('Q', Owner.HOME),
   /** No parts: RecencyRow. */
-  RECENCY('Z'),
+  RECENCY('Z', Owner.EACH),
   /** No parts, if the domain was ever restored: nothing. If only overridden: the log index then. */
-  RESTORED('R'),
+  RESTORED('R', Owner.EACH),
   /** Conversation that was stopped, and may lack history behind its host's cursor: nothing. */
-  LACKING('L'),
+  LACKING('L', Owner.CONVERSATION),
   /** Hosted conversation of which this node's history is not the leader's: nothing. */
-  DIVERGED('S'),
+  DIVERGED('S', Owner.CONVERSATION),
   /**
    * No parts, from a restore until nothing is left to borrow; and a host and a domain that has
    * given all that it holds of that host's: nothing.
    */
-  BORROWING('Y'),
+  BORROWING('Y', Owner.EACH),
   /** Host: its Audience. */
-  AUDIENCE('X'),
+  AUDIENCE('X', Owner.HOME),
   /** Hosted conversation that a recovery is cutting: the Command that continues it. */
-  SEAM('u'),
+  SEAM('u', Owner.CONVERSATION),
   /** Stopped conversation: nothing. */
-  STOPPED('x'),
+  STOPPED('x', Owner.CONVERSATION),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */
-  RECOVERY('y');
+  RECOVERY('y', Owner.EACH);
 
   public static final byte[] NOTHING = {};
 
-  private final char letter;
+  private static final Owner[] OWNERS = owners();
 
-  Keys(char letter) {
+  private final char letter;
+  private final Owner owner;
+
+  Keys(char letter, Owner owner) {
     this.letter = letter;
+    this.owner = owner;
+  }
+
+  private static Owner[] owners() {
+    Owner[] owners = new Owner[1 << Byte.SIZE];
+    for (Keys table : values()) {
+      checkState(owners[table.letter] == null, "two tables have the letter %s", table.letter);
+      owners[table.letter] = table.owner;
+    }
+    Arrays.setAll(owners, letter -> requireNonNullElse(owners[letter], Owner.EACH));
+    return owners;
+  }
+
+  static Owner ownerOf(byte[] key) {
+    return OWNERS[Byte.toUnsignedInt(key[0])];
   }
 
   /** A key, or the prefix of many. Parts are strings, longs, writers and bytes. */
@@ -154,11 +180,16 @@ public enum Keys {
 
   /** The name that starts at an offset of a key. */
   public static String name(byte[] key, int offset) {
+    return new String(key, offset, afterName(key, offset) - 1 - offset, UTF_8);
+  }
+
+  /** The offset of what follows the name that starts at this one. */
+  static int afterName(byte[] key, int offset) {
     int end = offset;
     while (key[end] != 0) {
       end++;
     }
-    return new String(key, offset, end - offset, UTF_8);
+    return end + 1;
   }
 
   /** The number that starts at an offset of a key. */

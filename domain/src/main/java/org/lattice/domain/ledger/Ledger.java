@@ -10,14 +10,17 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.shard.KeyRange;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Counter;
@@ -34,7 +37,9 @@ import org.lattice.trust.Trust;
  */
 public final class Ledger {
   private final String domain;
-  private final Store store;
+  private final int shard;
+  private final HeldRows store;
+  private final Worker aside;
   private final KeyClock keyClock;
   private final Signers signers;
   private final Vouchings vouchings;
@@ -101,11 +106,13 @@ public final class Ledger {
       Settings settings,
       ScopedLoop loop,
       Worker aside,
-      Store store,
+      Store whole,
       Keyring keyring,
       LongConsumer settled) {
     this.domain = settings.domain();
-    this.store = store;
+    this.shard = settings.shard();
+    this.store = new HeldRows(whole, domain, shard);
+    this.aside = loop.guard(aside);
     this.trust = keyring;
     this.signatureChecks =
         loop.meters().counter("signature_checks", "Ed25519 checks of batch signatures.");
@@ -127,6 +134,7 @@ public final class Ledger {
   public void open(long index) {
     appliedIndex = index;
     format = SettledMark.format(store);
+    store.open(aside);
     cache.restores().open();
     divergences.open();
     cache.applied(index, List.of());
@@ -136,7 +144,8 @@ public final class Ledger {
     }
   }
 
-  public void apply(long index, byte[] entry) {
+  /** Returns the split that this entry calls for, if any. The ledger must then be closed. */
+  public @Nullable Split apply(long index, byte[] entry) {
     Round round = Stored.parse(Round.parser(), entry);
     Stored.checkFormat(round.getFormat());
     if (round.getFormat() > format) {
@@ -145,13 +154,20 @@ public final class Ledger {
     }
     listeners.forEach(listener -> listener.applying(round));
     List<Command> commands = round.getCommandsList();
-    ConversationCopy[] named = copies(commands);
+    @Nullable ConversationCopy[] named = copies(commands);
     List<ConversationCopy> copies = new ArrayList<>(named.length);
+    Split split = null;
     for (int i = 0; i < named.length; i++) {
       Command command = commands.get(i);
       ConversationCopy copy = named[i];
       if (command.hasRows()) {
-        write(command.getRows().getRowsList(), index);
+        if (!write(command.getRows().getRowsList(), index)) {
+          continue;
+        }
+      } else if (command.hasSplit()) {
+        split = isDue(command.getSplit()) ? command.getSplit() : split;
+      } else if (copy == null) {
+        continue; // It was on its way when its conversation moved. Its sender repeats it there.
       } else if (index > copy.storedIndex) {
         if (copy.application == null) {
           copy.application = new Application(this, copy, index, round);
@@ -179,6 +195,31 @@ public final class Ledger {
     events.clear();
     cache.applied(index, copies);
     countSignatureChecks();
+    return split;
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  /** They stay the same for as long as this ledger is open. */
+  public KeyRange keys() {
+    return store.keys();
+  }
+
+  /** Whether this shard may answer for a conversation. The id must be well formed. */
+  public boolean holds(String conversation) {
+    return store.holds(conversation);
+  }
+
+  /** Whether the store still has rows that a split gave to another shard. */
+  public boolean isShedding() {
+    return store.isShedding();
+  }
+
+  /** What makes a copy of this store, or this one, hold only those keys, as that shard. */
+  public static Store.Batch narrowing(int shard, KeyRange keys) {
+    return HeldRows.narrowing(shard, keys);
   }
 
   public void listen(Listener listener) {
@@ -335,35 +376,48 @@ public final class Ledger {
     }
   }
 
-  /** Each command's copy. Looked up together, so that their waits for memory overlap. */
-  private ConversationCopy[] copies(List<Command> commands) {
-    ConversationCopy[] copies = new ConversationCopy[commands.size()];
+  /** One that is repeated or replayed finds its key gone. */
+  private boolean isDue(Split split) {
+    return split.getParent() == shard && keys().canSplitAt(split.getKey());
+  }
+
+  /**
+   * Each command's copy, if this shard holds one. Looked up together, so that their waits for
+   * memory overlap.
+   */
+  private @Nullable ConversationCopy[] copies(List<Command> commands) {
+    @Nullable ConversationCopy[] copies = new ConversationCopy[commands.size()];
     for (int i = 0; i < copies.length; i++) {
       Command command = commands.get(i);
-      if (command.hasLeadersHead()) {
-        copies[i] = cache.glance(command.getConversation());
-      } else if (!command.hasRows()) {
-        copies[i] = cache.get(command.getConversation());
+      String id = command.getConversation();
+      if (!command.hasRows() && !command.hasSplit() && holds(id)) {
+        copies[i] = command.hasLeadersHead() ? cache.glance(id) : cache.get(id);
       }
     }
     return copies;
   }
 
-  private void write(List<Row> rows, long index) {
+  /** Returns whether all of them are this shard's. Those that are, are written in any case. */
+  private boolean write(List<Row> rows, long index) {
     Store.Batch batch = new Store.Batch();
     for (Row row : rows) {
+      byte[] key = row.getKey().toByteArray();
+      if (!store.holdsRow(key)) {
+        continue;
+      }
       String reliant = Vouchings.reliant(row);
       if (reliant != null) {
         vouchings.changing(cache.get(reliant));
       }
       if (row.hasValue()) {
-        batch.put(row.getKey().toByteArray(), Invitations.dated(row, index));
+        batch.put(key, Invitations.dated(row, index));
       } else {
-        batch.delete(row.getKey().toByteArray());
+        batch.delete(key);
       }
       cache.restores().written(row);
     }
     store.write(batch);
+    return batch.size() == rows.size();
   }
 
   private void countSignatureChecks() {

@@ -12,6 +12,7 @@ import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerPrechecks;
 import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.rewind.Rewinds;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -21,6 +22,9 @@ import org.lattice.domain.session.Sessions;
 import org.lattice.domain.session.Views;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.shard.ShardCalls;
+import org.lattice.domain.split.ShardFork;
+import org.lattice.domain.split.Splitter;
 import org.lattice.domain.standing.Standings;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
@@ -42,8 +46,12 @@ public final class Services {
   private final BackgroundWork background;
   private final Agreement agreement;
   private final Upgrade upgrade;
+  private final Environment environment;
+  private final ShardCalls shardCalls;
+  private final Splitter splitter;
 
   public Services(Settings settings, Environment environment) {
+    this.environment = environment;
     scope = new ScopedLoop(environment.loop());
     ledger =
         new Ledger(
@@ -55,6 +63,8 @@ public final class Services {
             environment.log()::settled);
     leadership = new Leadership(settings, environment.on(scope), ledger);
     upgrade = new Upgrade(settings.nodeUrls().size(), ledger, leadership);
+    shardCalls = new ShardCalls(scope, environment.neighbours());
+    splitter = new Splitter(settings, environment.on(scope), ledger, leadership, shardCalls);
     background = new BackgroundWork(scope, BACKGROUND_SHARE);
     calls = new PendingCalls(scope, environment.log(), background);
     SessionParts parts = new SessionParts(scope, ledger, environment.log(), leadership, background);
@@ -92,6 +102,7 @@ public final class Services {
     ledger.listen(inboxes);
     ledger.listen(standings);
     ledger.listen(agreement);
+    ledger.listen(splitter);
     ledger.listen(new Auditor(scope, ledger, leadership::send));
     // With the signers in memory, a new leader seals its first frames without waiting for hellos.
     ledger.listen(
@@ -105,12 +116,15 @@ public final class Services {
   /** Starts from a store that is complete up to a log index. */
   public void open(long index) {
     ledger.open(index);
+    splitter.open();
     scope.execute(() -> agreement.start(background));
   }
 
   /** The log's status, less what this node may not do with the state that it has. */
   public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
-    return agreement.limit(status);
+    return ledger.keys().isEmpty()
+        ? status.idle("this node has no data of the shard")
+        : agreement.limit(status);
   }
 
   public Loop loop() {
@@ -132,6 +146,15 @@ public final class Services {
   /** See {@link Upgrade#finish}. */
   public CompletableFuture<List<Integer>> finishUpgrade() {
     return calls.follow(upgrade.finish());
+  }
+
+  public ShardCalls shardCalls() {
+    return shardCalls;
+  }
+
+  /** See {@link Splitter#halve}. */
+  public CompletableFuture<Boolean> halve(int shard) {
+    return calls.read(() -> true).thenCompose(_ -> splitter.halve(shard));
   }
 
   public Views views() {
@@ -177,9 +200,13 @@ public final class Services {
 
   public void apply(long index, byte[] entry) {
     Leader leader = leadership.leader();
-    ledger.apply(index, entry);
+    Split split = ledger.apply(index, entry);
     if (leader != null) {
       leader.roundApplied();
+    }
+    if (split != null) {
+      ledger.cache().flushAll();
+      environment.log().fork(new ShardFork(split, ledger.keys(), environment.neighbours()));
     }
   }
 
@@ -189,6 +216,7 @@ public final class Services {
     if (status.leading()) {
       agreement.leading();
     }
+    splitter.setLeading(status.leading());
     standings.setLeading(status.leading());
     sessions.setServing(status.serving());
     balance.changed(status.serving(), status.leading());

@@ -309,6 +309,10 @@ final class Session implements ClientInput, Inboxes.Watcher {
     goodbye(Goodbye.Cause.UNAVAILABLE, "the server failed; its log says why");
   }
 
+  private void sendElsewhere() {
+    goodbye(Goodbye.Cause.UNAVAILABLE, "that conversation is in another shard");
+  }
+
   void forget(String conversation) {
     viewers.remove(conversation);
   }
@@ -383,6 +387,8 @@ final class Session implements ClientInput, Inboxes.Watcher {
     }
     if (!Names.isConversation(conversation) || open.getVersion() < 0) {
       sendClosed(conversation, Closed.Cause.NOT_FOUND);
+    } else if (!sessions.holds(conversation)) {
+      sendElsewhere();
     } else if (viewers.size() + heldBack.size() >= MOST_OPEN) {
       sendClosed(conversation, Closed.Cause.TOO_MANY);
     } else if (welcoming && sessions.idleResumes().holdBack(this, open)) {
@@ -445,6 +451,8 @@ final class Session implements ClientInput, Inboxes.Watcher {
       goodbye(Goodbye.Cause.BAD_REQUEST, "a conversation's id is host-domain/name");
     } else if (!delta.writer().author().equals(address)) {
       goodbye(Goodbye.Cause.BAD_REQUEST, "the delta's author is not " + address);
+    } else if (!sessions.holds(submit.getConversation())) {
+      sendElsewhere();
     } else if (sessions.views().has(submit.getConversation()) || mayStart()) {
       resume(submit.getConversation());
       sessions.views().of(submit.getConversation()).submissions().submit(this, delta);

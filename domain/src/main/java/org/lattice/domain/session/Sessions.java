@@ -142,6 +142,10 @@ public final class Sessions implements Ledger.Listener {
     }
   }
 
+  boolean holds(String conversation) {
+    return parts.ledger().holds(conversation);
+  }
+
   Loads snapshots() {
     return snapshots;
   }

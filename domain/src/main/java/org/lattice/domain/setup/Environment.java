@@ -1,6 +1,7 @@
 package org.lattice.domain.setup;
 
 import java.util.List;
+import org.lattice.domain.shard.Neighbours;
 import org.lattice.platform.Loop;
 import org.lattice.platform.RelayPort;
 import org.lattice.platform.Siblings;
@@ -10,7 +11,7 @@ import org.lattice.replication.ReplicatedLog;
 import org.lattice.trust.Keyring;
 
 /**
- * A node's sockets, clocks, disks and threads, real or simulated.
+ * One shard's sockets, clocks, disks and threads, real or simulated.
  *
  * @param aside for computing that nobody waits for
  * @param siblings a channel apart from the log's
@@ -22,10 +23,12 @@ public record Environment(
     Store store,
     ReplicatedLog log,
     Siblings siblings,
+    Neighbours neighbours,
     RelayPort relay,
     Keyring keyring,
     List<Worker> spareCores) {
   public Environment on(Loop other) {
-    return new Environment(other, aside, store, log, siblings, relay, keyring, spareCores);
+    return new Environment(
+        other, aside, store, log, siblings, neighbours, relay, keyring, spareCores);
   }
 }

@@ -5,12 +5,14 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.List;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.replication.log.StoreFormat;
 
 /**
  * Who a node is, and how it trades time for work.
  *
  * @param node this node's number in its domain
+ * @param shard the one that this is a copy of
  * @param nodeUrls where clients reach each node
  * @param roundNanos the least gap between log entries
  * @param flushNanos how long a changed conversation waits before it is written to the store
@@ -22,6 +24,7 @@ import org.lattice.replication.log.StoreFormat;
 public record Settings(
     String domain,
     int node,
+    int shard,
     List<String> nodeUrls,
     long roundNanos,
     long flushNanos,
@@ -35,6 +38,7 @@ public record Settings(
     return new Settings(
         domain,
         node,
+        ShardMap.ROOT,
         List.copyOf(nodeUrls),
         5 * MILLI,
         10 * SECOND,
@@ -54,6 +58,7 @@ public record Settings(
     return new Settings(
         domain,
         node,
+        shard,
         nodeUrls,
         nanos,
         flushNanos,
@@ -68,6 +73,7 @@ public record Settings(
     return new Settings(
         domain,
         node,
+        shard,
         nodeUrls,
         roundNanos,
         flushAfterNanos,
@@ -82,6 +88,7 @@ public record Settings(
     return new Settings(
         domain,
         node,
+        shard,
         nodeUrls,
         roundNanos,
         flushNanos,
@@ -96,6 +103,7 @@ public record Settings(
     return new Settings(
         domain,
         node,
+        shard,
         nodeUrls,
         roundNanos,
         flushNanos,
@@ -110,6 +118,7 @@ public record Settings(
     return new Settings(
         domain,
         node,
+        shard,
         nodeUrls,
         roundNanos,
         flushNanos,
@@ -124,6 +133,7 @@ public record Settings(
     return new Settings(
         domain,
         node,
+        shard,
         nodeUrls,
         roundNanos,
         flushNanos,
@@ -132,5 +142,20 @@ public record Settings(
         socketThreads,
         budget,
         format);
+  }
+
+  public Settings withShard(int number) {
+    return new Settings(
+        domain,
+        node,
+        number,
+        nodeUrls,
+        roundNanos,
+        flushNanos,
+        cacheBytes,
+        crowd,
+        socketThreads,
+        budget,
+        firstFormat);
   }
 }

@@ -20,6 +20,7 @@ public final class DataFolder implements AutoCloseable {
   private final ThreadWorker urgent;
   private final ThreadWorker background;
   private final ThreadWorker encoder;
+  private final RocksStore store;
   private final Storage storage;
 
   private DataFolder(Path folder, FileChannel lock, Executor loop) {
@@ -27,13 +28,10 @@ public final class DataFolder implements AutoCloseable {
     urgent = new ThreadWorker("log-writer", NORM_PRIORITY, loop);
     background = new ThreadWorker("storage", NORM_PRIORITY, loop);
     encoder = new ThreadWorker("encoder", MIN_PRIORITY, loop);
+    store = new RocksStore(folder.resolve("store"));
     storage =
         new Storage(
-            new FileDisk(folder.resolve("log")),
-            new FileDisk(folder),
-            new RocksStore(folder.resolve("store")),
-            urgent,
-            background);
+            new FileDisk(folder.resolve("log")), new FileDisk(folder), store, urgent, background);
   }
 
   /**
@@ -64,6 +62,11 @@ public final class DataFolder implements AutoCloseable {
 
   public Storage storage() {
     return storage;
+  }
+
+  /** Blocks. Gives a folder that has no store this one's rows, as they are now. */
+  void linkStoreInto(Path other) {
+    store.checkpoint(other.resolve("store"));
   }
 
   /** Prepares what is to be stored, in the time that the loop leaves. */

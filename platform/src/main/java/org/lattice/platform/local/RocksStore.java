@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.DurableStore;
 import org.lattice.platform.StorageException;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -158,6 +159,17 @@ final class RocksStore implements DurableStore {
         db -> {
           try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
             db.rocks.flush(options);
+          }
+          return true;
+        });
+  }
+
+  /** Flushes, and makes a store in a new folder from hard links to this one's tables. */
+  void checkpoint(Path target) {
+    call(
+        db -> {
+          try (Checkpoint checkpoint = Checkpoint.create(db.rocks)) {
+            checkpoint.createCheckpoint(target.toString());
           }
           return true;
         });

@@ -196,6 +196,14 @@ public final class MemoryStore implements DurableStore {
     return copy;
   }
 
+  /** A closed store with the rows as they are now, all of them durable. */
+  public MemoryStore checkpoint() {
+    flush();
+    MemoryStore copy = new MemoryStore();
+    copy.rows.putAll(rows);
+    return copy;
+  }
+
   private void rollBackTo(int batchesKept) {
     while (undo.size() > batchesKept) {
       Batch replaced = undo.removeLast();

@@ -2,20 +2,29 @@ package org.lattice.platform.simulated;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.lattice.platform.Disk;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Worker;
 
-/** A node's disk and store, which outlive its processes. A new one is an empty disk. */
+/**
+ * A node's disk and store, which outlive its processes. A new one is an empty disk. Those of shards
+ * other than the first lie within it, and share its fate.
+ */
 public final class SimulatedStorage {
   private final Scheduler scheduler;
   private final MemoryDisk disk;
   private final MemoryDisk beside;
   private final MemoryStore store;
+  private final SortedMap<Integer, SimulatedStorage> shards = new TreeMap<>();
   private long maxJobNanos = 600_000;
+  private boolean full;
 
   /** While a worker's job runs, the files that it has asked to sync. */
   private final List<Disk.File> syncing = new ArrayList<>();
@@ -45,21 +54,61 @@ public final class SimulatedStorage {
         new SlowWorker(process, false));
   }
 
+  /** The shards that have storage here, apart from the first. */
+  public Set<Integer> shards() {
+    return Collections.unmodifiableSet(shards.keySet());
+  }
+
+  /** It is made empty if it is missing. */
+  public SimulatedStorage shard(int shard) {
+    if (shard != 0 && !shards.containsKey(shard)) {
+      add(shard, new SimulatedStorage(scheduler));
+    }
+    return shards.getOrDefault(shard, this);
+  }
+
+  /** As if its folder were deleted. End the process first. */
+  public void lose(int shard) {
+    shards.remove(shard);
+  }
+
+  /** Gives a shard that has no storage a copy of another's store. Returns whether it did. */
+  public boolean fork(int parent, int child, SimulatedProcess process, Consumer<Storage> prepare) {
+    if (shards.containsKey(child)) {
+      return false;
+    }
+    MemoryStore rows = shard(parent).store.checkpoint();
+    var made = new SimulatedStorage(scheduler, new MemoryDisk(), new MemoryDisk(), rows);
+    prepare.accept(made.mount(process));
+    add(child, made);
+    return true;
+  }
+
+  private void add(int shard, SimulatedStorage storage) {
+    storage.maxJobNanos = maxJobNanos;
+    storage.setFull(full);
+    shards.put(shard, storage);
+  }
+
   /** Loses or tears unsynced writes. End the process first. */
   public void losePower() {
     disk.losePower(scheduler.random());
     beside.losePower(scheduler.random());
+    shards.values().forEach(SimulatedStorage::losePower);
   }
 
   public void setFull(boolean full) {
     disk.setFull(full);
     beside.setFull(full);
     store.setFull(full);
+    this.full = full;
+    shards.values().forEach(shard -> shard.setFull(full));
   }
 
   /** The longest that a log write takes. Background jobs take up to ten times as long. */
   public void setLatency(Duration max) {
     maxJobNanos = max.toNanos();
+    shards.values().forEach(shard -> shard.setLatency(max));
   }
 
   /** A copy, to be mounted later as an old disk. */
@@ -69,7 +118,10 @@ public final class SimulatedStorage {
 
   /** A copy for another simulation. */
   public SimulatedStorage copy(Scheduler other) {
-    return new SimulatedStorage(other, disk.copy(), beside.copy(), store.copy(scheduler.random()));
+    var copy =
+        new SimulatedStorage(other, disk.copy(), beside.copy(), store.copy(scheduler.random()));
+    shards.forEach((number, shard) -> copy.shards.put(number, shard.copy(other)));
+    return copy;
   }
 
   public MemoryDisk disk() {

@@ -107,6 +107,11 @@ public final class Member {
     return standing.isProven();
   }
 
+  /** Whether this node is proven, and the entry was not yet committed when it started. */
+  public boolean isProvenBefore(long index) {
+    return standing.isProven() && standing.proofIndex() < index;
+  }
+
   public boolean isServing() {
     return standing.isProven()
         && hasContact()

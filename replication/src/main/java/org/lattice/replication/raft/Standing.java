@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  *       anything it acknowledged before it started.
  * </ol>
  *
+ * <p>The first start of a forked log may be proven at once, as it has nothing to forget.
+ *
  * <p>An operator may excuse a lost node. Until the domain serves again, "both peers" and
  * "unanimous" then leave that node out. The command waits for the remaining sibling's report, so
  * that the new era is above both of theirs, and a node enters that era only with its first leader.
@@ -63,7 +65,8 @@ final class Standing {
     state = parts.state();
     nonce = scope.random().nextLong();
     probing = new Alarm(scope, this::keepProbing);
-    silent = !scope.peers().isEmpty();
+    proven = scope.isHeir();
+    silent = !proven && !scope.peers().isEmpty();
     if (parts.log().last() == 0) {
       state.setEra(state.era(), Lineages.UNKNOWN);
     }

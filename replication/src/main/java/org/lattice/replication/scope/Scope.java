@@ -50,6 +50,7 @@ public final class Scope implements Timers {
   private final List<Integer> peers;
   private final Consumer<StorageException> failed;
   private final long life;
+  private final boolean heir;
   private volatile boolean ended;
 
   /** The life of each sibling whose report ended this life's silence. Null until then. */
@@ -61,9 +62,16 @@ public final class Scope implements Timers {
    * @param failed runs on the loop, as a task of its own, after a failure has ended the scope
    */
   public Scope(World world, Consumer<StorageException> failed) {
+    this(world, failed, null);
+  }
+
+  /** With a heritage, the world must have its lives. */
+  public Scope(World world, Consumer<StorageException> failed, @Nullable Heritage heritage) {
     this.world = world;
     this.failed = failed;
-    life = world.loop.random().nextLong();
+    heir = heritage != null;
+    life = heritage == null ? world.loop.random().nextLong() : heritage.life();
+    joinedWith = heritage == null ? null : heritage.joinedWith();
     peers = IntStream.range(0, world.nodeCount).filter(n -> n != world.node).boxed().toList();
   }
 
@@ -74,6 +82,19 @@ public final class Scope implements Timers {
   /** Marks this life's messages. */
   public long life() {
     return life;
+  }
+
+  /** Whether it began with a {@link Heritage}, and so is proven. */
+  public boolean isHeir() {
+    return heir;
+  }
+
+  /** Only for a proven life. */
+  public Heritage bequeath() {
+    return new Heritage(
+        life,
+        joinedWith == null ? Map.of() : joinedWith,
+        world.lives.stream().map(SiblingLives::copy).toList());
   }
 
   /** This life leaves its silence, having heard from those peers. */

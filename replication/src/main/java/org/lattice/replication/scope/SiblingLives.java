@@ -22,6 +22,14 @@ public final class SiblingLives {
   private long current = NONE;
   private boolean heardBegin;
 
+  SiblingLives copy() {
+    SiblingLives copy = new SiblingLives();
+    copy.ended.addAll(ended);
+    copy.current = current;
+    copy.heardBegin = heardBegin;
+    return copy;
+  }
+
   long current() {
     return current;
   }

@@ -8,9 +8,13 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.domain.Domain;
+import org.lattice.domain.Shards;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.service.Services;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.StorageException;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
@@ -78,7 +82,7 @@ public final class Convergence {
   private ByteString read(SimulatedNode node, String id) {
     long deadline = federation.scheduler().nanos() + LIMIT.toNanos();
     while (true) {
-      var read = node.domain().inspector().read(id, Conversation::content);
+      var read = node.domainOf(id).inspector().read(id, Conversation::content);
       federation.await(node + " reads " + id, read::isDone);
       if (!read.isCompletedExceptionally()) {
         return read.join();
@@ -122,19 +126,43 @@ public final class Convergence {
   }
 
   private @Nullable String lag(SimulatedNode node) {
-    Services services = node.domain().services();
-    if (services == null || !node.isServing()) {
-      return "is " + node.replica().status().state();
+    if (!node.isServing()) {
+      return "is " + node.domain().logStatus().state();
+    }
+    ShardMap map = node.shards().map();
+    if (map.pending() != null) {
+      return "is splitting shard " + map.pending().getParent();
+    }
+    for (ShardMap.Shard shard : map.shards()) {
+      Shards.Copy copy = node.shards().copy(shard.number());
+      String lag = copy == null ? "is not running" : lag(copy.domain(), shard.keys());
+      if (lag != null) {
+        return "shard " + shard.number() + " " + lag;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String lag(Domain shard, KeyRange keys) {
+    Services services = shard.services();
+    if (services == null || !shard.logStatus().serving()) {
+      return "is " + shard.logStatus().state();
     }
     Ledger ledger = services.ledger();
+    if (!ledger.keys().equals(keys) || ledger.isShedding()) {
+      return "holds more than " + keys;
+    }
     for (History history : checker.histories()) {
+      if (!ledger.holds(history.id())) {
+        continue;
+      }
       long version = ledger.conversation(history.id()).version();
       long readable = history.readable(ledger.domain());
       if (version != readable) {
         return "has %s to %d, not %d".formatted(history.id(), version, readable);
       }
     }
-    Inspector.Status status = node.domain().inspector().status();
+    Inspector.Status status = shard.inspector().status();
     if (status.counters().outboxBytes() != 0) {
       return "has an outbox: " + status.peers();
     }

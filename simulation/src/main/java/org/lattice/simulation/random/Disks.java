@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.Shards;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
@@ -59,26 +62,42 @@ final class Disks {
           default -> node.storage().copy();
         };
     if (fault == Fault.DAMAGED_LOG) {
-      disk.disk().damage(world.dice().random());
+      anyShard(disk).disk().damage(world.dice().random());
     } else if (fault == Fault.DAMAGED_STORE) {
-      disk.store().damage(world.dice().random());
+      anyShard(disk).store().damage(world.dice().random());
     }
     node.restart(disk);
     return true;
   }
 
   private static boolean isRepaired(SimulatedNode node) {
+    ShardMap map = node.shards().map();
     return node.isServing()
-        && !node.storage().store().isDamaged()
-        && !node.storage().disk().hasLostSector();
+        && map.pending() == null
+        && map.shards().stream().allMatch(shard -> isRepaired(node, shard.number()));
+  }
+
+  private static boolean isRepaired(SimulatedNode node, int shard) {
+    Shards.Copy copy = node.shards().copy(shard);
+    return copy != null
+        && copy.domain().logStatus().serving()
+        && !node.storage().shard(shard).store().isDamaged()
+        && !node.storage().shard(shard).disk().hasLostSector();
+  }
+
+  private SimulatedStorage anyShard(SimulatedStorage disk) {
+    List<Integer> others = List.copyOf(disk.shards());
+    return others.isEmpty() || world.dice().oneIn(others.size() + 1)
+        ? disk
+        : disk.shard(world.dice().pick(others));
   }
 
   /** The node runs on until it meets the sector, which a restart hastens. */
   private void loseSector(SimulatedNode node, Fault fault) {
     if (fault == Fault.UNREADABLE_LOG) {
-      node.storage().disk().loseSector(world.dice().random());
+      anyShard(node.storage()).disk().loseSector(world.dice().random());
     } else {
-      node.storage().store().loseSector(world.dice().random());
+      anyShard(node.storage()).store().loseSector(world.dice().random());
     }
     if (world.dice().oneIn(2)) {
       node.kill();

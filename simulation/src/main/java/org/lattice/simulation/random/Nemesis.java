@@ -48,7 +48,7 @@ final class Nemesis {
 
   private record Direction(String from, String to) {}
 
-  Nemesis(World world, Strangers trust) {
+  Nemesis(World world, Strangers trust, List<Fault> possible) {
     this.trust = trust;
     this.world = world;
     this.dice = world.dice();
@@ -56,7 +56,7 @@ final class Nemesis {
     this.names = world.domains().stream().map(SimulatedDomain::name).toList();
     this.victim = dice.oneIn(2) ? world.domains().getFirst() : dice.pick(world.domains());
     for (int i = dice.between(2, 7); i > 0; i--) {
-      kinds.add(dice.pick(List.of(Fault.values())));
+      kinds.add(dice.pick(possible));
     }
     world.domains().forEach(domain -> disks.put(domain.name(), new Disks(world, domain)));
     relay.intercept(
@@ -71,7 +71,10 @@ final class Nemesis {
     SimulatedDomain domain = dice.oneIn(2) ? victim : dice.pick(world.domains());
     SimulatedNode any = dice.pick(domain.nodes());
     SimulatedNode node = dice.oneIn(2) ? any : domain.currentLeader().orElse(any);
-    Fault fault = dice.pick(kinds);
+    strike(dice.pick(kinds), domain, node);
+  }
+
+  void strike(Fault fault, SimulatedDomain domain, SimulatedNode node) {
     if (inject(fault, domain, node)) {
       world.trace().add(() -> "FAULT " + fault + " at " + node);
       world.tally().count("faults", fault);
@@ -104,7 +107,8 @@ final class Nemesis {
       case DOMAIN_POWER_LOSS ->
           domain.nodes().forEach(each -> until(fault, each::losePower, () -> revive(each)));
       case PAUSE -> until(fault, process::pause, process::resume);
-      case STEP_DOWN -> process.execute(node.replica()::stepDown);
+      case STEP_DOWN ->
+          node.shards().copies().forEach(copy -> process.execute(copy.log()::stepDown));
       case DEPOSED_LEADER -> {
         Optional<SimulatedNode> leader = domain.currentLeader();
         leader.ifPresent(sleeper -> depose(domain, sleeper));

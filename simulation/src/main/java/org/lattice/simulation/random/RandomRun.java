@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.setup.Settings;
 import org.lattice.replication.ReplicaSettings;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
@@ -44,7 +46,7 @@ public final class RandomRun {
     Dice dice = new Dice(new SplittableRandom(seed).split());
     List<String> names = NAMES.subList(0, dice.pick(List.of(2, 2, 3, 3, 3, 4)));
     upgrades = new Upgrades(seed);
-    Federation federation = new Federation(seed, options(dice, upgrades), names);
+    Federation federation = new Federation(seed, options(dice, upgrades::begin), names);
     Trace trace =
         lines == null
             ? Trace.NONE
@@ -73,7 +75,7 @@ public final class RandomRun {
   }
 
   /** Sizes at which a short run evicts, replays over a half-written store, and rebuilds. */
-  private static Federation.Options options(Dice dice, Upgrades upgrades) {
+  static Federation.Options options(Dice dice, UnaryOperator<Settings> first) {
     long cacheBytes = dice.oneIn(3) ? 256 << 20 : dice.scaled(1, 100_000);
     long flushNanos = MILLI * dice.scaled(1, 20_000);
     long roundNanos = MICRO * dice.scaled(100, 30_000);
@@ -83,8 +85,8 @@ public final class RandomRun {
     int crowd = dice.oneIn(4) ? 0 : Integer.MAX_VALUE;
     return new Federation.Options(
         settings ->
-            upgrades
-                .begin(settings)
+            first
+                .apply(settings)
                 .withCache(cacheBytes, flushNanos)
                 .withRoundNanos(roundNanos)
                 .withCrowd(crowd),
@@ -107,7 +109,7 @@ public final class RandomRun {
     WrongClocks clocks = new WrongClocks(world, setting);
     Crowd crowd = new Crowd(world, strangers);
     crowd.gather();
-    Nemesis nemesis = new Nemesis(world, strangers);
+    Nemesis nemesis = new Nemesis(world, strangers, List.of(Fault.values()));
     int stepsPerFault = dice.scaled(3, 15);
     int longestGapMillis = dice.scaled(500, 10_000);
     int outageStep = dice.oneIn(SEEDS_PER_LONG_OUTAGE) ? dice.between(0, STEPS - 1) : -1;

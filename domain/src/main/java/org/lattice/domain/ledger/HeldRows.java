@@ -1,0 +1,155 @@
+package org.lattice.domain.ledger;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.call.NotHeldException;
+import org.lattice.domain.proto.ShardProto.Holding;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.shard.ShardKey;
+import org.lattice.domain.shard.ShardMap;
+import org.lattice.platform.StorageException;
+import org.lattice.platform.Store;
+import org.lattice.platform.Worker;
+
+/**
+ * The store as one shard may see it. After a split both sides have every row, and each deletes the
+ * other's in the background. Until then a scan skips those, and to read or write one by its key is
+ * an error. The keys that it holds do not change while it is open.
+ */
+final class HeldRows implements Store {
+  private static final int SHED_BYTES_PER_STEP = 1 << 20;
+  private static final int BYTES_PER_ROW = 200;
+  private static final byte[] FIRST_KEY = {1};
+  private static final byte[] LAST_KEY = {-1};
+
+  private final Store all;
+  private final String domain;
+  private final int shard;
+  private KeyRange keys = KeyRange.ALL;
+  private boolean whole = true;
+  private boolean shedding;
+
+  HeldRows(Store all, String domain, int shard) {
+    this.all = all;
+    this.domain = domain;
+    this.shard = shard;
+  }
+
+  /** What makes a store hold these keys alone. */
+  static Batch narrowing(int shard, KeyRange keys) {
+    return new Batch()
+        .put(Keys.HOLDING.of(), keys.heldBy(shard).toByteArray())
+        .put(Keys.SHEDDING.of(), FIRST_KEY);
+  }
+
+  /** {@code aside} must not call back once the store is closed. */
+  void open(Worker aside) {
+    byte[] row = all.get(Keys.HOLDING.of());
+    if (row == null) {
+      // Any other shard was made by a split, so an empty store of it has lost its conversations.
+      keys = shard == ShardMap.ROOT ? KeyRange.ALL : KeyRange.NONE;
+    } else {
+      Holding holding = Stored.parse(Holding.parser(), row);
+      checkState(
+          holding.getShard() == shard,
+          "the folder of shard %s holds the data of shard %s",
+          shard,
+          holding.getShard());
+      keys = KeyRange.of(holding);
+    }
+    whole = keys.equals(KeyRange.ALL);
+    shed(aside, all.get(Keys.SHEDDING.of()));
+  }
+
+  KeyRange keys() {
+    return keys;
+  }
+
+  boolean isShedding() {
+    return shedding;
+  }
+
+  boolean holds(String conversation) {
+    return whole || keys.contains(ShardKey.of(conversation, domain));
+  }
+
+  boolean holdsRow(byte[] key) {
+    if (whole) {
+      return true;
+    }
+    long shardKey = Keys.ownerOf(key).shardKey(key, domain);
+    return shardKey == Owner.EVERY_SHARD || keys.contains(shardKey);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    check(key);
+    return all.get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    all.scan(
+        from, to, shedding ? (key, value) -> !holdsRow(key) || visitor.visit(key, value) : visitor);
+  }
+
+  @Override
+  public void write(Batch batch) {
+    for (int i = 0; !whole && i < batch.size(); i++) {
+      check(batch.key(i));
+    }
+    all.write(batch);
+  }
+
+  private void check(byte[] key) {
+    if (!holdsRow(key)) {
+      throw new NotHeldException();
+    }
+  }
+
+  /** Only the finding is done aside, so that nothing is written once the store is closed. */
+  private void shed(Worker aside, byte @Nullable [] from) {
+    shedding = from != null;
+    if (from == null) {
+      return;
+    }
+    Batch batch = new Batch();
+    AtomicReference<byte @Nullable []> next = new AtomicReference<>();
+    aside.submit(
+        () -> next.set(findOthers(from, batch)),
+        () -> {
+          byte[] rest = next.get();
+          byte[] progress = Keys.SHEDDING.of();
+          all.write(rest == null ? batch.delete(progress) : batch.put(progress, rest));
+          shed(aside, rest);
+        },
+        failure -> {
+          // The log hears of a failed store from the store itself, and opens it again.
+          if (!(failure instanceof StorageException)) {
+            throw failure;
+          }
+        });
+  }
+
+  /** Returns where to go on, or null at the end. */
+  private byte @Nullable [] findOthers(byte[] from, Batch deletions) {
+    AtomicReference<byte @Nullable []> next = new AtomicReference<>();
+    long[] bytes = {0};
+    all.scan(
+        from,
+        LAST_KEY,
+        (key, value) -> {
+          if (!holdsRow(key)) {
+            deletions.delete(key);
+          }
+          bytes[0] += BYTES_PER_ROW + (long) value.length;
+          if (bytes[0] >= SHED_BYTES_PER_STEP) {
+            next.set(Keys.next(key));
+          }
+          return next.get() == null;
+        });
+    return next.get();
+  }
+}

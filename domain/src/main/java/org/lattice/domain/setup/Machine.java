@@ -1,0 +1,34 @@
+package org.lattice.domain.setup;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Mesh;
+import org.lattice.platform.RelayPort;
+import org.lattice.platform.Storage;
+import org.lattice.platform.Worker;
+
+/** A node's threads, disks and sockets, real or simulated, which it deals out to its shards. */
+public interface Machine {
+  /** The shards that have storage here, apart from the root. */
+  Set<Integer> storedShards();
+
+  /** Once for each shard. Its storage is made empty if there is none. */
+  Equipment equip(int shard);
+
+  /** As {@link org.lattice.replication.Fork#copy}. The parent has been equipped. */
+  boolean fork(int parent, int child, Consumer<Storage> prepare);
+
+  /** On the shard's loop: its store has been opened, and nothing has been applied to it yet. */
+  default void opened(int shard) {}
+
+  /** What one shard runs on. Shards may share a loop. See {@link Environment}. */
+  record Equipment(
+      Loop loop,
+      Storage storage,
+      Worker aside,
+      Mesh mesh,
+      RelayPort relay,
+      List<Worker> spareCores) {}
+}

@@ -1,0 +1,53 @@
+package org.lattice.domain.shard;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.lattice.domain.proto.ShardProto.Holding;
+
+/** The {@linkplain ShardKey keys} from one up to, but excluding, another. */
+public record KeyRange(long from, long to) {
+  public static final KeyRange ALL = new KeyRange(0, ShardKey.END);
+  public static final KeyRange NONE = new KeyRange(0, 0);
+
+  public KeyRange {
+    checkArgument(0 <= from && from <= to && to <= ShardKey.END, "keys %s to %s", from, to);
+  }
+
+  public static KeyRange of(Holding holding) {
+    return new KeyRange(holding.getFrom(), holding.getTo());
+  }
+
+  public Holding heldBy(int shard) {
+    return Holding.newBuilder().setShard(shard).setFrom(from).setTo(to).build();
+  }
+
+  public boolean contains(long key) {
+    return from <= key && key < to;
+  }
+
+  public boolean isEmpty() {
+    return from == to;
+  }
+
+  public boolean hasFollowed() {
+    return !isEmpty() && from < ShardKey.FIRST_HOSTED;
+  }
+
+  /** Whether both sides of a split at this key would hold some. */
+  public boolean canSplitAt(long key) {
+    return from < key && key < to;
+  }
+
+  /** Halves that keep hosted and followed keys apart. */
+  public long middle() {
+    return canSplitAt(ShardKey.FIRST_HOSTED) ? ShardKey.FIRST_HOSTED : (from + to) / 2;
+  }
+
+  public KeyRange below(long key) {
+    return new KeyRange(from, key);
+  }
+
+  public KeyRange startingAt(long key) {
+    return new KeyRange(key, to);
+  }
+}

@@ -1,0 +1,31 @@
+package org.lattice.domain.shard;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Siblings;
+import org.lattice.platform.Storage;
+import org.lattice.replication.scope.Heritage;
+
+/** What one shard's copy needs of its node, to live beside others. Used on that shard's loop. */
+public interface Neighbours {
+  /** This copy's place in the {@link org.lattice.platform.Mesh}. */
+  int address();
+
+  /** For {@link ShardCalls}, to any part of any node. */
+  Siblings calls();
+
+  /** The latest that this node has heard of. */
+  ShardMap map();
+
+  /** From the root: its store has this map. */
+  void mapped(ShardMap map);
+
+  /** The store has been opened, and holds these keys. */
+  void holds(KeyRange keys);
+
+  /** As {@link org.lattice.replication.Fork#copy}, on the thread that does it. */
+  boolean copyTo(int child, Consumer<Storage> prepare);
+
+  /** The child's storage is there, so it can start. */
+  void forked(int child, @Nullable Heritage heritage);
+}

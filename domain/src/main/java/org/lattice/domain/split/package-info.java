@@ -1,0 +1,2 @@
+/** Dividing a shard in two. */
+package org.lattice.domain.split;

@@ -1,0 +1,109 @@
+package org.lattice.node;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.lattice.domain.setup.Machine;
+import org.lattice.domain.shard.ShardMap;
+import org.lattice.network.NettyLoop;
+import org.lattice.network.TcpSiblings;
+import org.lattice.platform.Storage;
+import org.lattice.platform.Worker;
+import org.lattice.platform.local.DataFolder;
+import org.lattice.platform.local.ShardFolders;
+import org.lattice.platform.local.ThreadWorker;
+import org.lattice.relay.CrossThreadPort;
+import org.lattice.relay.RelayClient;
+
+/** Gives each of a node's shards its loop, its folder and its ends of the node's connections. */
+final class ShardHardware implements Machine {
+  private static final int MOST_SPARE_CORES = 4;
+
+  private final Node.Hardware hardware;
+  private final Shared shared;
+  private final ShardFolders folders;
+  private final Map<Integer, DataFolder> data = new ConcurrentHashMap<>();
+  private final List<NettyLoop> ownLoops = new ArrayList<>();
+
+  /** What the node has for all of them. The root runs on {@code loop}. */
+  record Shared(NettyLoop loop, NettyLoop relayLoop, RelayClient relay, TcpSiblings siblings) {}
+
+  ShardHardware(Node.Hardware hardware, Shared shared, DataFolder root, ShardFolders folders) {
+    this.hardware = hardware;
+    this.shared = shared;
+    this.folders = folders;
+    data.put(ShardMap.ROOT, root);
+  }
+
+  @Override
+  public Set<Integer> storedShards() {
+    try {
+      return folders.stored();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Equipment equip(int shard) {
+    NettyLoop loop = shared.loop();
+    if (shard != ShardMap.ROOT && hardware.cores() > 1) {
+      loop = new NettyLoop("shard-" + shard, NettyLoop::halt);
+      ownLoops.add(loop);
+    }
+    DataFolder folder = open(shard, loop);
+    return new Equipment(
+        loop,
+        hardware.storage().apply(folder.storage(), loop),
+        folder.encoder(),
+        shared.siblings().part(shard, loop),
+        new MeteredPort(
+            loop,
+            loop.equals(shared.relayLoop())
+                ? shared.relay()
+                : new CrossThreadPort(loop, shared.relayLoop(), shared.relay())),
+        shard == ShardMap.ROOT ? spareCores(loop) : List.of());
+  }
+
+  @Override
+  public boolean fork(int parent, int child, Consumer<Storage> prepare) {
+    return folders.fork(requireNonNull(data.get(parent)), child, prepare);
+  }
+
+  /** Blocks. The root's loop must have been closed. */
+  void close() throws IOException {
+    ownLoops.forEach(NettyLoop::close);
+    for (DataFolder folder : data.values()) {
+      folder.close();
+    }
+  }
+
+  private DataFolder open(int shard, NettyLoop loop) {
+    try {
+      if (!data.containsKey(shard)) {
+        data.put(shard, folders.open(shard, loop::execute));
+      }
+      return requireNonNull(data.get(shard));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Half of the cores, once the loop has one to itself. Sockets and the collector need the rest.
+   */
+  private List<Worker> spareCores(NettyLoop loop) {
+    return IntStream.range(0, Math.min(MOST_SPARE_CORES, hardware.cores() / 2))
+        .<Worker>mapToObj(
+            n -> new ThreadWorker("packets-" + n, Thread.NORM_PRIORITY, loop::execute))
+        .toList();
+  }
+}

@@ -1,0 +1,97 @@
+package org.lattice.platform.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.lattice.platform.Storage;
+import org.lattice.platform.StorageException;
+
+/**
+ * The data of the shards other than the root: a {@link DataFolder} for each, in {@code shards/N} of
+ * the root's. Calls block, and any thread may make them.
+ */
+public final class ShardFolders {
+  private static final String UNFINISHED = ".unfinished";
+
+  private final Path root;
+  private final Path folder;
+
+  public ShardFolders(Path root) {
+    this.root = root;
+    this.folder = root.resolve("shards");
+  }
+
+  public Set<Integer> stored() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return Set.of();
+    }
+    try (var files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("[1-9][0-9]{0,4}"))
+          .map(Integer::valueOf)
+          .collect(toSet());
+    }
+  }
+
+  /** It is made empty if it is missing. */
+  public synchronized DataFolder open(int shard, Executor loop) throws IOException {
+    DataFolder data = DataFolder.open(folder.resolve(Integer.toString(shard)), loop);
+    syncNames();
+    return data;
+  }
+
+  /**
+   * Gives a shard that has no folder one whose store shares the parent's files, by hard links. It
+   * appears under its name only once it is prepared. Returns whether it did.
+   */
+  public boolean fork(DataFolder parent, int child, Consumer<Storage> prepare) {
+    Path target = folder.resolve(Integer.toString(child));
+    Path staged = folder.resolve(child + UNFINISHED);
+    try {
+      delete(staged);
+      if (Files.exists(target)) {
+        syncNames(); // The process may have ended just after naming it.
+        return false;
+      }
+      Files.createDirectories(staged);
+      parent.linkStoreInto(staged);
+      try (DataFolder made = DataFolder.open(staged, Runnable::run)) {
+        prepare.accept(made.storage());
+      }
+      boolean named = name(staged, target);
+      delete(staged);
+      return named;
+    } catch (IOException e) {
+      throw StorageException.unavailable("cannot make " + target + ": " + e.getMessage(), e);
+    }
+  }
+
+  private synchronized boolean name(Path staged, Path target) throws IOException {
+    if (Files.exists(target)) {
+      return false;
+    }
+    Files.move(staged, target, ATOMIC_MOVE);
+    syncNames();
+    return true;
+  }
+
+  private void syncNames() throws IOException {
+    Folders.sync(folder);
+    Folders.sync(root);
+  }
+
+  private static void delete(Path staged) throws IOException {
+    if (Files.exists(staged)) {
+      MoreFiles.deleteRecursively(staged, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package org.lattice.replication.log;
+
+import org.lattice.platform.Storage;
+
+/** Gives a store that came from elsewhere a log, which holds nothing but its base. */
+public final class FirstEntry {
+  private FirstEntry() {}
+
+  /** Blocks. The store is open, and the disk empty. */
+  public static void write(Storage storage, Position base, long origin, int format) {
+    try (NodeState state = new NodeState(storage.disk());
+        LogFiles files = new LogFiles(storage.disk())) {
+      state.setTerm(base.term(), NodeState.NO_VOTE);
+      state.setEra(NodeState.eraOf(base.term()), origin);
+      state.save();
+      files.create(base, origin);
+    }
+    SettledMark.write(storage.store(), base, format);
+    storage.store().flush();
+  }
+}

@@ -1,0 +1,194 @@
+package org.lattice.simulation.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
+import org.lattice.domain.shard.ShardMap;
+import org.lattice.simulation.Federation;
+import org.lattice.simulation.SimulatedDomain;
+import org.lattice.simulation.SimulatedNode;
+import org.lattice.simulation.User;
+import org.lattice.simulation.check.Checker;
+import org.lattice.simulation.check.Convergence;
+import org.lattice.simulation.check.Trace;
+
+/**
+ * One domain splits again and again while its users type, under random faults and under faults that
+ * are aimed at the moments of a fork. Run more with {@code -Dseeds=N -DfirstSeed=S}.
+ */
+class SplitRunTest {
+  private static final String NAME = "a.test";
+  private static final String ALICE = "alice@a.test";
+  private static final String BOB = "bob@a.test";
+  private static final int CONVERSATIONS = 8;
+  private static final int MOST_SHARDS = 5;
+  private static final int STEPS = 150;
+
+  private static final List<Fault> AIMED =
+      List.of(
+          Fault.KILL,
+          Fault.POWER_LOSS,
+          Fault.DOMAIN_POWER_LOSS,
+          Fault.PAUSE,
+          Fault.ISOLATION,
+          Fault.STEP_DOWN,
+          Fault.FULL_DISK,
+          Fault.EMPTY_DISK,
+          Fault.OLD_DISK,
+          Fault.DAMAGED_STORE);
+  private static final List<Fault> OTHERS =
+      List.of(
+          Fault.ONE_WAY_CUT,
+          Fault.BAD_NETWORK,
+          Fault.SLOW_DISK,
+          Fault.CLOCK_JUMP,
+          Fault.DAMAGED_LOG,
+          Fault.UNREADABLE_LOG,
+          Fault.UNREADABLE_STORE);
+
+  /** Never swap a failing seed for another: fix the system. */
+  static LongStream seeds() {
+    long first = Long.getLong("firstSeed", 1);
+    return LongStream.range(first, first + Long.getLong("seeds", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyPromiseIsKept(long seed) {
+    new Run(seed).play();
+  }
+
+  private static final class Run {
+    private final Dice dice;
+    private final Federation federation;
+    private final Checker checker;
+    private final SimulatedDomain domain;
+    private final Nemesis nemesis;
+    private final List<OpenConversation> opens = new ArrayList<>();
+    private final List<String> ids = new ArrayList<>();
+    private int typed;
+
+    Run(long seed) {
+      dice = new Dice(new SplittableRandom(seed).split());
+      federation = new Federation(seed, RandomRun.options(dice, same -> same), List.of(NAME));
+      Trace trace =
+          Boolean.getBoolean("trace")
+              ? line ->
+                  System.out.printf("%11.6f %s%n", federation.scheduler().nanos() / 1e9, line.get())
+              : Trace.NONE;
+      checker = new Checker(federation, trace);
+      domain = federation.domain(NAME);
+      World world = new World(federation, checker, dice, new Tally(), trace);
+      List<Fault> faults = new ArrayList<>(AIMED);
+      faults.addAll(OTHERS);
+      for (int i = 0; i < CONVERSATIONS; i++) {
+        String name = "pad" + dice.between(0, 1 << 20) + "-" + i;
+        ids.add(NAME + "/" + name);
+        opens.add(userOf(ALICE, ids.getLast()).create(name, ">", List.of(BOB)));
+        opens.add(userOf(BOB, ids.getLast()).open(ids.getLast()));
+      }
+      nemesis = new Nemesis(world, new Strangers(federation), faults);
+    }
+
+    void play() {
+      int stepsPerFault = dice.scaled(4, 60);
+      for (int step = 0; step < STEPS; step++) {
+        typeFor(dice.millis(1, 2000));
+        if (dice.oneIn(stepsPerFault)) {
+          nemesis.strike();
+        }
+        if (dice.oneIn(15)) {
+          split();
+        }
+        if (dice.oneIn(10)) {
+          // A newcomer must be shown all that was saved, by whichever shard it reaches.
+          String id = dice.pick(ids);
+          opens.add(userOf(BOB, id).client().open(id, new ConversationListener() {}));
+        }
+      }
+      nemesis.heal();
+      Convergence convergence = new Convergence(federation, checker);
+      convergence.await(this::lag);
+      if (domain.leader().shards().map().shards().size() == 1) {
+        boolean begun = domain.call(root -> root.operator().halve(ShardMap.ROOT));
+        assertThat(begun).isTrue();
+      }
+      opens.forEach(this::type);
+      convergence.await(this::lag);
+      convergence.compareDocuments();
+      opens.forEach(checker::compare);
+      int shown =
+          opens.subList(0, 2 * CONVERSATIONS).stream()
+              .mapToInt(open -> User.text(open).length() - 1)
+              .sum();
+      assertThat(shown).isEqualTo(2 * typed);
+    }
+
+    private User userOf(String address, String id) {
+      federation.account(address);
+      User user = federation.user(address, dice.between(0, 2), checker.client(address));
+      user.transport().aimAt(id);
+      return user;
+    }
+
+    private void split() {
+      SimulatedNode asked = dice.pick(domain.nodes());
+      ShardMap map = asked.shards().map();
+      if (!asked.isServing() || map.pending() != null || map.shards().size() >= MOST_SHARDS) {
+        return;
+      }
+      // After the first split the root holds none of these conversations.
+      int shards = map.shards().size();
+      var _ = asked.domain().operator().halve(shards == 1 ? 0 : dice.between(1, shards - 1));
+      for (int millis = 0; millis < 100; millis++) {
+        typeFor(Duration.ofMillis(1));
+        for (SimulatedNode node : domain.nodes()) {
+          if (isForking(node) && dice.oneIn(10)) {
+            nemesis.strike(
+                dice.pick(AIMED), domain, dice.oneIn(3) ? dice.pick(domain.nodes()) : node);
+          }
+        }
+      }
+    }
+
+    private static boolean isForking(SimulatedNode node) {
+      return node.process().isAlive()
+          && node.shards().copies().stream()
+              .anyMatch(copy -> copy.log().status().state().equals("splitting"));
+    }
+
+    private void typeFor(Duration time) {
+      type(dice.pick(opens));
+      federation.runFor(time);
+    }
+
+    private void type(OpenConversation open) {
+      if (open.isEditable()) {
+        User.type(open, "x");
+        typed++;
+      }
+    }
+
+    private Optional<String> lag() {
+      return opens.stream()
+          .filter(
+              open ->
+                  open.saveState() != SaveState.SAVED
+                      || open.version() != checker.history(open.id()).head())
+          .map(
+              open ->
+                  "a client has " + open.id() + " to " + open.version() + ", " + open.saveState())
+          .findFirst();
+    }
+  }
+}
