@@ -13,10 +13,11 @@
 | Take in only titles that add to one's own | Until the first crossing each takes in part of the other's word, and that part stays. |
 | Keep the field of whoever is typing their own | Chosen. |
 
-**Fix.** For 3 s after a key the field takes in nothing, so every saved title is what one person had before them. A title that does not contain one's own is told of, with both to choose from. If it came amid typing, the field stays as it is until the person types on, chooses or leaves. The merging of compositions is gone.
+**Fix.** For 3 s after a key, and until another's title has stood for 1 s, a field with the caret takes in nothing, so every saved title is what one person had before them. A title that does not contain one's own is told of, with both to choose from. If it came amid typing, the field stays as it is until the person types on, chooses or leaves. The merging of compositions is gone.
 
 **Wrong guess.** At first any title that came within those 3 s counted as a conflict. Someone who only added to a title just typed then had the addition overwritten by the first person's next key, however much later.
+The tests then passed, but two real pages typing at once saved "SOutage on Monday morning". One's first key was a blank, which is not saved and did not count as typing, so that field took in the other's first letter. Hence the second of rest.
 
-**Tests.** The title's tests in `beside-others.test.ts`. The first now lets 3 s pass before the other's second change.
+**Tests.** The title's tests in `beside-others.test.ts`. The first now waits until the field shows the other's change.
 
-**Cost.** Two additions made at once are not both kept, even where they would not have crossed. Someone who starts while the other is in mid-word starts from that half word. A page that has left the conversation tells nothing.
+**Cost.** Two additions made at once are not both kept, even where they would not have crossed. Someone who enters the field while the other is in mid-word starts from that half word. A page that has left the conversation tells nothing.

@@ -24,15 +24,28 @@ async function sharedTitle(title: string) {
 }
 
 test("typing in the title goes on after someone else's change", async () => {
-  const { bob, retitle, becomes } = await sharedTitle("Outage");
+  const { bob, field, retitle, becomes } = await sharedTitle("Outage");
   await bob.type(" ");
   await retitle("SEV1 Outage");
+  await expect.poll(() => field.inputValue()).toBe("SEV1 Outage ");
   await bob.type("on Monday");
   await becomes("SEV1 Outage on Monday");
   await bob.page.clock.setFixedTime(Date.now() + TITLE_PAUSE_MS);
   await retitle("SEV1 Outage on 1 June");
+  await expect.poll(() => field.inputValue()).toBe("SEV1 Outage on 1 June");
   await bob.type("!");
   await becomes("SEV1 Outage on 1 June!");
+});
+
+test("someone who starts on the title just after another does not take in their first letter", async () => {
+  const { bob, retitle, becomes } = await sharedTitle("Outage");
+  await bob.page.evaluate(() => {
+    const nowMs = performance.now();
+    performance.now = () => nowMs;
+  });
+  await retitle("SOutage");
+  await bob.type(" today");
+  await becomes("Outage today");
 });
 
 test("two who type in the title at once leave one's whole title, and the other is told", async () => {

@@ -6,6 +6,8 @@ import { type Field, stored, TITLE_PAUSE_MS, withTitle } from "./title-field";
 import { useLive } from "./use-changes";
 
 const MAX_TITLE_LENGTH = 200;
+/** A title that changed this lately may be half typed, and so is nothing to type on in. */
+const SETTLE_MS = 1000;
 
 /** The title that this page saved last. */
 interface Own {
@@ -30,6 +32,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
   const isComposing = useRef(false);
   /** Words dragged to another field are copied, and only those dropped here are moved. */
   const isDroppedHere = useRef(false);
+  const latest = useRef({ title: "", timeMs: 0 });
   const pause = useRef<ReturnType<typeof setTimeout>>(undefined);
   const [replaced, setReplaced] = useState<string>();
   // A program may put line breaks in a title, and the field would drop them.
@@ -43,12 +46,14 @@ export function Title({ conversation }: { conversation: Conversation }) {
     const mine = own.current;
     const hasFocus = input === document.activeElement;
     const typingMs = mine && hasFocus ? mine.timeMs + TITLE_PAUSE_MS - Date.now() : 0;
+    if (title !== latest.current.title) latest.current = { title, timeMs: performance.now() };
+    const waitMs = Math.max(typingMs, latest.current.timeMs + SETTLE_MS - performance.now());
     const isLost = mine !== undefined && !holds(title, mine);
     setReplaced(isLost ? mine.title : undefined);
     isContested.current = hasFocus && isLost && (isContested.current || typingMs > 0);
     clearTimeout(pause.current);
     if (!hasFocus) input.value = title;
-    else if (typingMs > 0) pause.current = setTimeout(show, typingMs);
+    else if (waitMs > 0) pause.current = setTimeout(show, waitMs);
     else if (!isContested.current && !isComposing.current)
       write(input, withTitle(read(input), title));
     if (!isLost && typingMs <= 0 && title !== mine?.title) own.current = undefined;
@@ -56,10 +61,10 @@ export function Title({ conversation }: { conversation: Conversation }) {
   useLayoutEffect(show);
   const save = (title: string) => {
     const before = current();
-    if (conversation.canEdit && title !== before) {
+    if (!conversation.canEdit && field.current) field.current.value = before;
+    if (conversation.canEdit && title !== before)
       conversation.edit((edits) => edits.setAttribute("title", title));
-      own.current = { title, before, timeMs: Date.now(), document: conversation.document };
-    }
+    own.current = { title, before, timeMs: Date.now(), document: conversation.document };
     show();
   };
   const keepTheirs = () => {
@@ -83,8 +88,6 @@ export function Title({ conversation }: { conversation: Conversation }) {
               event.preventDefault();
             if (event.inputType === "deleteByDrag" && !isDroppedHere.current)
               event.preventDefault();
-            // A change that has come but is not drawn yet would be overwritten.
-            show();
             if (!event.isComposing && overflows(read(input), event.data))
               toast(`A title holds at most ${MAX_TITLE_LENGTH} characters.`);
           }}
@@ -129,7 +132,8 @@ export function Title({ conversation }: { conversation: Conversation }) {
 /** Whether a title has all of one's own, and has not brought back what one deleted last. */
 function holds(title: string, own: Own): boolean {
   return (
-    title.includes(own.title) && !(own.before.includes(own.title) && title.includes(own.before))
+    title.includes(own.title) &&
+    !(own.before !== own.title && own.before.includes(own.title) && title.includes(own.before))
   );
 }
 
