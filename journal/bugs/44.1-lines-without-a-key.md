@@ -15,3 +15,12 @@
 **Test.** "dictated after composing" and "lines that an extension inserts" in `compositions.test.ts`; the one for a code line is expected to fail. In `7bc1dc8d:finds/clients`: `lines_without_a_key_delete_the_rest_of_an_item.mjs` and `dictated_lines_in_a_list_are_lost.mjs`.
 
 **Cost.** Each key's text is searched for a line break, and the items of the caret's list are counted.
+
+## The rest, in 0.4.0
+
+Three commands were run in five kinds of line, at three places each. In code Chromium adds `<br>`, and for `insertLineBreak` elsewhere a bare U+000A, doubled at a line's end. ProseMirror reads both as spaces.
+`partLines`, which replaces `partListItems`, now cuts the line at each of them before ProseMirror reads it. It does so only after an insertion, because a deletion can leave a stray `<br>`.
+
+The same runs showed that an empty line ends a list, and leaves the caret in a `div`. The old search from the caret would then have missed the list and its added items. It now steps back over such blocks.
+
+**Test.** "an extension's" in `compositions.test.ts`.

@@ -185,13 +185,25 @@ test("a new paragraph with no key before a ticked item leaves it its tick", asyn
   await expect.poll(() => linesOn(bob)).toEqual(["Do", "check ", "check+ !Drain db1"]);
 });
 
-test.fails("lines that an extension inserts in code stay apart", async () => {
-  const { bob, message } = await alicesMessage("Do", ["\n", { line: "code" }], "cd ");
-  await bob.point(0, "cd ");
-  await bob.page.evaluate(String.raw`document.execCommand("insertText", false, "old\nls")`);
-  await expect.poll(() => message.text).toContain("ls");
-  expect(message.text).toBe("Do\ncd old\nls");
-});
+test.each([
+  ["code", "cd ", "insertText", "a\n\nb", "cd a\n\nb!x"],
+  ["code", "cd x", "insertText", "a\nb\n", "cd xa\nb\n!"],
+  ["code", "cd ", "insertParagraph", "", "cd \n!x"],
+  ["bullet", "cd ", "insertLineBreak", "", "cd \n!x"],
+  ["bullet", "cd x", "insertLineBreak", "", "cd x\n!"],
+  ["bullet", "cd x", "insertText", "a\nb\n\nc", "cd xa\nb\nc!"],
+  ["quote", "cd ", "insertLineBreak", "", "cd \n!x"],
+])(
+  "in a %s line after %j, an extension's %s %j keeps its lines",
+  async (line, words, command, text, result) => {
+    const { bob, becomes, keeps } = await alicesMessage("Do", ["\n", { line }], "cd x");
+    await bob.point(0, words);
+    await bob.page.evaluate(`document.execCommand("${command}", false, ${JSON.stringify(text)})`);
+    await bob.type("!");
+    await becomes(`Do\n${result}`);
+    keeps();
+  },
+);
 
 test.each([
   ["org/", "after", "lunch", "https://example.org/lunchmenu"],

@@ -35,7 +35,7 @@ import { schema } from "./schema";
 import {
   clearForComposition,
   isNativeEnter,
-  partListItems,
+  partLines,
   typeLines,
   typeOverSelection,
 } from "./typing-over";
@@ -168,7 +168,7 @@ export class MessageEditor {
           // Of the events for a composition's result, only this one can be cancelled.
           textInput: (view, event: InputEvent) => view.composing && typeLines(view, event),
           input: (view, event) => {
-            if (!isNativeEnter(view, event, this.pressed)) partListItems(view);
+            if (!isNativeEnter(view, event, this.pressed)) partLines(view, event);
             this.pressed = undefined;
           },
           keydown: (view, event) => {

@@ -40,14 +40,65 @@ export function isNativeEnter(view: EditorView, input: InputEvent, key?: Keyboar
 }
 
 /**
- * Gives each item that the browser has added to a line a list of its own, before ProseMirror reads it.
- * An extension's text comes with no event to cancel, and a dictated new paragraph with no key.
+ * Gives each line that the browser has added within a line an element of its own, before ProseMirror
+ * reads it. An extension's text comes with no event to cancel, and a dictated new paragraph with no key.
  */
-export function partListItems(view: EditorView): void {
+export function partLines(view: EditorView, { inputType }: InputEvent): void {
   const selection = getSelection();
-  const { focusNode, focusOffset } = selection ?? {};
-  const list = focusNode?.parentElement?.closest("ul.line, ol.line");
-  if (!focusNode || list?.parentNode !== view.dom || list.childElementCount < 2) return;
+  if (!selection?.focusNode || !inputType.startsWith("insert")) return;
+  let line: Element | null = null;
+  for (let node: Node | null = selection.focusNode; node && !line; node = node.parentNode)
+    if (node.parentNode === view.dom && node instanceof Element) line = node;
+  // An empty item ends the list, and the caret goes on in plain blocks.
+  while (line?.localName === "div") line = line.previousElementSibling;
+  if (!line) return;
+  const isList = line.matches("ul, ol");
+  for (const block of isList ? [...line.children] : [line]) partAtBreaks(block);
+  if (!isList || line.childElementCount < 2) return;
+  const { focusNode, focusOffset } = selection;
+  partItems(line);
+  selection.collapse(focusNode, focusOffset);
+}
+
+/** Moves what is before each break into a copy of the block. A break at the very end only holds the caret. */
+function partAtBreaks(block: Element): void {
+  for (let found = firstBreakIn(block); found; found = firstBreakIn(block)) {
+    const rest = new Range();
+    rest.selectNodeContents(block);
+    rest.setStart(found.endContainer, found.endOffset);
+    if (!rest.toString() && !rest.cloneContents().querySelector("br, .anchor")) {
+      if (found.toString()) found.deleteContents();
+      if (!block.textContent && !block.querySelector("br"))
+        block.append(document.createElement("br"));
+      return;
+    }
+    const above = block.cloneNode();
+    const words = new Range();
+    words.setStart(block, 0);
+    words.setEnd(found.startContainer, found.startOffset);
+    above.appendChild(words.extractContents());
+    found.deleteContents();
+    block.before(above);
+  }
+}
+
+function firstBreakIn(block: Element): Range | undefined {
+  const walker = document.createTreeWalker(block);
+  for (let node = walker.nextNode(); node; node = walker.nextNode()) {
+    const offset = node instanceof Text ? node.data.indexOf("\n") : -1;
+    if (offset < 0 && node.nodeName !== "BR") continue;
+    const range = new Range();
+    range.selectNode(node);
+    if (offset >= 0) {
+      range.setStart(node, offset);
+      range.setEnd(node, offset + 1);
+    }
+    return range;
+  }
+  return undefined;
+}
+
+function partItems(list: Element): void {
   const items = [...list.querySelectorAll(":scope > li")];
   // A tick stays with the text, and a number with the first item.
   const ticked = items.findIndex((it) => it.textContent && list.matches("[data-checked=true]"));
@@ -61,7 +112,6 @@ export function partListItems(view: EditorView): void {
   };
   list.before(...items.slice(0, kept).map(inOwnList));
   list.after(...items.slice(kept + 1).map(inOwnList));
-  selection?.collapse(focusNode, focusOffset);
 }
 
 /**
