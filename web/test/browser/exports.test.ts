@@ -64,3 +64,40 @@ test("a marker that crossed a message's deletion is exported as the screen shows
   const html = await (await api.export(conversation.id, "html")).text();
   expect(await readHtml(bob.page, html)).toEqual(screen);
 });
+
+test("right-to-left lines keep the screen's order in the HTML export", async () => {
+  const sentence = "שלום Alice שלחה אל Bob היום";
+  const { id } = await startConversation([BOB], (edits) => {
+    const message = edits.post("");
+    for (const line of ["", "h1", "bullet", "number", "check", "quote", "code"])
+      edits.insert(message, undefined, [
+        { text: "\n", attributes: attributesOf(line ? { line } : {}) },
+        { text: sentence, attributes: attributesOf({}) },
+      ]);
+    const reply = String(edits.post("Why?", message.id).id);
+    const anchor = { text: ANCHOR_MARKER, attributes: attributesOf({ reply }) };
+    edits.insert(message, message.items.before(message.items.length), [anchor]);
+  });
+  const bob = await Person.arrive(BOB, id);
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  const html = await (await api.export(id, "html")).text();
+  await bob.page.goto("about:blank");
+  await bob.page.setContent(html);
+  const orders = await bob.page.evaluate(() => {
+    const walker = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT);
+    const orders: string[] = [];
+    for (let node = walker.nextNode(); node instanceof Text; node = walker.nextNode()) {
+      const text = node;
+      const leftOf = (name: string) => {
+        const range = new Range();
+        range.setStart(text, text.data.indexOf(name));
+        range.setEnd(text, range.startOffset + name.length);
+        return range.getBoundingClientRect().left;
+      };
+      if (text.data.includes("Bob")) orders.push(leftOf("Bob") < leftOf("Alice") ? "rtl" : "ltr");
+    }
+    return orders;
+  });
+  await bob.screenshot("export-right-to-left");
+  expect(orders).toEqual(Array<string>(8).fill("rtl"));
+});

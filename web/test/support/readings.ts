@@ -90,7 +90,9 @@ function read({ html, numbers = [] }: { html?: string; numbers?: string[] }): Re
   const visit = (blocks: Iterable<Element>, depth: number, level: number, plain = "p") => {
     for (const block of blocks) {
       if (block.matches("h2")) {
-        const byline = block.textContent.replace(/, (last changed )?[\d-]+ [\d:]+ UTC/g, "");
+        const byline = block.textContent
+          .replace(/, (last changed )?[\d-]+ [\d:]+ UTC/g, "")
+          .replace(/“\u2068(.*)\u2069”$/su, "“$1”");
         messages.push({ depth, byline, lines: [] });
       } else if (block.matches("blockquote")) {
         if (block.firstElementChild?.matches("h2")) visit(block.children, depth + 1, 0);

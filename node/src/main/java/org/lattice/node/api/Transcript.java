@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Iterables;
 import com.google.common.html.HtmlEscapers;
 import java.io.IOException;
+import java.text.Bidi;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ import org.commonmark.Extension;
 import org.commonmark.ext.gfm.strikethrough.StrikethroughExtension;
 import org.commonmark.node.BlockQuote;
 import org.commonmark.node.Heading;
+import org.commonmark.node.ListItem;
 import org.commonmark.node.Node;
 import org.commonmark.node.Paragraph;
 import org.commonmark.renderer.html.HtmlRenderer;
@@ -83,6 +85,8 @@ final class Transcript {
       body { max-width: 46rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: anywhere }
       h2 { font-size: .85rem; opacity: .7; margin: 1.75rem 0 0 }
       h3, h4, h5, p, ul, ol { margin: .25rem 0 }
+      ul, ol { padding: 0 }
+      li { margin-inline-start: 2.5rem }
       h3, h4, h5, p { white-space: pre-wrap }
       pre { overflow-x: auto; padding: .5rem; background: #8882 }
       blockquote { margin: .5rem 0; padding-left: 1rem; border-left: 2px solid #8886 }
@@ -91,8 +95,27 @@ final class Transcript {
       <body>
       """
             .formatted(HtmlEscapers.htmlEscaper().escape(title)));
-    HtmlRenderer.builder().extensions(EXTENSIONS).sanitizeUrls(true).build().render(root(), out);
+    HtmlRenderer.builder()
+        .extensions(EXTENSIONS)
+        .sanitizeUrls(true)
+        .attributeProviderFactory(_ -> Transcript::direct)
+        .build()
+        .render(root(), out);
     out.append("</body>\n</html>\n");
+  }
+
+  /**
+   * Each line runs in the direction of its first letter, as on the screen. An item finds that
+   * letter only if its own paragraph has no direction.
+   */
+  private static void direct(Node node, String tag, Map<String, String> attributes) {
+    boolean isItemText = node.getParent() instanceof ListItem && node.getPrevious() == null;
+    if (node instanceof Heading
+        || node instanceof ListItem
+        || (node instanceof Paragraph && !isItemText)
+        || tag.equals("pre")) {
+      attributes.put("dir", "auto");
+    }
   }
 
   private Node root() {
@@ -202,7 +225,13 @@ final class Transcript {
     if (Long.toString(message.id()).equals(document.attributes().get("summary"))) {
       byline.append(" (summary)");
     }
-    return quote == null ? byline.toString() : byline + ", in reply to “" + quote + "”";
+    return quote == null ? byline.toString() : byline + ", in reply to “" + isolated(quote) + "”";
+  }
+
+  /** Right-to-left words keep their own order amid a byline. */
+  private static String isolated(String text) {
+    boolean needsIt = Bidi.requiresBidi(text.toCharArray(), 0, text.length());
+    return needsIt ? "\u2068" + text + "\u2069" : text;
   }
 
   private static Heading heading(int level, String text) {

@@ -242,8 +242,7 @@ class HttpApiTest extends ApiFixture {
     Answer part =
         alice.call("GET " + pad + "/changes?limit=1", "", "Accept", "application/x-protobuf");
     assertThat(part.response().headers().firstValue("Lattice-More")).contains("true");
-    assertThat(alice.call("GET " + pad + "/export?format=html").text())
-        .contains("<p>db is down</p>");
+    assertThat(alice.call("GET " + pad + "/export?format=html").text()).contains(">db is down</p>");
     assertThat(alice.call("GET " + pad + "/export?version=1").text()).contains("🔥 db is down");
 
     bob.await(pad, 2);

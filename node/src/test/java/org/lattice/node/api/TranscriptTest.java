@@ -146,7 +146,7 @@ class TranscriptTest {
       type("a\n".repeat(50_000));
     }
 
-    assertThat(utf8(transcript()::html).lines().filter("<p>a</p>"::equals).count())
+    assertThat(utf8(transcript()::html).lines().filter("<p dir=\"auto\">a</p>"::equals).count())
         .isEqualTo(500_000);
   }
 
@@ -156,7 +156,7 @@ class TranscriptTest {
     for (int i = 0; i < 20; i++) {
       type("\n".repeat(25_000), "line", "bullet");
       if (i == 7) {
-        assertThat(utf8(transcript()::html).lines().filter(line -> line.startsWith("<li>")).count())
+        assertThat(utf8(transcript()::html).lines().filter(line -> line.startsWith("<li ")).count())
             .isEqualTo(200_000);
       }
     }
