@@ -73,6 +73,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Ending an account's tokens](ending-tokens.md) | |
 | [Addresses with nobody behind them](addresses-with-nobody-behind-them.md) | |
 | [Ending a stolen node's access](a-stolen-node.md) | |
+| [Access after a restore: one rule that fails closed](access-after-a-restore.md) | |
 
 ## Failover
 

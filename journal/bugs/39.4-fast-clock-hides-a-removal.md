@@ -21,3 +21,9 @@ If the clock was still ahead at the first restore, the removal was dated before 
 **Cost.** One comparison for each hosted edit, and two numbers in the row. Clocks still order two epochs of which neither descends from the other, what an epoch took over from another, and two epochs' changes to one person's role.
 
 **Still open.** `WithdrawalSearchTest.aDisablingInALaterSiblingEpochCountsWhateverTheirClocksSaid` shows the first of those three, and is expected to fail: the later epoch passes for older, and its disabling is lost.
+
+## Fixed in 0.4.0
+
+Under [the rule that fails closed](../access-after-a-restore.md), two epochs are never put in order. Data of either can take access away, and neither can give it.
+
+**Tests.** `WithdrawalSearchTest.aDisablingInASiblingEpochCountsWhateverItsClockAndLength`, `RoleSearchTest.aRemovalOnAnotherBranchCountsWhateverItsDate` and `RestoredAccessTest.whatEndedInAnUnorderedEpochStaysEndedAndIsListed`.

@@ -11,3 +11,9 @@
 **What a fix needs.** A later enabling must overrule a lagging node's disabling, in either order, and create no account. So it needs a stored row of its own, and a mark on each such finding.
 
 **Test.** `WithdrawalSearchTest.ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreKept`, expected to fail, and `tests/system/servers/list_revives_a_disabled_account_after_a_restore.py`.
+
+## Fixed in 0.4.0
+
+Under [the rule that fails closed](../access-after-a-restore.md), such an account comes back locked. That states no standing, and a lagging node's data is covered by its sibling's, so 52.3 cannot return by either way.
+
+**Tests.** `RestoredAccessTest.aDisabledAccountThatIsNewerThanTheBackupIsLockedUntilTheOperatorDecides`, `aLaggingNodeLocksNobodyWhoWasEnabledAgain`, and `LostAccountsTest.nothingIsStatedOfALockedOwner`.

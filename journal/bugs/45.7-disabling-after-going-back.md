@@ -15,3 +15,9 @@
 **Cost.** One node must have both sets of old data. A dated change still wins if the restored backup itself has it, from the upgrade that was given up.
 
 **Still open.** `WithdrawalSearchTest.anUndatedDisablingInNewerDataFollowsTheBackupsDatedChange` shows that, and is expected to fail. The rule was not extended to the backup: epochs of 0.2.0 are ordered only by their counts of restores, so an old password could then undo a disabling that the backup has.
+
+## Fixed in 0.4.0
+
+Under [the rule that fails closed](../access-after-a-restore.md), no date is read. The data of 0.2.0 is in doubt, so its disabling locks the account, and its passwords are never taken.
+
+**Tests.** `WithdrawalSearchTest.anUndatedDisablingOutlastsTheBackupsDatedChange` and `dataInDoubtEnablesNobody`.

@@ -1,5 +1,7 @@
 # 6.2: A restore gave access back
 
+*Superseded by [the rule that fails closed](../access-after-a-restore.md), as are the fixes of its later faults that put changes in order or judged an old log.*
+
 **Found in** the project's own records, and shown on the real programs. After a restore over intact data, someone who had been removed from a conversation within the domain read new text, and so did a disabled account. A removal that a follower held stayed in force.
 
 **Cause.** Nothing read the data that a restore sets aside.

@@ -283,6 +283,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 58.1 | [A cut took the signatures of what it kept](58.1-cut-takes-signatures.md) |
 | 58.2 | [A held edit was saved under a revoked key](58.2-repeat-under-a-replaced-key.md) |
 | 58.7 | [The repeat of a write that 0.2.0 refused got 404](58.7-refusal-of-an-unknown-request.md) |
+| 59.10 | [A disabled editor had no status, even on her own domain](59.10-disabled-editor-has-no-status.md) |
+| 59.12 | [A change of password succeeded with a wrong current one](59.12-wrong-current-password-is-accepted.md) |
 | 60.4 | [Undo after ticking another's box erased one's own typing](60.4-undo-after-a-tick.md) |
 | 60.5 | [Leaving an emptied new message deleted it](60.5-emptied-message.md) |
 | 60.8 | [Playback called the undoer the writer](60.8-writer-of-restored-words.md) |

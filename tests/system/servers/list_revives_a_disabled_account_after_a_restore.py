@@ -2,8 +2,6 @@
 
 Dan is added by the usual list, and disabled. After a restore over intact old data, the same list
 must still give him nothing. In the control he is added before the backup.
-
-Tags: known issue
 """
 
 from access import back_up, restore, signs_in

@@ -1,15 +1,16 @@
 """A backup from the middle of an upgrade is restored by either release, and nothing is lost.
 
 One node of each release takes one. Then Alice posts, which the peer holds, and removes Mallory.
-Each release restores the other's backup, and then both restore one together. At last the upgrade is
-finished: the last release must refuse a newer backup, and go back by an older one.
+Each release restores the other's backup. Nodes that were restored by unlike releases serve nobody,
+and say why. A restore by this release finishes the upgrade: the last one must then refuse a newer
+backup, and go back by an older one.
 
 Tags: quick, long
 """
 
 from access import remove
 from rig import LATTICE, Rig, each, main, need, until
-from upgrades import OLD, finish, install, old_federation, restore
+from upgrades import OLD, install, old_federation, restore
 
 
 def story(rig: Rig) -> str | None:
@@ -41,16 +42,25 @@ def story(rig: Rig) -> str | None:
     alpha.nodes[1].cli("backup", by_old)
     remove(alpha, "alice", pad, "mallory")
     post("after the backups")
-    for step, file, launchers in (
-        ("a restore by the last release", by_new, [OLD] * 3),
-        ("a restore by both releases", by_new, [OLD, LATTICE, LATTICE]),
-        ("a restore by this release", by_old, [LATTICE] * 3),
-    ):
-        restore(alpha, file, launchers)
-        if fault := fault_after(step):
-            return fault
+    restore(alpha, by_new, [OLD] * 3)
+    if fault := fault_after("a restore by the last release"):
+        return fault
 
-    finish(alpha.nodes[0])
+    alpha.stop()
+    for node, launcher in zip(alpha.nodes, [OLD, LATTICE, LATTICE]):
+        node.launcher = launcher
+        node.cli("restore", by_new, "--keep-tokens")
+    each(lambda node: node.start(), alpha.nodes)
+    until(
+        "all say that they differ",
+        lambda: all("different restores" in node.status().get("state", "") for node in alpha.nodes),
+    )
+
+    said = restore(alpha, by_old, [LATTICE] * 3)
+    need("finishes the upgrade" in said, f"this release says: {said}")
+    if fault := fault_after("a restore by this release"):
+        return fault
+
     alpha.nodes[0].cli("backup", finished)
     remove(alpha, "alice", pad, "oscar")
     removed.append("oscar")

@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.Operator;
-import org.lattice.domain.admin.Withdrawals;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Note;
-import org.lattice.domain.proto.LedgerProto.Withdrawal;
+import org.lattice.domain.proto.WithdrawalsProto.Findings;
+import org.lattice.domain.restore.Withdrawals;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.session.ClientInput;
@@ -53,7 +53,7 @@ public final class Domain implements DomainAccess {
   }
 
   /** Comes before {@link #start}. {@code logged} runs once the node needs them no longer. */
-  public void withdraw(List<Withdrawal> found, Runnable logged) {
+  public void withdraw(List<Findings> found, Runnable logged) {
     withdrawals.set(found, logged);
   }
 

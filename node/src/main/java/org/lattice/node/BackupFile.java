@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,15 +12,18 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.lattice.domain.admin.Restore;
-import org.lattice.domain.admin.WithdrawalSearch;
-import org.lattice.domain.admin.Withdrawals;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.restore.WithdrawalSearch;
+import org.lattice.domain.restore.Withdrawals;
+import org.lattice.platform.DurableStore;
 import org.lattice.platform.Store;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.replication.Backup;
+import org.lattice.replication.log.SettledMark;
 
 /** A backup as a file: a line that names its domain, and then the store's checksummed dump. */
 public final class BackupFile {
@@ -41,8 +43,9 @@ public final class BackupFile {
    *
    * @param aside where the node's data went, if it had any
    * @param unreadable data that was set aside, and could not tell what access has ended since
+   * @param upgraded the backup is of an earlier format, and that release cannot run on the result
    */
-  public record Restored(Optional<Path> aside, List<Path> unreadable) {}
+  public record Restored(Optional<Path> aside, List<Path> unreadable, boolean upgraded) {}
 
   /**
    * Restores a stopped node. Its present data is touched only once the whole backup has been read
@@ -56,10 +59,10 @@ public final class BackupFile {
       throw new IOException(
           "that is not a backup of " + config.domain() + ", or a later release took it");
     }
-    AtomicReference<ByteString> epoch = new AtomicReference<>(ByteString.EMPTY);
+    AtomicLong epoch = new AtomicLong();
     Consumer<Store> prepare =
         store -> {
-          epoch.set(Restore.epoch(store));
+          epoch.set(WithdrawalSearch.epoch(store));
           Restore.prepare(store);
           Withdrawals.await(store);
         };
@@ -69,14 +72,20 @@ public final class BackupFile {
       delete(staged);
       NodeData.finishMovingAside(folder);
       List<Path> unreadable;
+      boolean upgraded;
       try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
         Backup.Summary backup =
             Backup.restore(
                 in, data.storage(), keepTokens ? prepare : prepare.andThen(Restore::endTokens));
-        data.storage().store().open();
-        var taken = new WithdrawalSearch.Moment(epoch.get(), backup.index());
+        DurableStore store = data.storage().store();
+        store.open();
+        upgraded = SettledMark.format(store) < Stored.FORMAT;
+        // The release before could not act on what is found, so it must not run on this.
+        SettledMark.raiseFormat(store, Stored.FORMAT);
+        store.flush();
+        var search = new WithdrawalSearch(config.domain(), store, epoch.get(), backup.index());
         // First, so that a restore which is cut short leaves no node that would start without it.
-        unreadable = WithdrawalsFile.write(config, own, data.storage().store(), taken);
+        unreadable = WithdrawalsFile.write(config, own, search);
       } catch (IOException e) {
         delete(staged);
         throw e;
@@ -86,7 +95,8 @@ public final class BackupFile {
       delete(staged);
       return new Restored(
           aside,
-          unreadable.stream().map(old -> old.equals(folder) ? aside.orElse(old) : old).toList());
+          unreadable.stream().map(old -> old.equals(folder) ? aside.orElse(old) : old).toList(),
+          upgraded);
     }
   }
 

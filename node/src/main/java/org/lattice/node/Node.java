@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Shards;
 import org.lattice.domain.budget.Budget;
-import org.lattice.domain.proto.LedgerProto.Withdrawal;
+import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.setup.Settings;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
@@ -164,7 +164,7 @@ public final class Node {
     }
 
     Path folder = config.paths().data();
-    List<Withdrawal> withdrawals = WithdrawalsFile.read(folder);
+    List<Findings> withdrawals = WithdrawalsFile.read(folder);
     loop.execute(() -> domain.withdraw(withdrawals, () -> WithdrawalsFile.delete(folder)));
     loop.execute(shards::start);
     loop.execute(() -> watchStart(server, loop.nanos()));

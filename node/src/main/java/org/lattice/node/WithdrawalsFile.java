@@ -11,20 +11,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.lattice.domain.admin.WithdrawalSearch;
-import org.lattice.domain.proto.LedgerProto.Withdrawal;
-import org.lattice.domain.proto.LedgerProto.WithdrawalList;
-import org.lattice.platform.Store;
+import org.lattice.domain.proto.WithdrawalsProto.Findings;
+import org.lattice.domain.proto.WithdrawalsProto.FindingsList;
+import org.lattice.domain.restore.WithdrawalSearch;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.platform.local.Folders;
 import org.lattice.replication.Leftovers;
+import org.lattice.trust.Keyring;
+import org.lattice.trust.folder.FileKeyring;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries the access that was taken away after a backup from the restore to the node's start. */
 final class WithdrawalsFile {
   private static final Logger LOG = LoggerFactory.getLogger(WithdrawalsFile.class);
-  private static final String NAME = "withdrawals";
+  private static final String NAME = "findings";
+  private static final String EARLIER_NAME = "withdrawals";
 
   private WithdrawalsFile() {}
 
@@ -32,23 +34,23 @@ final class WithdrawalsFile {
    * Searches the node's own data, and all that was ever set aside. Returns the folders that could
    * not be read.
    */
-  static List<Path> write(
-      NodeConfig config, DataFolder own, Store restored, WithdrawalSearch.Moment backup)
+  static List<Path> write(NodeConfig config, DataFolder own, WithdrawalSearch search)
       throws IOException {
     Path folder = config.paths().data();
-    WithdrawalList.Builder list = WithdrawalList.newBuilder();
+    FindingsList.Builder list = FindingsList.newBuilder().addFindings(search.ofBackup());
     List<Path> unreadable = new ArrayList<>();
     List<Path> olds = new ArrayList<>(NodeData.setAsideFolders(folder));
     if (NodeData.holdsData(folder)) {
       olds.add(folder);
     }
     for (Path old : olds) {
+      Keyring keyring = FileKeyring.open(config.paths().keys());
       try (DataFolder aside = old.equals(folder) ? null : DataFolder.open(old, Runnable::run);
           Leftovers leftovers = new Leftovers(requireNonNullElse(aside, own).storage())) {
         leftovers.open();
-        List<Withdrawal> found = WithdrawalSearch.run(config.domain(), restored, backup, leftovers);
-        list.addAllWithdrawals(WithdrawalSearch.datedAfter(list.getWithdrawalsList(), found));
-        if (!leftovers.isWhole()) {
+        Findings found = search.in(leftovers, keyring);
+        list.addFindings(found);
+        if (!found.getWhole()) {
           unreadable.add(old);
         }
       } catch (IOException | RuntimeException e) {
@@ -57,21 +59,24 @@ final class WithdrawalsFile {
         unreadable.add(old);
       }
     }
-    if (list.getWithdrawalsCount() == 0) {
-      Files.deleteIfExists(folder.resolve(NAME));
-    } else {
-      Path staged = folder.resolve(NAME + ".new");
-      Files.write(staged, list.build().toByteArray(), CREATE, TRUNCATE_EXISTING, SYNC);
-      Files.move(staged, folder.resolve(NAME), ATOMIC_MOVE);
-    }
+    Path staged = folder.resolve(NAME + ".new");
+    Files.write(staged, list.build().toByteArray(), CREATE, TRUNCATE_EXISTING, SYNC);
+    Files.move(staged, folder.resolve(NAME), ATOMIC_MOVE);
+    Files.deleteIfExists(folder.resolve(EARLIER_NAME));
     Folders.sync(folder);
     return unreadable;
   }
 
-  static List<Withdrawal> read(Path folder) throws IOException {
+  static List<Findings> read(Path folder) throws IOException {
+    if (Files.exists(folder.resolve(EARLIER_NAME))) {
+      throw new IOException(
+          "release 0.3.0 restored "
+              + folder
+              + ". Start it with that release until it serves, or restore all nodes again");
+    }
     Path file = folder.resolve(NAME);
     return Files.exists(file)
-        ? WithdrawalList.parseFrom(Files.readAllBytes(file)).getWithdrawalsList()
+        ? FindingsList.parseFrom(Files.readAllBytes(file)).getFindingsList()
         : List.of();
   }
 

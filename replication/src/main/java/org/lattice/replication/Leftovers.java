@@ -6,13 +6,14 @@ import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
 import org.lattice.replication.log.LogFiles;
+import org.lattice.replication.log.Position;
 import org.lattice.replication.log.SettledMark;
 
 /** A store and a log that no node runs on any longer, to be read. Every method blocks. */
 public final class Leftovers implements AutoCloseable {
   private final Storage storage;
   private final LogFiles files;
-  private long settledIndex;
+  private Position settled = Position.START;
 
   public Leftovers(Storage storage) {
     this.storage = storage;
@@ -22,17 +23,21 @@ public final class Leftovers implements AutoCloseable {
   /** Throws {@link StorageException} if either cannot be read. */
   public void open() {
     storage.store().open();
-    settledIndex = SettledMark.recover(storage.store()).index();
+    settled = SettledMark.recover(storage.store());
     files.scan();
   }
 
   public long lastIndex() {
-    return Math.max(settledIndex, files.newest().last());
+    return Math.max(settled.index(), files.newest().last());
+  }
+
+  public int lastTerm() {
+    return Math.max(settled.term(), files.lastTerm());
   }
 
   /** False if entries are missing between the store and the log, as when the store was lost. */
   public boolean isWhole() {
-    return lastIndex() == settledIndex || files.newest().first() <= settledIndex;
+    return lastIndex() == settled.index() || files.newest().first() <= settled.index();
   }
 
   public Store store() {
@@ -43,7 +48,7 @@ public final class Leftovers implements AutoCloseable {
    * In order, the entries that the store may lack, with their indexes. The last may be uncommitted.
    */
   public void forEachEntry(ObjLongConsumer<ByteString> visitor) {
-    files.forEachPayload(settledIndex, visitor);
+    files.forEachPayload(settled.index(), visitor);
   }
 
   @Override

@@ -192,7 +192,7 @@ class EndedTokenTest extends Story {
 
     var disabled = accounts.disable("amy");
     var changed =
-        sibling(A, leader, through).domain().accounts().changePassword(checked, "new", token);
+        sibling(A, leader, through).domain().accounts().changePassword(checked, "new", token, "");
     await(CompletableFuture.allOf(disabled, changed));
 
     Optional<Accounts.Account> now = await(accounts.find("amy"));
@@ -249,7 +249,8 @@ class EndedTokenTest extends Story {
     String stolen = await(accounts.issueToken(amy, "stolen"));
 
     var issued = accounts.bearing(stolen).issueToken(amy, "spare");
-    var changed = sibling(A, leader, through).domain().accounts().changePassword(amy, "new", token);
+    var changed =
+        sibling(A, leader, through).domain().accounts().changePassword(amy, "new", token, "");
 
     assertThat(await(changed)).isTrue();
     assertThat(await(accounts.authenticate(await(issued)))).isEmpty();

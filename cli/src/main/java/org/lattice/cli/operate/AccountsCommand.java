@@ -11,6 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.lattice.domain.account.Doubts;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.NodeConfig;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Parameters;
       AccountsCommand.Disable.class,
       AccountsCommand.Enable.class,
       AccountsCommand.ListAll.class,
+      AccountsCommand.ListDoubts.class,
       AccountsCommand.IssueToken.class,
       AccountsCommand.ListTokens.class,
       AccountsCommand.RevokeToken.class
@@ -54,6 +56,13 @@ public final class AccountsCommand {
       throw new CharConversionException(notUtf8); // UTF-16 without a byte-order mark.
     }
     return line.replaceFirst("^\uFEFF", "");
+  }
+
+  private static String state(Admin.Account account) {
+    if (account.disabled()) {
+      return account.locked() == null ? "disabled" : "locked";
+    }
+    return account.hasPassword() ? "" : "no password";
   }
 
   abstract static class AboutOne extends DomainCommand {
@@ -126,7 +135,8 @@ public final class AccountsCommand {
       Admin.Account account =
           node.account(name).orElseThrow(() -> new IOException("there is no account " + address));
       if (account.disabled()) {
-        throw new IOException(address + " is disabled; lattice accounts enable lets it back in");
+        throw new IOException(
+            address + " is " + state(account) + "; lattice accounts enable lets it back in");
       }
       setPassword(node, name, fromInput, keepTokens);
       out()
@@ -145,7 +155,7 @@ public final class AccountsCommand {
     }
   }
 
-  @Command(name = "enable", description = "Let a disabled account back in.")
+  @Command(name = "enable", description = "Let a disabled or locked account back in.")
   static final class Enable extends AboutOne {
     @Override
     void run(AdminClient node, String name, String address) throws IOException {
@@ -163,10 +173,34 @@ public final class AccountsCommand {
           !page.isEmpty() && !out().checkError();
           page = node.accounts(page.getLast().name())) {
         for (Admin.Account account : page) {
-          String note =
-              account.disabled() ? "\tdisabled" : account.hasPassword() ? "" : "\tno password";
+          String note = state(account).isEmpty() ? "" : "\t" + state(account);
           out().print(account.name() + "@" + config.domain() + note + "\n");
         }
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "doubts",
+      description = {
+        "List the locked accounts and the roles that a restore left in doubt.",
+        "Enable or disable each such account."
+      })
+  static final class ListDoubts extends DomainCommand {
+    @Option(names = "--dismiss", description = "Take the roles off the list, and change none.")
+    private boolean dismiss;
+
+    @Override
+    int run(NodeConfig config) throws IOException {
+      AdminClient node = servingNode(config);
+      if (dismiss) {
+        node.dismissDoubts();
+      }
+      for (List<Doubts.Doubt> page = node.doubts("");
+          !page.isEmpty() && !out().checkError();
+          page = node.doubts(page.getLast().subject())) {
+        page.forEach(doubt -> out().print(doubt.subject() + "\t" + doubt.reason() + "\n"));
       }
       return 0;
     }

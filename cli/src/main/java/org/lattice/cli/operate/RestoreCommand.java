@@ -40,6 +40,9 @@ public final class RestoreCommand extends DomainCommand {
           BackupFile.restore(config, new Progress(err()).reading(in, Files.size(file)), keepTokens);
       restored.aside().ifPresent(aside -> out().println("The old data is in " + aside));
       restored.unreadable().forEach(aside -> out().println("Cannot read the old data in " + aside));
+      if (restored.upgraded()) {
+        out().println("This finishes the upgrade: restore and run every node with this release.");
+      }
     }
     out()
         .println(

@@ -15,17 +15,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Doubts;
+import org.lattice.domain.account.Tokens;
 import org.lattice.domain.call.EndedTokenException;
 import org.lattice.domain.call.UnavailableException;
-import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
-import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
-import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 
@@ -53,15 +55,18 @@ public final class Accounts {
    * An account as it was at some moment.
    *
    * @param passwordHash null for an account that signs in only by token
+   * @param disabled also true while it is locked
+   * @param locked a restore could not tell whether its access has ended
    * @param generation rises when its password changes or it is disabled, which ends every token
-   * @param passwordSetBy the id of the token with which its user set the password, or empty
+   * @param passwordReceipt of the call with which its user set the password, or empty
    */
   public record Account(
       String name,
       @Nullable String passwordHash,
       boolean disabled,
+      boolean locked,
       long generation,
-      String passwordSetBy) {}
+      String passwordReceipt) {}
 
   /** What can be told about a token without giving it away. */
   public record Token(String id, String label, long createdMillis) {}
@@ -119,9 +124,7 @@ public final class Accounts {
       List<NewAccount> accounts, boolean keepTokens, boolean newTokens) {
     LeftAlone leftAlone = new LeftAlone(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     return changeEach(
-            accounts,
-            (services, account, change) ->
-                put(services, account, keepTokens, newTokens, change, leftAlone))
+            accounts, (account, change) -> put(account, keepTokens, newTokens, change, leftAlone))
         .thenCompose(
             done -> done ? completedFuture(leftAlone) : put(accounts, keepTokens, newTokens));
   }
@@ -135,41 +138,39 @@ public final class Accounts {
     List<String> names = new ArrayList<>();
     return changeEach(
             accounts,
-            (services, account, change) -> {
+            (account, change) -> {
               if (account.token() == null) {
                 return;
               }
               ByteString key = Tokens.key(account.token());
-              if (Tokens.owner(row -> change.read(services, row), key) == null) {
-                change.write(TokenRows.ended(key.toByteArray()));
+              if (change.guarded().owner(key) == null) {
+                change.end(key);
                 names.add(account.name());
               }
             })
         .thenCompose(done -> done ? completedFuture(names) : endInvalidTokens(accounts));
   }
 
-  private interface Step {
-    void take(Services services, NewAccount account, AccountChange change);
-  }
-
   /** Makes one change from a whole list, and says whether it took effect. */
-  private CompletableFuture<Boolean> changeEach(List<NewAccount> accounts, Step step) {
+  private CompletableFuture<Boolean> changeEach(
+      List<NewAccount> accounts, BiConsumer<NewAccount, AccountChange> step) {
     check(accounts);
     Iterator<NewAccount> left = accounts.iterator();
-    AccountChange change = new AccountChange();
     return domain.call(
-        services ->
-            services
-                .calls()
-                .<AccountChange>readInSteps(
-                    result -> {
-                      Iterators.limit(left, ACCOUNTS_PER_STEP)
-                          .forEachRemaining(account -> step.take(services, account, change));
-                      if (!left.hasNext()) {
-                        result.complete(change);
-                      }
-                    })
-                .thenCompose(_ -> change.commit(services)));
+        services -> {
+          AccountChange change = AccountLog.begin(services);
+          return services
+              .calls()
+              .<AccountChange>readInSteps(
+                  result -> {
+                    Iterators.limit(left, ACCOUNTS_PER_STEP)
+                        .forEachRemaining(account -> step.accept(account, change));
+                    if (!left.hasNext()) {
+                      result.complete(change);
+                    }
+                  })
+              .thenCompose(_ -> AccountLog.commit(services, change));
+        });
   }
 
   /** Throws as {@link #put} would, so that a caller need not hash passwords in vain. */
@@ -187,47 +188,21 @@ public final class Accounts {
    * Ends every token but the one given. Pass the account as it was when its old password was
    * checked. Returns false, and changes nothing, if that or the token has changed since.
    */
-  public CompletableFuture<Boolean> changePassword(Account checked, String hash, String token) {
-    byte[] key = Tokens.key(token).toByteArray();
-    return domain.call(
-        services ->
-            services
-                .calls()
-                .read(AccountChange::new)
-                .thenCompose(
-                    change -> {
-                      String name = checked.name();
-                      AccountRow old = change.readAccount(services, name);
-                      byte[] kept = change.read(services, key);
-                      if (kept == null
-                          || !account(name, old).equals(checked)
-                          || !name.equals(
-                              Tokens.owner(services.ledger().store(), Stored.wrap(key)))) {
-                        return completedFuture(false);
-                      }
-                      long generation = old.getGeneration() + 1;
-                      change.write(
-                          name,
-                          old,
-                          old.toBuilder()
-                              .setPasswordHash(hash)
-                              .setPasswordSetBy(TokenRows.id(key))
-                              .setGeneration(generation)
-                              .build());
-                      TokenRow row = Stored.parse(TokenRow.parser(), kept);
-                      change.write(
-                          Stored.put(
-                              key,
-                              row.toBuilder().setGeneration(generation).build().toByteString()));
-                      // A new token writes the account's row too, and must not hold this off.
-                      return change
-                          .commit(services)
-                          .thenCompose(
-                              done ->
-                                  done
-                                      ? completedFuture(true)
-                                      : changePassword(checked, hash, token));
-                    }));
+  public CompletableFuture<Boolean> changePassword(
+      Account checked, String hash, String token, String receipt) {
+    String name = checked.name();
+    ByteString key = Tokens.key(token);
+    return change(
+        change -> {
+          AccountRow old = change.guarded().get(name);
+          if (!account(name, old).equals(checked) || !name.equals(change.guarded().owner(key))) {
+            return false;
+          }
+          AccountRow.Builder row = endTokens(old.toBuilder());
+          change.put(name, row.setPasswordHash(hash).setPasswordReceipt(receipt));
+          change.carryOver(key, row.getGeneration());
+          return true;
+        });
   }
 
   public CompletableFuture<Optional<Account>> find(String name) {
@@ -241,18 +216,32 @@ public final class Accounts {
     return domain.readInSteps(
         (services, result) -> {
           int goal = Math.min(most, page.size() + ACCOUNTS_PER_STEP);
-          services
-              .ledger()
-              .store()
-              .scan(
-                  Keys.next(Keys.ACCOUNT.of(page.isEmpty() ? after : page.getLast().name())),
-                  Keys.end(Keys.ACCOUNT.of()),
-                  (key, value) ->
-                      page.add(account(Keys.name(key, 1), value)) && page.size() < goal);
+          rows(services)
+              .forEach(
+                  page.isEmpty() ? after : page.getLast().name(),
+                  (name, row) -> page.add(account(name, row)) && page.size() < goal);
           if (page.size() != goal || goal == most) {
             result.complete(page);
           }
         });
+  }
+
+  /** What restores have left to the operator, in order of subject. */
+  public CompletableFuture<List<Doubts.Doubt>> doubts(String after, int limit) {
+    return domain.read(services -> Doubts.list(services.ledger().store(), after, limit));
+  }
+
+  /** Takes the roles off that list, and changes none. */
+  public CompletableFuture<Void> dismissDoubts() {
+    return domain
+        .read(services -> Doubts.dismissals(services.ledger().store(), MOST_PER_CALL))
+        .thenCompose(
+            rows ->
+                rows.isEmpty()
+                    ? completedFuture(null)
+                    : domain
+                        .call(services -> services.leadership().request(Stored.write(rows)))
+                        .thenCompose(_ -> dismissDoubts()));
   }
 
   /**
@@ -282,85 +271,62 @@ public final class Accounts {
               account.name()
                   + "."
                   + (chosen == null ? BaseEncoding.base64Url().encode(secret) : chosen);
-          return grant(services, account, token, label);
+          return AccountLog.change(services, change -> grant(change, account, token, label));
         });
   }
 
-  private CompletableFuture<String> grant(
-      Services services, Account account, String token, String label) {
-    return services
-        .calls()
-        .read(AccountChange::new)
-        .thenCompose(
-            change -> {
-              requireBearer(services, change);
-              checkArgument(
-                  !change.hasEnded(services, token),
-                  "that secret's token has ended: choose another");
-              if (bearer != null
-                  && change.read(services, Tokens.key(token).toByteArray()) == null) {
-                takePlace(services, account.name(), change);
-              }
-              TokenRows.sweep(services, account.name()).forEach(change::write);
-              change.write(TokenRows.grant(services, token, label, account.generation()));
-              return change.commit(services);
-            })
-        .thenCompose(
-            done -> done ? completedFuture(token) : grant(services, account, token, label));
-  }
-
-  private static void takePlace(Services services, String name, AccountChange change) {
-    if (tokens(services, name).size() >= MOST_TOKENS) {
-      throw new TooManyTokensException();
+  private String grant(AccountChange change, Account account, String token, String label) {
+    ByteString key = Tokens.key(token);
+    String name = account.name();
+    requireBearer(change);
+    checkArgument(!change.guarded().hasEnded(key), "that secret's token has ended: choose another");
+    if (bearer != null && change.guarded().token(key) == null) {
+      if (tokens(change.unguarded(), name).size() >= MOST_TOKENS) {
+        throw new TooManyTokensException();
+      }
+      AccountRow old = change.guarded().get(name);
+      change.put(name, old.toBuilder().setTokensMade(old.getTokensMade() + 1));
     }
-    AccountRow old = change.readAccount(services, name);
-    change.write(name, old, old.toBuilder().setTokensMade(old.getTokensMade() + 1).build());
+    change.sweep(name);
+    change.grant(key, label, account.generation());
+    return token;
   }
 
   public CompletableFuture<List<Token>> tokens(String name) {
-    return domain.read(services -> tokens(services, name));
+    return domain.read(services -> tokens(rows(services), name));
   }
 
-  private static List<Token> tokens(Services services, String name) {
+  private static List<Token> tokens(AccountRows rows, String name) {
     List<Token> tokens = new ArrayList<>();
-    AccountRow account = Tokens.account(services.ledger().store(), name);
-    TokenRows.forEach(
-        services,
-        name,
-        (key, row) -> {
-          if (Tokens.isValid(row, account)) {
-            tokens.add(new Token(TokenRows.id(key), row.getLabel(), row.getCreatedMs()));
-          }
-        });
+    AccountRow account = rows.get(name);
+    rows.tokens(name)
+        .forEach(
+            (key, row) -> {
+              if (AccountRows.isValid(row, account)) {
+                tokens.add(new Token(Tokens.id(key), row.getLabel(), row.getCreatedMs()));
+              }
+            });
     return tokens;
   }
 
   /** The id that {@link #tokens} gives this token. */
   public static String tokenId(String token) {
-    return TokenRows.id(Tokens.key(token).toByteArray());
+    return Tokens.id(Tokens.key(token));
   }
 
   /** Also ends the token's sessions. Returns whether there was such a token. */
   public CompletableFuture<Boolean> revokeToken(String name, String id) {
-    return domain.call(
-        services ->
-            services
-                .calls()
-                .read(AccountChange::new)
-                .thenCompose(
-                    change -> {
-                      requireBearer(services, change);
-                      List<Row> rows =
-                          TokenRows.deletions(
-                              services, name, (key, _) -> id.equals(TokenRows.id(key)));
-                      rows.forEach(change::write);
-                      change.endsTokens();
-                      return change
-                          .commit(services)
-                          .thenCompose(
-                              done ->
-                                  done ? completedFuture(!rows.isEmpty()) : revokeToken(name, id));
-                    }));
+    return change(
+        change -> {
+          requireBearer(change);
+          List<ByteString> keys =
+              change.unguarded().tokens(name).keySet().stream()
+                  .filter(key -> Tokens.id(key).equals(id))
+                  .toList();
+          keys.forEach(change::end);
+          change.awaitEarlierLeaders();
+          return !keys.isEmpty();
+        });
   }
 
   /** The account that a valid token belongs to. */
@@ -368,7 +334,7 @@ public final class Accounts {
     ByteString key = Tokens.key(token);
     return domain.read(
         services ->
-            Optional.ofNullable(Tokens.owner(services.ledger().store(), key))
+            Optional.ofNullable(rows(services).owner(key))
                 .flatMap(name -> account(services, name)));
   }
 
@@ -380,24 +346,23 @@ public final class Accounts {
     if (services == null || !domain.logStatus().serving()) {
       throw new UnavailableException("this node is not serving: " + domain.logStatus().state());
     }
-    return Tokens.owner(services.ledger().store(), Tokens.key(token));
+    return rows(services).owner(Tokens.key(token));
   }
 
-  private void requireBearer(Services services, AccountChange change) {
-    if (bearer != null
-        && Tokens.owner(row -> change.read(services, row), Tokens.key(bearer)) == null) {
+  private void requireBearer(AccountChange change) {
+    if (bearer != null && change.guarded().owner(Tokens.key(bearer)) == null) {
       throw new EndedTokenException();
     }
   }
 
-  /** Takes away the password and every token. */
+  /** Takes away the password and every token. This settles a lock. */
   public CompletableFuture<Void> disable(String name) {
-    return update(name, row -> endTokens(row).clearPasswordHash().setDisabled(true));
+    return update(name, row -> endTokens(row).clearPasswordHash().setDisabled(true).clearLock());
   }
 
-  /** The account then needs a new password or token: the old ones stay ended. */
+  /** So does this. The account then needs a new password or token: the old ones stay ended. */
   public CompletableFuture<Void> enable(String name) {
-    return update(name, AccountRow.Builder::clearDisabled);
+    return update(name, row -> row.clearDisabled().clearLock());
   }
 
   /** If there was a password, this ends every token, since any of them may have come from it. */
@@ -407,19 +372,16 @@ public final class Accounts {
   }
 
   private CompletableFuture<Void> update(String name, UnaryOperator<AccountRow.Builder> edit) {
-    return domain
-        .call(
-            services ->
-                services
-                    .calls()
-                    .read(AccountChange::new)
-                    .thenCompose(
-                        change -> {
-                          AccountRow old = change.readAccount(services, name);
-                          change.write(name, old, edit.apply(old.toBuilder()).build());
-                          return change.commit(services);
-                        }))
-        .thenCompose(done -> done ? completedFuture(null) : update(name, edit));
+    return change(
+            change -> {
+              change.put(name, edit.apply(change.guarded().get(name).toBuilder()));
+              return true;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  private <T> CompletableFuture<T> change(Function<AccountChange, T> fill) {
+    return domain.call(services -> AccountLog.change(services, fill));
   }
 
   private static AccountRow.Builder endTokens(AccountRow.Builder row) {
@@ -444,44 +406,42 @@ public final class Accounts {
   }
 
   private static void put(
-      Services services,
       NewAccount account,
       boolean keepTokens,
       boolean newTokens,
       AccountChange change,
       LeftAlone leftAlone) {
-    AccountRow old = change.readAccount(services, account.name());
-    if (old.getDisabled()) {
+    AccountRow.Builder row = change.guarded().get(account.name()).toBuilder();
+    if (row.getDisabled()) {
       leftAlone.disabled().add(account.name());
       return;
     }
-    AccountRow.Builder row = old.toBuilder();
-    if (account.passwordHash() != null && !account.passwordHash().equals(old.getPasswordHash())) {
-      row.setPasswordHash(account.passwordHash()).clearPasswordSetBy();
+    if (account.passwordHash() != null && !account.passwordHash().equals(row.getPasswordHash())) {
+      row.setPasswordHash(account.passwordHash()).clearPasswordReceipt();
       if (!keepTokens) {
         endTokens(row);
       }
     }
-    change.write(account.name(), old, row.build());
-    String token = account.token();
-    if (token != null && change.hasEnded(services, token)) {
+    change.put(account.name(), row);
+    if (account.token() == null) {
+      return;
+    }
+    ByteString key = Tokens.key(account.token());
+    if (change.guarded().hasEnded(key)) {
       leftAlone.endedTokens().add(account.name());
-    } else if (token != null
-        && !newTokens
-        && Tokens.mayHaveEnded(services.ledger().store()::get, Tokens.key(token).toByteArray())) {
+    } else if (!newTokens && change.unguarded().mayHaveEnded(key)) {
       leftAlone.unknownTokens().add(account.name());
-    } else if (token != null) {
-      change.write(TokenRows.grant(services, token, "", row.getGeneration()));
+    } else {
+      change.grant(key, "", row.getGeneration());
     }
   }
 
-  private static Optional<Account> account(Services services, String name) {
-    return Optional.ofNullable(services.ledger().store().get(Keys.ACCOUNT.of(name)))
-        .map(row -> account(name, row));
+  private static AccountRows rows(Services services) {
+    return new AccountRows(services.ledger().store());
   }
 
-  private static Account account(String name, byte[] stored) {
-    return account(name, Stored.parse(AccountRow.parser(), stored));
+  private static Optional<Account> account(Services services, String name) {
+    return Optional.ofNullable(rows(services).find(name)).map(row -> account(name, row));
   }
 
   private static Account account(String name, AccountRow row) {
@@ -489,7 +449,8 @@ public final class Accounts {
         name,
         Strings.emptyToNull(row.getPasswordHash()),
         row.getDisabled(),
+        !row.getLock().isEmpty(),
         row.getGeneration(),
-        row.getPasswordSetBy());
+        row.getPasswordReceipt());
   }
 }

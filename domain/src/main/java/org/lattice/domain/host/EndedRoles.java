@@ -1,11 +1,13 @@
 package org.lattice.domain.host;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +19,10 @@ import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
+import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
+import org.lattice.domain.account.Doubts;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
@@ -27,10 +31,10 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Timekeeper;
-import org.lattice.domain.proto.LastRoleProto.LastRole;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.WithdrawalsProto.LastRole;
 import org.lattice.platform.Alarm;
 
 /**
@@ -58,19 +62,12 @@ public final class EndedRoles implements Ledger.Listener {
     }
   }
 
-  /** The row that asks for a participant to have no more than that. */
-  public static Row row(String conversation, LastRole last) {
+  /**
+   * The row that asks for a participant to have no more than that. Later ones have higher places.
+   */
+  public static Row row(String conversation, LastRole last, long place) {
     return Stored.put(
-        Keys.LAST_ROLE.of(conversation, last.getAddress(), last.getTimeMs()), last.toByteString());
-  }
-
-  /** The row, of whatever table, as it is to be logged once the domain has gone on. */
-  public static Row late(Row row) {
-    return isLastRole(row)
-        ? row.toBuilder()
-            .setValue(parse(row).toBuilder().setLate(true).build().toByteString())
-            .build()
-        : row;
+        Keys.LAST_ROLE.of(conversation, last.getAddress(), place), last.toByteString());
   }
 
   /** Whether some are left that wait for nothing but the leader. */
@@ -119,29 +116,29 @@ public final class EndedRoles implements Ledger.Listener {
             .map(EndedRoles::parse)
             .filter(last -> holds(document, last.getCreation()))
             .toList();
-    Map<String, LastRole> latest = new TreeMap<>();
+    Map<String, LastRole> lost = new TreeMap<>();
+    Set<String> recovered = new HashSet<>();
     for (LastRole last : found) {
-      byte[] settled = term.ledger().store().get(settledKey(copy, last));
-      if (settled == null || Longs.fromByteArray(settled) < last.getTimeMs()) {
-        latest.put(last.getAddress(), last);
+      // A history that has the change, or has had it repeated, may well have later ones.
+      if (holds(document, last.getChange())
+          || term.ledger().store().get(settledKey(copy, last)) != null) {
+        recovered.add(last.getAddress());
+      } else {
+        lost.merge(last.getAddress(), last, EndedRoles::prevailing);
+        done.add(Stored.put(settledKey(copy, last), ByteString.EMPTY));
       }
     }
-    // A history that has the change may well have later ones.
-    Map<String, LastRole> lost = new TreeMap<>(latest);
-    lost.values().removeIf(last -> holds(document, last.getChange()));
-    Set<String> recovered = Sets.difference(latest.keySet(), lost.keySet());
-    Lowerings.of(
+    recovered.removeAll(lost.keySet());
+    List<Lowerings.Change> changes =
+        Lowerings.of(
             term.ledger().domain(),
             document,
             lost,
             recovered,
-            term.ledger().invitations()::standing)
-        .forEach(change -> order(copy, document, change));
+            term.ledger().invitations()::standing);
+    listDoubts(document, lost.values(), changes);
+    changes.forEach(change -> order(copy, document, change));
     refuseOvertaken(copy, document, found);
-    for (LastRole last : latest.values()) {
-      done.add(
-          Stored.put(settledKey(copy, last), Stored.wrap(Longs.toByteArray(last.getTimeMs()))));
-    }
     rows.forEach(row -> done.add(Stored.delete(row.getKey().toByteArray())));
     List<List<Row>> parts = Lists.partition(done, ROWS_PER_COMMAND);
     parts.subList(0, parts.size() - 1).forEach(part -> term.rounds().add(Stored.write(part)));
@@ -152,6 +149,33 @@ public final class EndedRoles implements Ledger.Listener {
               proposed = false;
               next.within(0);
             });
+  }
+
+  private static LastRole prevailing(LastRole earlier, LastRole next) {
+    return next.getInDoubt() && Lowerings.rank(next) >= Lowerings.rank(earlier) ? earlier : next;
+  }
+
+  private void listDoubts(
+      Conversation document, Collection<LastRole> lost, List<Lowerings.Change> changes) {
+    Set<Op> ops = changes.stream().flatMap(change -> change.ops().stream()).collect(toSet());
+    for (LastRole last : lost) {
+      String address = last.getAddress();
+      Role role = Lowerings.role(last);
+      boolean made =
+          ops.contains(
+              role == null
+                  ? new Op.RemoveParticipant(address)
+                  : new Op.SetParticipant(address, role));
+      if (Lowerings.rank(role) < Lowerings.rank(document.role(address))
+          && (last.getInDoubt() || !made)) {
+        String what = role == null ? "removed" : "demoted";
+        String reason =
+            made
+                ? what + " again, though that may have been undone on purpose"
+                : what + " in old data, but nobody here may repeat that";
+        term.rounds().add(Stored.write(Doubts.ofRole(address, document.id(), reason)));
+      }
+    }
   }
 
   private void order(ConversationCopy copy, Conversation document, Lowerings.Change change) {
@@ -200,7 +224,8 @@ public final class EndedRoles implements Ledger.Listener {
   }
 
   private static byte[] settledKey(ConversationCopy copy, LastRole last) {
-    return Keys.SETTLED_ROLE.of(copy.id(), last.getAddress());
+    LastRole.Origin change = last.getChange();
+    return Keys.SETTLED_ROLE.of(copy.id(), last.getAddress(), writer(change), change.getNumber());
   }
 
   /** By address, and then oldest first. */

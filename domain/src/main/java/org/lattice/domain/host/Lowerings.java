@@ -22,7 +22,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Standing;
-import org.lattice.domain.proto.LastRoleProto.LastRole;
+import org.lattice.domain.proto.WithdrawalsProto.LastRole;
 
 /**
  * The changes that leave nobody in a conversation with more than they last had. They give nothing,
@@ -73,7 +73,7 @@ public final class Lowerings {
     Set<String> met = new HashSet<>(recovered);
     while (!leaving.isEmpty()) {
       LastRole owner = leaving.remove();
-      for (String heir : owner.getLate() ? List.<String>of() : owner.getHeirsList()) {
+      for (String heir : owner.getInDoubt() ? List.<String>of() : owner.getHeirsList()) {
         LastRole last = lost.get(heir);
         if (!met.add(heir)) {
           continue;
@@ -172,7 +172,7 @@ public final class Lowerings {
     }
   }
 
-  private static @Nullable Role role(LastRole last) {
+  static @Nullable Role role(LastRole last) {
     return last.getRole().isEmpty() ? null : Role.valueOf(last.getRole());
   }
 
@@ -181,7 +181,7 @@ public final class Lowerings {
     return rank(role(last));
   }
 
-  private static int rank(@Nullable Role role) {
+  public static int rank(@Nullable Role role) {
     return switch (role) {
       case null -> 0;
       case READER -> 1;

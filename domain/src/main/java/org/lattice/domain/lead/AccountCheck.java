@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Stored;
-import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.LruMap;
@@ -26,17 +26,19 @@ final class AccountCheck {
 
   private final Store store;
   private final Rounds rounds;
+  private final AccountRows accounts;
   private final Map<ByteString, Row> unapplied = new HashMap<>();
   private final Map<ByteString, Boolean> verdicts = new LruMap<>(MOST_VERDICTS);
 
   AccountCheck(Store store, Rounds rounds) {
     this.store = store;
     this.rounds = rounds;
+    this.accounts = new AccountRows(store, this::latest);
   }
 
   /** Whether the token with this key is valid. */
   boolean admits(ByteString token) {
-    return verdicts.computeIfAbsent(token, _ -> Tokens.owner(this::latest, token) != null);
+    return verdicts.computeIfAbsent(token, _ -> accounts.owner(token) != null);
   }
 
   /** Logs a command's rows, or only its ticket if a row is no longer as its sender expects. */
@@ -52,14 +54,14 @@ final class AccountCheck {
     Set<ByteString> guarded = command.getExpectedList().stream().map(Row::getKey).collect(toSet());
     List<Row> rows =
         command.getRows().getRowsList().stream()
-            .filter(row -> Tokens.dependOn(row) || guarded.contains(row.getKey()))
+            .filter(row -> AccountRows.owns(row) || guarded.contains(row.getKey()))
             .toList();
     for (Row row : rows) {
       unapplied.put(row.getKey(), row);
-      if (Tokens.threatenedBy(row) != null) {
-        verdicts.clear();
-      }
       verdicts.remove(row.getKey());
+    }
+    if (!AccountRows.threatenedBy(command).isEmpty()) {
+      verdicts.clear();
     }
     rounds.add(command.toBuilder().clearExpected().build(), () -> rows.forEach(this::applied));
   }

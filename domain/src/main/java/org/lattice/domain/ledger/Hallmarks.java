@@ -66,11 +66,6 @@ public final class Hallmarks {
     }
   }
 
-  /** Whether the store goes back to a backup of the epoch that this row names. */
-  public static boolean descends(Store store, byte[] epochRow) {
-    return lineage(store).contains(Stored.parse(Position.parser(), epochRow).getEpoch());
-  }
-
   /** For a leader, before it orders anything. */
   public void ensureSecret(RandomGenerator random, Rounds rounds) {
     if (mac() == null) {

@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -42,11 +43,7 @@ public final class Invitations {
 
   /** Accounts from before this time may have been lost. 0 for a store of an earlier release. */
   public long beganMillis() {
-    return beganMillis(store::get);
-  }
-
-  public static long beganMillis(Tokens.Rows rows) {
-    byte[] row = rows.get(Keys.BEGAN.of());
+    byte[] row = store.get(Keys.BEGAN.of());
     return row == null ? 0 : Longs.fromByteArray(row);
   }
 
@@ -64,13 +61,22 @@ public final class Invitations {
 
   /** What an invitation of one of this domain's addresses would meet. */
   public Standing standing(String address) {
-    byte[] row = store.get(Keys.ACCOUNT.of(name(address)));
+    AccountRow row = account(address);
     if (row == null) {
       return Standing.UNKNOWN;
     }
-    return Stored.parse(AccountRow.parser(), row).getDisabled()
-        ? Standing.DISABLED
-        : Standing.PRESENT;
+    return row.getDisabled() && row.getLock().isEmpty() ? Standing.DISABLED : Standing.PRESENT;
+  }
+
+  /** Nobody knows how a locked account stands, so nothing may be stated of it. */
+  public boolean isLocked(String address) {
+    AccountRow row = account(address);
+    return row != null && !row.getLock().isEmpty();
+  }
+
+  private @Nullable AccountRow account(String address) {
+    byte[] row = store.get(Keys.ACCOUNT.of(name(address)));
+    return row == null ? null : Stored.parse(AccountRow.parser(), row);
   }
 
   /** Whether the address was last invited before its account was created. */
@@ -85,12 +91,7 @@ public final class Invitations {
   }
 
   boolean existedBefore(String address, long index) {
-    return existedBefore(store, address, index);
-  }
-
-  public static boolean existedBefore(Store store, String address, long index) {
-    return store.get(Keys.ACCOUNT.of(name(address))) != null
-        && new Invitations(store).createdIndex(address) < index;
+    return account(address) != null && createdIndex(address) < index;
   }
 
   /** Notes the invitation of one of this domain's addresses. */

@@ -78,12 +78,18 @@ public enum Keys {
   REFUSED_LINK('F', Owner.CONVERSATION),
   /** Conversation, author, writer: the Denial of an HTTP write. */
   DENIAL('N', Owner.CONVERSATION),
-  /** Conversation, address, time: a LastRole that a restore has yet to act on. */
+  /** Conversation, address, place: a LastRole that a restore has yet to act on. */
   LAST_ROLE('P', Owner.CONVERSATION),
-  /** Conversation, address: the time of the latest LastRole that this restore has acted on. */
+  /** Conversation, address, author, writer, number of a LastRole that was acted on: nothing. */
   SETTLED_ROLE('I', Owner.CONVERSATION),
-  /** No parts, while restored nodes log their withdrawals; and each node: how many it has left. */
+  /** No parts, while restored nodes log their withdrawals; and each node: its bid for a turn. */
   WITHDRAWING('O', Owner.EACH),
+  /** No parts: the Coverage of the old data that restores have acted on. */
+  COVERAGE('1', Owner.EACH),
+  /** A locked account, or a role that a restore left in doubt: why. */
+  DOUBT('2', Owner.EACH),
+  /** Conversation, address whose invitation there counts only once the copy is current: nothing. */
+  AWAITED('3', Owner.CONVERSATION),
   /** Signer id: signer info. */
   SIGNER('s', Owner.EACH),
   /** Name, SHA-256 of the token: TokenRow. */

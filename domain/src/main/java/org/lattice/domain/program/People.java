@@ -1,5 +1,6 @@
 package org.lattice.domain.program;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
 
 /** Whether anyone is behind an address. */
 public final class People {
@@ -52,10 +54,7 @@ public final class People {
   public static CompletableFuture<Roster> roster(
       DomainAccess domain, Reads reads, String conversation) {
     return domain.call(
-        services ->
-            reads.document(
-                conversation,
-                document -> roster(document, services.leadership().health().getUnreachableList())));
+        services -> reads.document(conversation, document -> roster(services, document)));
   }
 
   private static Status status(Ledger ledger, String address) {
@@ -66,10 +65,25 @@ public final class People {
     return ledger.trusts(home) ? Status.ELSEWHERE : Status.UNDELIVERED;
   }
 
-  private static Roster roster(Conversation document, List<String> unreachable) {
-    Set<String> silent = new HashSet<>(unreachable);
+  /**
+   * What the history states now, and the disabled accounts of this domain. It is told only of
+   * owners, since each statement moves its conversation to the top of inboxes.
+   */
+  public static Map<String, Standing> absent(
+      Ledger ledger, String conversation, Map<String, Standing> stated) {
+    Map<String, Standing> absent = new HashMap<>(stated);
+    for (String address : ledger.conversation(conversation).locals()) {
+      if (ledger.invitations().standing(address) == Standing.DISABLED) {
+        absent.putIfAbsent(address, Standing.DISABLED);
+      }
+    }
+    return absent;
+  }
+
+  private static Roster roster(Services services, Conversation document) {
+    Set<String> silent = new HashSet<>(services.leadership().health().getUnreachableList());
     silent.removeAll(document.authorDomains());
-    Map<String, Standing> absent = document.absent();
+    Map<String, Standing> absent = absent(services.ledger(), document.id(), document.absent());
     return new Roster(
         document.version(),
         document.isOrphaned(),

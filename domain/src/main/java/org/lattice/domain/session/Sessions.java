@@ -12,13 +12,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Tokens;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Tokens;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
@@ -128,22 +129,22 @@ public final class Sessions implements Ledger.Listener {
   @Override
   public void applied(Command command) {
     Set<String> addresses = new HashSet<>();
-    for (Row row : command.getRows().getRowsList()) {
-      String name = Tokens.threatenedBy(row);
-      if (name != null) {
-        addresses.add(name + "@" + settings.domain());
-      }
-    }
+    AccountRows.threatenedBy(command)
+        .forEach(name -> addresses.add(name + "@" + settings.domain()));
     if (!addresses.isEmpty()) {
       all.stream()
           .filter(session -> addresses.contains(session.address()))
-          .filter(session -> Tokens.owner(parts.ledger().store(), session.tokenKey()) == null)
+          .filter(session -> owner(session.tokenKey()) == null)
           .forEach(session -> session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token was revoked"));
     }
   }
 
   boolean holds(String conversation) {
     return parts.ledger().holds(conversation);
+  }
+
+  private @Nullable String owner(ByteString tokenKey) {
+    return new AccountRows(parts.ledger().store()).owner(tokenKey);
   }
 
   Loads snapshots() {
@@ -237,7 +238,7 @@ public final class Sessions implements Ledger.Listener {
     int node = standby.getNode();
     if (node < 0
         || node >= settings.nodeUrls().size()
-        || Tokens.owner(parts.ledger().store(), Tokens.key(standby.getToken())) == null) {
+        || owner(Tokens.key(standby.getToken())) == null) {
       Standbys.drop(session);
     } else {
       all.remove(session);
@@ -274,7 +275,7 @@ public final class Sessions implements Ledger.Listener {
 
   private boolean welcome(Session session, String token) {
     ByteString key = Tokens.key(token);
-    String name = Tokens.owner(parts.ledger().store(), key);
+    String name = owner(key);
     if (name == null) {
       return false;
     }

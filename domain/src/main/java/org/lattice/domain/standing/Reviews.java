@@ -184,7 +184,8 @@ final class Reviews implements Standings.Table {
     // Each statement moves its conversation to the top of inboxes, so offboarding makes few.
     boolean needless =
         table == Keys.LATE_REVIEW && actual == Standing.DISABLED && role != Role.OWNER;
-    return role == null || actual == stated || needless ? null : actual;
+    boolean locked = domain.equals(ledger.domain()) && ledger.invitations().isLocked(address);
+    return role == null || actual == stated || needless || locked ? null : actual;
   }
 
   private void submit(ConversationCopy copy, Delta delta) {

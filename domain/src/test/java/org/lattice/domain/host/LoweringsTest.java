@@ -17,7 +17,7 @@ import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
-import org.lattice.domain.proto.LastRoleProto.LastRole;
+import org.lattice.domain.proto.WithdrawalsProto.LastRole;
 
 class LoweringsTest {
   private static final List<String> PEOPLE =
@@ -64,7 +64,11 @@ class LoweringsTest {
     order(restored, "al@a.test", List.of(new Op.SetParticipant("al@a.test", Role.OWNER)));
     order(restored, "al@a.test", List.of(new Op.SetParticipant("amy@a.test", Role.EDITOR)));
     LastRole left =
-        LastRole.newBuilder().setAddress("al@a.test").addHeirs("ann@a.test").setLate(true).build();
+        LastRole.newBuilder()
+            .setAddress("al@a.test")
+            .addHeirs("ann@a.test")
+            .setInDoubt(true)
+            .build();
 
     for (Lowerings.Change change : plan(restored, Map.of("al@a.test", left))) {
       order(restored, change.author(), change.ops());

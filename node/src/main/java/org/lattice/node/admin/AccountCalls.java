@@ -133,6 +133,14 @@ final class AccountCalls {
         .thenCompose(page -> worker.json(page.stream().map(AccountCalls::describe).toList()));
   }
 
+  CompletableFuture<Response> doubts(Request request) {
+    return accounts.doubts(request.query("after", ""), Admin.MAX_BATCH).thenCompose(worker::json);
+  }
+
+  CompletableFuture<Response> dismissDoubts(Request request) {
+    return accounts.dismissDoubts().thenApply(_ -> Response.empty(204));
+  }
+
   CompletableFuture<Response> get(Request request) {
     return existing(request).thenApply(account -> Response.json(describe(account)));
   }
@@ -168,7 +176,8 @@ final class AccountCalls {
         .thenCompose(
             account -> {
               if (account.disabled()) {
-                throw HttpException.conflict(account.name() + " is disabled.");
+                throw HttpException.conflict(
+                    account.name() + (account.locked() ? " is locked." : " is disabled."));
               }
               return accounts.issueToken(account, label);
             })
@@ -203,6 +212,10 @@ final class AccountCalls {
   }
 
   private static Admin.Account describe(Accounts.Account account) {
-    return new Admin.Account(account.name(), account.passwordHash() != null, account.disabled());
+    return new Admin.Account(
+        account.name(),
+        account.passwordHash() != null,
+        account.disabled(),
+        account.locked() ? true : null);
   }
 }

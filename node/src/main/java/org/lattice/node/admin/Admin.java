@@ -22,8 +22,9 @@ public final class Admin {
       List<String> tokensStillEnded,
       @Nullable List<String> tokensNotAdded) {}
 
-  /** An account without its secrets. */
-  public record Account(String name, boolean hasPassword, boolean disabled) {}
+  /** An account without its secrets. {@code locked} is true or absent, and implies disabled. */
+  public record Account(
+      String name, boolean hasPassword, boolean disabled, @Nullable Boolean locked) {}
 
   /** The only time that a token is shown. */
   public record IssuedToken(String id, String token) {}

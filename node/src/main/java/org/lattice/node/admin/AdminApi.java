@@ -44,6 +44,8 @@ public final class AdminApi {
         .add("GET", "/admin/accounts/{name}/tokens", accounts::tokens)
         .add("POST", "/admin/accounts/{name}/tokens", accounts::issueToken, "label")
         .add("DELETE", "/admin/accounts/{name}/tokens/{id}", accounts::revokeToken)
+        .add("GET", "/admin/doubts", accounts::doubts, "after")
+        .add("POST", "/admin/dismiss-doubts", accounts::dismissDoubts)
         .add("GET", "/admin/heads", conversations::page, "after", "limit")
         .add("POST", "/admin/heads", conversations::heads)
         .add("POST", "/admin/inspect", conversations::inspect)

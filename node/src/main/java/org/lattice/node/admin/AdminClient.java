@@ -43,6 +43,7 @@ import org.apache.hc.core5.http.MalformedChunkCodingException;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
+import org.lattice.domain.account.Doubts;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
@@ -151,6 +152,15 @@ public final class AdminClient {
   /** A page of accounts, in order. Start after the empty string; an empty page is the end. */
   public List<Admin.Account> accounts(String after) throws IOException {
     return List.of(read(request("/admin/accounts?after=" + encode(after)), Admin.Account[].class));
+  }
+
+  /** A page of what restores left in doubt, as with {@link #accounts}. */
+  public List<Doubts.Doubt> doubts(String after) throws IOException {
+    return List.of(read(request("/admin/doubts?after=" + encode(after)), Doubts.Doubt[].class));
+  }
+
+  public void dismissDoubts() throws IOException {
+    command("/admin/dismiss-doubts");
   }
 
   public Optional<Admin.Account> account(String name) throws IOException {

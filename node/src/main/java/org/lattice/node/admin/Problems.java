@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
+import org.lattice.domain.account.Doubts;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.SaveWaits;
 import org.lattice.domain.lead.PeerStatus;
@@ -114,6 +115,15 @@ final class Problems {
           new Problem(
               "the restore waits for other domains, and our conversations take no edits",
               some(status.unreported())));
+    }
+    Services services = node.domain().services();
+    List<Doubts.Doubt> doubts =
+        services == null ? List.of() : Doubts.list(services.ledger().store(), "", MOST_NAMED + 1);
+    if (!doubts.isEmpty()) {
+      problems.add(
+          new Problem(
+              "a restore has locked accounts or left roles in doubt (lattice accounts doubts)",
+              some(doubts.stream().map(Doubts.Doubt::subject).toList())));
     }
     if (!status.stopped().isEmpty()) {
       var ids = status.stopped().stream().map(Inspector.Stopped::conversation).toList();

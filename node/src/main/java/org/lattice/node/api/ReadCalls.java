@@ -1,5 +1,7 @@
 package org.lattice.node.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -13,7 +15,9 @@ import org.lattice.document.Document;
 import org.lattice.document.FrozenConversation;
 import org.lattice.document.MessageInfo;
 import org.lattice.document.Refusal;
+import org.lattice.document.Standing;
 import org.lattice.domain.program.DeniedException;
+import org.lattice.domain.program.People;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.session.Messages;
@@ -75,26 +79,39 @@ final class ReadCalls {
                           Response.bytes(PROTOBUF, snapshot.document().content().toByteArray())
                               .header("Lattice-Version", Long.toString(snapshot.version()))));
     }
-    return render(
-        call,
-        copy,
-        (snapshot, document, status) ->
-            Rendering.json(
-                new Whole(
-                    snapshot.id(),
-                    snapshot.version(),
-                    Bodies.hex(snapshot.hash()),
-                    document.attributes(),
-                    document.participants().entrySet().stream()
-                        .map(
-                            one ->
-                                Bodies.listed(
-                                    one.getKey(),
-                                    one.getValue(),
-                                    snapshot.absent().get(one.getKey())))
-                        .toList(),
-                    document.messages().stream().map(info -> Bodies.message(document, info)),
-                    status)));
+    return snapshot(call)
+        .thenCompose(
+            snapshot ->
+                absent(call, snapshot)
+                    .thenCompose(
+                        absent -> render(call, copy, status -> whole(snapshot, absent, status))));
+  }
+
+  private static CompletableFuture<Map<String, Standing>> absent(
+      Call call, FrozenConversation snapshot) {
+    return call.version("version").isPresent()
+        ? completedFuture(snapshot.absent())
+        : call.domain()
+            .call(
+                services ->
+                    completedFuture(
+                        People.absent(services.ledger(), snapshot.id(), snapshot.absent())));
+  }
+
+  private static Response whole(
+      FrozenConversation snapshot, Map<String, Standing> absent, CopyStatus status) {
+    Document document = renderable(snapshot);
+    return Rendering.json(
+        new Whole(
+            snapshot.id(),
+            snapshot.version(),
+            Bodies.hex(snapshot.hash()),
+            document.attributes(),
+            document.participants().entrySet().stream()
+                .map(one -> Bodies.listed(one.getKey(), one.getValue(), absent.get(one.getKey())))
+                .toList(),
+            document.messages().stream().map(info -> Bodies.message(document, info)),
+            status));
   }
 
   static CompletableFuture<Response> message(Call call, Supplier<CopyStatus> copy) {

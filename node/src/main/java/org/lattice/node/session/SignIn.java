@@ -1,10 +1,12 @@
 package org.lattice.node.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
@@ -154,8 +156,8 @@ public final class SignIn {
                   .thenCompose(
                       right ->
                           right
-                              ? change(account, given.replacement(), request)
-                              : requireRepeat(account, given.replacement(), request));
+                              ? change(account, given, request)
+                              : requireRepeat(account, given, request));
             })
         .thenApply(_ -> Response.empty(204));
   }
@@ -165,11 +167,11 @@ public final class SignIn {
    * so the tokens that were made since stay valid.
    */
   private CompletableFuture<Void> requireRepeat(
-      Accounts.Account account, String replacement, Request request) {
-    if (!account.passwordSetBy().equals(Accounts.tokenId(request.bearer()))) {
+      Accounts.Account account, NewPassword given, Request request) {
+    if (!account.passwordReceipt().equals(receipt(given, request))) {
       throw notTheOldPassword();
     }
-    return check(account.name(), Optional.of(account), replacement, request)
+    return check(account.name(), Optional.of(account), given.replacement(), request)
         .thenAccept(
             right -> {
               if (!right) {
@@ -178,10 +180,17 @@ public final class SignIn {
             });
   }
 
+  /** Names the token and the old password. Without the token, it tells nothing of either. */
+  private static String receipt(NewPassword given, Request request) {
+    return Hashing.hmacSha256(request.bearer().getBytes(UTF_8))
+        .hashString(given.current(), UTF_8)
+        .toString();
+  }
+
   private CompletableFuture<Void> change(
-      Accounts.Account checked, String password, Request request) {
+      Accounts.Account checked, NewPassword given, Request request) {
     return passwords
-        .hash(password)
+        .hash(given.replacement())
         .thenCompose(
             hash -> {
               // Its client has turned to another node, and may since have changed the password
@@ -189,7 +198,8 @@ public final class SignIn {
               if (request.isAbandoned()) {
                 throw HttpException.unavailable("The client has gone.");
               }
-              return accounts.changePassword(checked, hash, request.bearer());
+              return accounts.changePassword(
+                  checked, hash, request.bearer(), receipt(given, request));
             })
         .thenAccept(
             changed -> {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.domain.account.Doubts;
 import org.lattice.node.BackupFile;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.launch.LocalDomain;
@@ -295,7 +296,7 @@ class RestoredAccessTest {
     }
     domain.nodes().forEach(node -> node.process().kill());
     for (LocalNode node : domain.nodes()) {
-      Files.createDirectory(node.dataDir().resolve("withdrawals.new"));
+      Files.createDirectory(node.dataDir().resolve("findings.new"));
       assertThatIOException()
           .isThrownBy(
               () -> BackupFile.restore(node.config(), new ByteArrayInputStream(backup), true));
@@ -437,6 +438,113 @@ class RestoredAccessTest {
 
       ann.call("GET " + PAD).ok();
     }
+  }
+
+  @Test
+  void aDisabledAccountThatIsNewerThanTheBackupIsLockedUntilTheOperatorDecides() throws Exception {
+    byte[] backup = backup();
+    setPassword("the password in the list");
+    domain.admin().disable("carol");
+
+    restore(backup);
+    setPassword("the password in the list");
+
+    assertThat(signIn("the password in the list")).isEqualTo(401);
+    assertThat(domain.admin().account("carol"))
+        .contains(new Admin.Account("carol", false, true, true));
+    assertThat(problems()).anyMatch(line -> line.contains("locked") && line.endsWith("carol"));
+
+    domain.admin().enable("carol");
+    setPassword("the password in the list");
+    assertThat(problems()).noneMatch(line -> line.contains("locked"));
+    restore(backup());
+    assertThat(signIn("the password in the list")).isBetween(200, 299);
+  }
+
+  @Test
+  void aLaggingNodeLocksNobodyWhoWasEnabledAgain() throws Exception {
+    byte[] backup = backup();
+    setPassword("the password in the list");
+    domain.admin().disable("carol");
+    domain.admin().disable("dave");
+    remove(alice, ann).ok();
+    LocalNode lagging = domain.nodes().getLast();
+    putEverythingOnDisk(lagging);
+    lagging.process().stop();
+    LocalNode other = domain.nodes().getFirst();
+    other.admin().enable("carol");
+    other.admin().enable("dave");
+    give(alice.through(other.url()), ann, "editor");
+
+    restore(backup);
+
+    assertThat(domain.admin().doubts("")).isEmpty();
+    assertThat(domain.admin().accounts("")).noneMatch(Admin.Account::disabled);
+    assertThat(roles()).contains("ann@a.test editor");
+  }
+
+  /** Neither epoch's restore saw the other's data, so nothing puts them in order. */
+  @Test
+  void whatEndedInAnUnorderedEpochStaysEndedAndIsListed(@TempDir Path away) throws Exception {
+    give(alice, ann, "owner");
+    byte[] first = backup();
+    restore(first);
+    remove(ann, alice).ok();
+    domain.admin().disable("alice");
+    for (LocalNode node : domain.nodes()) {
+      node.process().stop();
+    }
+    for (LocalNode node : domain.nodes()) {
+      Files.move(node.dataDir(), away.resolve("node" + node.index()));
+    }
+    restore(first);
+    byte[] second = backup();
+    for (LocalNode node : domain.nodes()) {
+      Files.move(away.resolve("node" + node.index()), node.dataDir().resolve("set-aside-0"));
+    }
+
+    restore(second);
+
+    assertThat(alice.call("GET " + PAD).status()).isEqualTo(401);
+    assertThat(roles()).containsExactly("ann@a.test owner", "dave@a.test editor");
+    assertThat(doubts()).containsExactly("alice", "alice@a.test in a.test/pad");
+    domain.admin().dismissDoubts();
+    assertThat(doubts()).containsExactly("alice");
+    domain.admin().disable("alice");
+    assertThat(doubts()).isEmpty();
+  }
+
+  @Test
+  void anEmptyStartWithTheSameListLocksNobody() throws Exception {
+    setPassword("the password in the list");
+    byte[] backup = backup();
+    for (LocalNode node : domain.nodes()) {
+      node.process().stop();
+    }
+    for (LocalNode node : domain.nodes()) {
+      MoreFiles.deleteRecursively(node.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
+      node.process().start();
+    }
+    for (LocalNode node : domain.nodes()) {
+      node.awaitReady();
+    }
+    setPassword("the password in the list");
+
+    restore(backup);
+
+    assertThat(signIn("the password in the list")).isBetween(200, 299);
+  }
+
+  private List<String> doubts() throws IOException {
+    return domain.admin().doubts("").stream().map(Doubts.Doubt::subject).toList();
+  }
+
+  private List<String> problems() throws IOException {
+    List<String> problems = new ArrayList<>();
+    for (LocalNode node : domain.nodes()) {
+      problems.addAll(node.admin().status().problems());
+    }
+    return problems;
   }
 
   /** A saved entry may be on only two disks, but a node that starts is not ready without it. */

@@ -176,6 +176,9 @@ class TokenApiTest extends ApiFixture {
 
     hal.call("POST password", change.formatted(PASSWORD, "a new one")).ok();
 
+    assertThat(hal.call("POST password", change.formatted("a guess", "a new one")).status())
+        .as("the present password as the new one, in a call that is no repeat")
+        .isEqualTo(403);
     bot.call("GET tokens").ok();
   }
 

@@ -190,7 +190,7 @@ public final class LogFiles implements AutoCloseable {
   }
 
   /** The highest in any run, or 0. */
-  int lastTerm() {
+  public int lastTerm() {
     return runs.stream()
         .filter(run -> !run.entries.isEmpty())
         .mapToInt(run -> run.entries.term(run.entries.last()))

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,8 +22,11 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
+import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.admin.AccountLog;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.relay.fault.Impairment;
 import org.lattice.simulation.Federation;
@@ -66,6 +70,27 @@ class LostAccountsTest {
     addBob();
     owners.call(domain -> domain.accounts().disable("bob"));
     federation.await("it is stated", () -> absent().containsKey(BOB));
+  }
+
+  @Test
+  void nothingIsStatedOfALockedOwner() {
+    ByteString backup = backUp();
+    handToBob();
+    federation.linkDown("a.test");
+    owners.restore(backup, 3);
+    AccountRow.Builder locked = AccountRow.newBuilder().setDisabled(true).setLock("in doubt");
+    Function<AccountChange, Boolean> lock =
+        change -> {
+          change.put("bob", locked);
+          return true;
+        };
+    owners.call(domain -> domain.call(services -> AccountLog.change(services, lock)));
+    federation.heal("a.test");
+    federation.runFor(ofSeconds(20));
+    assertThat(absent()).isEmpty();
+
+    owners.call(domain -> domain.accounts().disable("bob"));
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.DISABLED);
   }
 
   @Test

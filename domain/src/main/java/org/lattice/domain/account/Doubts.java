@@ -1,0 +1,56 @@
+package org.lattice.domain.account;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.Store;
+
+/** The access that a restore has left for the operator to look into. */
+public final class Doubts {
+  private Doubts() {}
+
+  /**
+   * One case.
+   *
+   * @param subject a locked account's name, or {@code ADDRESS in CONVERSATION}
+   */
+  public record Doubt(String subject, String reason) {}
+
+  public static Row ofRole(String address, String conversation, String reason) {
+    return row(address + " in " + conversation, reason);
+  }
+
+  /** Those after a subject, in order. */
+  public static List<Doubt> list(Store store, String after, int limit) {
+    List<Doubt> page = new ArrayList<>();
+    store.scan(
+        Keys.next(Keys.DOUBT.of(after)),
+        Keys.end(Keys.DOUBT.of()),
+        (key, reason) ->
+            page.add(new Doubt(Keys.name(key, 1), new String(reason, UTF_8)))
+                && page.size() < limit);
+    return page;
+  }
+
+  /** Rows that take some of the roles off the list. An account leaves it with its lock. */
+  public static List<Row> dismissals(Store store, int limit) {
+    return Stored.names(store, Keys.DOUBT.of()).stream()
+        .filter(subject -> subject.contains("@"))
+        .limit(limit)
+        .map(Doubts::settled)
+        .toList();
+  }
+
+  static Row row(String subject, String reason) {
+    return Stored.put(Keys.DOUBT.of(subject), ByteString.copyFromUtf8(reason));
+  }
+
+  static Row settled(String subject) {
+    return Stored.delete(Keys.DOUBT.of(subject));
+  }
+}

@@ -1,0 +1,54 @@
+package org.lattice.domain.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.service.Services;
+import org.lattice.domain.standing.Sweeps;
+
+/** The one way by which changes to accounts and tokens reach the log. */
+public final class AccountLog {
+  private AccountLog() {}
+
+  /** Fills in a change from the latest commit, and again until one takes effect. */
+  public static <T> CompletableFuture<T> change(
+      Services services, Function<AccountChange, T> fill) {
+    return services
+        .calls()
+        .read(() -> begin(services))
+        .thenCompose(
+            change -> {
+              T result = fill.apply(change);
+              return commit(services, change)
+                  .thenCompose(done -> done ? completedFuture(result) : change(services, fill));
+            });
+  }
+
+  static AccountChange begin(Services services) {
+    return new AccountChange(services.ledger().store(), services.loop().wallMillis());
+  }
+
+  /** Says whether the writes took effect. By then no node takes a delta over an ended token. */
+  static CompletableFuture<Boolean> commit(Services services, AccountChange change) {
+    Ledger ledger = services.ledger();
+    for (String name : change.restated()) {
+      change.write(Sweeps.of(name + "@" + ledger.domain(), ledger.appliedIndex()));
+    }
+    Command command = change.command();
+    if (command.getRows().getRowsCount() == 0 && !change.awaitsEarlierLeaders()) {
+      return completedFuture(true);
+    }
+    return services
+        .leadership()
+        .attempt(command)
+        .thenCompose(
+            done ->
+                done && change.awaitsEarlierLeaders()
+                    ? services.outlastEarlierLeaders().thenApply(_ -> true)
+                    : completedFuture(done));
+  }
+}

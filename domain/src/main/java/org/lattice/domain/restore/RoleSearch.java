@@ -1,0 +1,165 @@
+package org.lattice.domain.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+import org.lattice.domain.host.Lowerings;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.WithdrawalsProto.LastRole;
+import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
+import org.lattice.platform.Store;
+import org.lattice.protocol.Version;
+
+/** Finds who lost a role in the part of an old hosted history that the backup lacks. */
+final class RoleSearch {
+  /** Only a change whose answer was still on its way is sent again. */
+  private static final int MOST_OVERTAKEN = 16;
+
+  /** One is enough to name the others again. */
+  private static final int MOST_HEIRS = 16;
+
+  private final Map<String, Role> roles = new TreeMap<>();
+  private final Set<String> everOwners = new HashSet<>();
+  private final Set<String> lowered = new HashSet<>();
+
+  /** By address, the changes that the backup lacks. */
+  private final Map<String, List<LastRole>> changes = new TreeMap<>();
+
+  private RoleSearch() {}
+
+  static boolean mayChangeParticipants(Command command) {
+    return command.hasAppend()
+        || (command.hasOrder() && changesParticipants(Stored.delta(command.getOrder().getDelta())));
+  }
+
+  static void run(
+      String domain, Store restored, Store old, Consumer<Withdrawal.Participant> found) {
+    for (String id : Stored.names(old, Keys.CONVERSATION.of())) {
+      if (!Names.isHostedBy(id, domain) || onlyAddsText(old, id, row(restored, id))) {
+        continue;
+      }
+      List<Version> history = find(old, id, 0, RoleSearch::changesParticipants);
+      Set<ByteString> shared = new HashSet<>();
+      find(restored, id, 0, RoleSearch::changesParticipants)
+          .forEach(version -> shared.add(version.hash()));
+      RoleSearch search = new RoleSearch();
+      history.forEach(version -> search.read(version, !shared.contains(version.hash())));
+      for (String address : search.lowered) {
+        LastRole.Builder last = search.last(address, domain);
+        last.setCreation(origin(history.getFirst().entry().delta()));
+        found.accept(Withdrawal.Participant.newBuilder().setConversation(id).setLast(last).build());
+      }
+    }
+  }
+
+  private void read(Version version, boolean lost) {
+    Delta delta = version.entry().delta();
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant(String address, Role role)) {
+        set(address, role, delta, lost);
+      } else if (op instanceof Op.RemoveParticipant(String address)) {
+        set(address, null, delta, lost);
+      }
+    }
+  }
+
+  private void set(String address, @Nullable Role role, Delta delta, boolean lost) {
+    Role before = role == null ? roles.remove(address) : roles.put(address, role);
+    if (role == Role.OWNER) {
+      everOwners.add(address);
+    }
+    if (lost) {
+      LastRole.Builder change = LastRole.newBuilder().setAddress(address).setChange(origin(delta));
+      change.setRole(role == null ? "" : role.name());
+      changes.computeIfAbsent(address, _ -> new ArrayList<>()).add(change.build());
+      if (Lowerings.rank(role) < Lowerings.rank(before)) {
+        lowered.add(address);
+      }
+    }
+  }
+
+  private LastRole.Builder last(String address, String domain) {
+    List<LastRole> all = requireNonNull(changes.get(address));
+    LastRole last = all.getLast();
+    LastRole.Builder whole = last.toBuilder();
+    all.reversed().stream()
+        .filter(earlier -> Lowerings.rank(earlier) > Lowerings.rank(last))
+        .filter(earlier -> !earlier.getChange().equals(last.getChange()))
+        .limit(MOST_OVERTAKEN)
+        .forEach(earlier -> whole.addOvertaken(earlier.getChange()));
+    if (everOwners.contains(address) && roles.get(address) != Role.OWNER) {
+      roles.keySet().stream()
+          .filter(one -> roles.get(one) == Role.OWNER)
+          .sorted(Comparator.comparing(owner -> !Names.isAt(owner, domain)))
+          .limit(MOST_HEIRS)
+          .forEach(whole::addHeirs);
+    }
+    return whole;
+  }
+
+  /** Spares most histories being read from the start. */
+  private static boolean onlyAddsText(Store old, String id, ConversationRow backedUp) {
+    if (backedUp.getHash().equals(row(old, id).getHash())) {
+      return true;
+    }
+    Predicate<Version> isHead = version -> version.hash().equals(backedUp.getHash());
+    List<Version> rest =
+        find(old, id, backedUp.getVersion(), isHead.or(RoleSearch::changesParticipants));
+    return !rest.isEmpty() && isHead.test(rest.getLast());
+  }
+
+  private static List<Version> find(Store store, String id, long from, Predicate<Version> which) {
+    List<Version> versions = new ArrayList<>();
+    store.scan(
+        Keys.BLOCK.of(id, from),
+        Keys.end(Keys.BLOCK.of(id)),
+        (_, block) -> {
+          Stored.segment(Stored.wrap(block)).versions().stream()
+              .filter(which)
+              .forEach(versions::add);
+          return true;
+        });
+    return versions;
+  }
+
+  private static boolean changesParticipants(Version version) {
+    return changesParticipants(version.entry().delta());
+  }
+
+  private static boolean changesParticipants(Delta delta) {
+    return delta.ops().stream()
+        .anyMatch(op -> op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant);
+  }
+
+  private static LastRole.Origin origin(Delta delta) {
+    return LastRole.Origin.newBuilder()
+        .setAuthor(delta.writer().author())
+        .setWriter(delta.writer().id())
+        .setNumber(delta.number())
+        .build();
+  }
+
+  private static ConversationRow row(Store store, String conversation) {
+    byte[] row = store.get(Keys.CONVERSATION.of(conversation));
+    return row == null
+        ? ConversationRow.getDefaultInstance()
+        : Stored.parse(ConversationRow.parser(), row);
+  }
+}

@@ -1,0 +1,63 @@
+package org.lattice.domain.restore;
+
+import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
+
+/**
+ * What a finding does. One from data that is <i>proven</i> later than all that the domain holds is
+ * taken as it is. Any other can only take access away.
+ */
+final class Verdicts {
+  private Verdicts() {}
+
+  /** {@code place} is above that of every finding which has been logged. */
+  static void add(Withdrawal found, boolean proven, long place, AccountChange change) {
+    switch (found.getKindCase()) {
+      case ACCOUNT -> account(found.getAccount(), proven, change);
+      case ENDED_TOKEN -> change.end(found.getEndedToken());
+      case VALID_TOKEN -> {
+        Withdrawal.Token token = found.getValidToken();
+        if (!change.guarded().knows(token.getKey())) {
+          change.suspend(token.getKey(), token.getGeneration());
+        } else if (proven) {
+          change.carryOver(token.getKey(), token.getGeneration());
+        }
+      }
+      case PARTICIPANT -> {
+        Withdrawal.Participant one = found.getParticipant();
+        var last = one.getLast().toBuilder().setInDoubt(!proven).build();
+        change.write(EndedRoles.row(one.getConversation(), last, place));
+      }
+      case KIND_NOT_SET -> throw new IllegalStateException("a finding of no kind");
+    }
+  }
+
+  private static void account(Withdrawal.Account found, boolean proven, AccountChange change) {
+    AccountRow old = found.getRow();
+    AccountRow now = change.guarded().get(found.getName());
+    if (proven && !found.getApart() && old.getGeneration() >= now.getGeneration()) {
+      change.put(found.getName(), old.toBuilder());
+    } else if (!now.getDisabled() && (old.getDisabled() || mayHaveEnded(now, old))) {
+      change.put(
+          found.getName(),
+          now.toBuilder()
+              .clearPasswordHash()
+              .setGeneration(Math.max(old.getGeneration(), now.getGeneration()) + 1)
+              .setDisabled(true)
+              .setLock(
+                  old.getDisabled()
+                      ? "locked: it is disabled in old data"
+                      : "locked: old data has another password, or has ended its tokens"));
+    }
+  }
+
+  /** Generations only rise, so data with an earlier one never had the present credentials. */
+  private static boolean mayHaveEnded(AccountRow now, AccountRow old) {
+    return old.getGeneration() > now.getGeneration()
+        || (old.getGeneration() == now.getGeneration()
+            && !now.getPasswordHash().isEmpty()
+            && !now.getPasswordHash().equals(old.getPasswordHash()));
+  }
+}

@@ -1,0 +1,214 @@
+package org.lattice.domain.restore;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.admin.AccountLog;
+import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.WithdrawalsProto.Coverage;
+import org.lattice.domain.proto.WithdrawalsProto.Findings;
+import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
+import org.lattice.domain.service.Services;
+import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Alarm;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Store;
+import org.lattice.replication.ReplicatedLog;
+
+/**
+ * Puts into the log what {@link WithdrawalSearch} found on this node. Its siblings may have found
+ * more or less, so it cannot go into their restored stores. The nodes take turns by their {@link
+ * #bid bids}, so that a lagging node's data is covered by the time that its turn comes. None serves
+ * until all are done, or have been silent for a while.
+ */
+public final class Withdrawals {
+  private static final int MOST_PER_ENTRY = 256;
+  private static final int ENTRY_BYTES = 256 << 10;
+  private static final long RETRY_NANOS = 50 * MILLI;
+  private static final long SILENT_NANOS = 10 * SECOND;
+  private static final Comparator<ByteString> ORDER =
+      ByteString.unsignedLexicographicalComparator();
+  private static final ByteString DONE = ByteString.copyFrom(new byte[Long.BYTES]);
+  private static final ByteString UNHEARD = ByteString.copyFrom(new byte[] {-1});
+
+  private final Settings settings;
+  private final Loop loop;
+  private final Supplier<@Nullable Services> serving;
+  private final Runnable statusChanged;
+  private final Alarm next;
+
+  /** Highest bid first. */
+  private final List<Findings> left = new ArrayList<>();
+
+  /** How many withdrawals of the first are in the log. */
+  private int taken;
+
+  private Runnable logged = () -> {};
+  private boolean working;
+
+  /** Those whose store was found to await nothing more. */
+  private @Nullable Services settled;
+
+  /** Each node's when this one last looked, and since when. */
+  private List<ByteString> bids = List.of();
+
+  private long bidsNanos;
+
+  /** {@code serving} gives null while the log cannot be used. */
+  public Withdrawals(
+      Settings settings, Loop loop, Supplier<@Nullable Services> serving, Runnable statusChanged) {
+    this.settings = settings;
+    this.loop = loop;
+    this.serving = serving;
+    this.statusChanged = statusChanged;
+    this.next = new Alarm(loop, this::step);
+  }
+
+  /** Marks a restored store, in the same way on every node that this release restores. */
+  public static void await(Store store) {
+    store.write(new Store.Batch().put(Keys.WITHDRAWING.of(), new byte[] {Stored.FORMAT}));
+  }
+
+  /** Comes before the node starts. {@code onLogged} runs once it needs them no longer. */
+  public void set(List<Findings> found, Runnable onLogged) {
+    left.addAll(found);
+    left.sort(Comparator.comparing(this::bid, ORDER.reversed()));
+    logged = onLogged;
+  }
+
+  public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
+    if (!status.serving() || isSettled()) {
+      return status;
+    }
+    if (!working) {
+      working = true;
+      next.after(0);
+    }
+    return new ReplicatedLog.Status(
+        status.term(),
+        status.leader(),
+        status.leading(),
+        false,
+        "taking away the access that ended after the backup");
+  }
+
+  private boolean isSettled() {
+    Services services = serving.get();
+    if (services == null) {
+      return false;
+    }
+    if (!services.equals(settled)
+        && left.isEmpty()
+        && !EndedRoles.areBeingLogged(services.ledger())
+        && !EndedRoles.areDue(services.ledger())) {
+      settled = services;
+    }
+    return services.equals(settled);
+  }
+
+  private void step() {
+    Services services = serving.get();
+    if (services == null) {
+      bids = List.of();
+      next.after(RETRY_NANOS);
+    } else if (isSettled()) {
+      working = false;
+      logged.run();
+      statusChanged.run();
+    } else {
+      var _ =
+          AccountLog.change(services, change -> fill(change, services.ledger().appliedIndex()))
+              .whenComplete(
+                  (count, failure) -> {
+                    boolean advanced = failure == null && count >= 0;
+                    taken += advanced ? count : 0;
+                    if (advanced && taken == left.getFirst().getWithdrawalsCount()) {
+                      left.removeFirst();
+                      taken = 0;
+                    }
+                    next.after(advanced ? 0 : RETRY_NANOS);
+                  });
+    }
+  }
+
+  /** Returns how many withdrawals the change deals with, or -1 if this is not the node's turn. */
+  private int fill(AccountChange change, long place) {
+    boolean awaited = change.read(Keys.WITHDRAWING.of()) != null;
+    if ((awaited && !takeTurn(change)) || left.isEmpty()) {
+      return -1;
+    }
+    Findings found = left.getFirst();
+    List<Withdrawal> rest = found.getWithdrawalsList().subList(taken, found.getWithdrawalsCount());
+    Coverage covered = Coverages.parse(change.read(Keys.COVERAGE.of()));
+    if (Coverages.covers(covered, found.getCoverage())) {
+      return rest.size();
+    }
+    // Once the domain has gone on, no old data is later than it.
+    boolean proven = awaited && found.getLater() && Coverages.covers(found.getCoverage(), covered);
+    int count = 0;
+    for (int bytes = 0; count < Math.min(rest.size(), MOST_PER_ENTRY) && bytes < ENTRY_BYTES; ) {
+      bytes += rest.get(count).getSerializedSize();
+      Verdicts.add(rest.get(count++), proven, place, change);
+    }
+    if (count == rest.size() && found.getWhole()) {
+      Coverage both = Coverages.union(covered, found.getCoverage());
+      change.write(Stored.put(Keys.COVERAGE.of(), both.toByteString()));
+    }
+    return count;
+  }
+
+  /** Otherwise it bids, gives up on a silent node, or ends the wait, if any of those is due. */
+  private boolean takeTurn(AccountChange change) {
+    List<ByteString> now = new ArrayList<>();
+    for (long node = 0; node < settings.nodeUrls().size(); node++) {
+      byte[] row = change.read(Keys.WITHDRAWING.of(node));
+      now.add(row == null ? UNHEARD : Stored.wrap(row));
+    }
+    if (!now.equals(bids)) {
+      bids = now;
+      bidsNanos = loop.nanos();
+    }
+    ByteString own = left.isEmpty() ? DONE : bid(left.getFirst());
+    ByteString highest = Collections.max(now, ORDER);
+    if (!now.get(settings.node()).equals(own)) {
+      change.write(Stored.put(Keys.WITHDRAWING.of((long) settings.node()), own));
+    } else if (highest.equals(DONE)) {
+      change.write(Stored.delete(Keys.WITHDRAWING.of()));
+      for (long node = 0; node < now.size(); node++) {
+        change.write(Stored.delete(Keys.WITHDRAWING.of(node)));
+      }
+    } else if (highest.equals(own)) {
+      return true;
+    } else if (loop.nanos() - bidsNanos >= SILENT_NANOS) {
+      change.write(Stored.put(Keys.WITHDRAWING.of((long) now.indexOf(highest)), DONE));
+    }
+    return false;
+  }
+
+  /**
+   * What is later than the backup goes first, an earlier restore's before one that may cover it,
+   * and of one epoch the log that went furthest. The end shows that the node is making progress.
+   */
+  private ByteString bid(Findings found) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(5 * Integer.BYTES + Long.BYTES)
+            .putInt(found.getLater() ? 2 : 1)
+            .putInt(Integer.MAX_VALUE - found.getCoverage().getEpochsCount())
+            .putInt(found.getEnd().getTerm())
+            .putLong(found.getEnd().getIndex())
+            .putInt(settings.node())
+            .putInt(taken)
+            .flip());
+  }
+}
