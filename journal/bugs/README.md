@@ -285,9 +285,15 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 58.7 | [The repeat of a write that 0.2.0 refused got 404](58.7-refusal-of-an-unknown-request.md) |
 | 59.10 | [A disabled editor had no status, even on her own domain](59.10-disabled-editor-has-no-status.md) |
 | 59.12 | [A change of password succeeded with a wrong current one](59.12-wrong-current-password-is-accepted.md) |
+| 60.1 | [A bare name invited a namesake](60.1-bare-name.md) |
+| 60.2 | [One misspelt invitation got everything after it refused](60.2-misspelt-invitation.md) |
+| 60.3 | [Two people typing in the title garbled it](60.3-two-in-the-title.md) |
 | 60.4 | [Undo after ticking another's box erased one's own typing](60.4-undo-after-a-tick.md) |
 | 60.5 | [Leaving an emptied new message deleted it](60.5-emptied-message.md) |
+| 60.6 | [Messages that were never shown were marked as read](60.6-unseen-marked-read.md) |
+| 60.7 | [An HTML export scrambled right-to-left sentences](60.7-direction-in-exports.md) |
 | 60.8 | [Playback called the undoer the writer](60.8-writer-of-restored-words.md) |
+| 60.9 | [Pasting turned "5 µg" into "5 mg", and letters into numbers](60.9-symbol-font-and-list-types.md) |
 | 60.10 | [An export showed a deleted message as empty and edited](60.10-markers-in-a-deleted-message.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](restore-ignored-the-owner.md) |
