@@ -7,7 +7,7 @@ The text was saved once and later repeats got the first answer, but `/v1/refused
 
 **Cause.** Since 29.8's fix a replacement makes other bytes. The restored copy does not know that the key is taken, so it holds the new form, and keeps its text when the history shows the old one in its place.
 
-**Fix.** The list leaves out a replacement that no host refused, if the checked history has one of that writer's which replaces the same items with the same text (`RefusedWriter`, `Replacements`).
+**Fix.** The list leaves out a replacement that no host refused, if the checked history has one of that writer's which replaces the same items with the same text (`UnsavedWriter`, `Replacements`).
 
 **Not chosen.** Not keeping the delta, which was the first idea. The log brings entries whose signatures have yet to be checked, so a host could have made held text disappear by forging a like one. Nor would it have helped with text that is kept already.
 

@@ -13,11 +13,18 @@
 **What went wrong on the way.** Storing first had twice been rejected for its cost, and a timer marked a writer complete after a second. Taking the last rule out, to see its test fail, lost a word under "saved": an update with the same number passed for the new delta.
 A store that fails could always have done that. So a carried-on writer's new deltas now count as saved only when the server, which compares their bytes, says so.
 
-**The server's copy**, which another device shows, could still regain a letter, since the deltas alone cannot tell which was meant. A listing now reads the history between their bases, a block in each step, and moves the typed text past others' inserts (`RefusedWriter`).
+**The server's copy**, which another device shows, could still regain a letter, since the deltas alone cannot tell which was meant. A listing now reads the history between their bases, a block in each step, and moves the typed text past others' inserts (`UnsavedWriter`).
 The writer's last saved deltas may have been ordered after those bases, though it counted them, so `OthersInserts` takes them back past the others. A base counts only with its hash, so someone who was removed cannot probe later versions. No log entry does anything new.
 
-Where the positions cannot be known, no letter is dropped, as before: if a base is not in this history, if some of the writer's deltas were discarded or never arrived, or past about 30,000 inserts by others while a saved delta was on its way.
-A discard leaves an empty row to say so, since a delta without text has no row either. Discards from before this fix left none. A test in `RefusedAcrossBasesTest` shows the letter that a discard leaves, and is expected to fail.
+Where the positions cannot be known, no letter is dropped, as before: if a base is not in this history, if some of the writer's deltas never arrived, or past about 30,000 inserts by others while a saved delta was on its way.
+
+**After a discard**, later deltas still count the discarded items, and others' inserts do not. Until 0.4.0 a discard left only a mark that said "positions unknown". Now each delta leaves its *outline*: its base, and where it inserted how many items, without the text.
+A listing takes the outlines first, as items of the writer's whose text is unknown. Guessing the place was no option: it can drop a letter that was never deleted, which is worse.
+The outlines lie under the mark's key, where 0.3.0 reads nothing, so they need no new format. 0.3.0 writes an empty mark and this release a non-empty one, so after any discard without outlines the writer's positions stay unknown.
+They cost a row of about 130 bytes for each discarded delta, for ever, beside the link that each has already. Past about 30,000 discarded keystrokes of one writer, a listing gives up following them.
+
+**What has no fix.** If a restore has lost the versions between two bases, the server never learns what others inserted there. Bob types `wordz` at 1, and deletes at 5 on a later version. Had Alice changed only the title, he deleted the `z`. Had she put two letters in front, he deleted the `r`.
+The server holds the same two deltas in both cases, but for a hash. So it keeps both letters. The device that typed them has the right text, and shows that. A test in `RefusedAcrossBasesTest` is expected to fail on this.
 
 **Tests.** `client.test.ts`: "takes keys" (two) and "refused text lacks a letter". `placement.test.ts`: "after a crash", "are all saved", "a failed store", "stored typing reads as it stood", and the seeded cases, which compare the stored text with the document's.
 `refusals.test.ts`: "leaves the caret". `RefusedAcrossBasesTest`, and `tests/system/clients/refused_text_regains_a_deleted_letter.mjs`.

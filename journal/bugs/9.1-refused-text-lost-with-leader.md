@@ -6,6 +6,6 @@
 
 **Fix.** It repeats them until the ledger shows that each is kept, and only then passes the refusal on.
 
-**Test.** `FinalAnswersTest.aRefusedWritersLaterTextIsKeptThoughTheLeaderIsLost`.
+**Test.** `FinalAnswersTest.aUnsavedWritersLaterTextIsKeptThoughTheLeaderIsLost`.
 
 **Cost.** Such an answer waits for a commit.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TypedItems {
   /** Told of each stretch in order. */
   interface Reader {
-    /** Items that the writer did not insert. */
+    /** Items that the writer did not insert, or whose text is not known. */
     void gap();
 
     /** Code points that the writer inserted and did not delete. */
@@ -23,6 +23,9 @@ final class TypedItems {
 
   /** Further than any delta's steps can reach. */
   private static final long ENDLESS = Long.MAX_VALUE / 2;
+
+  /** Stands for the text of items that the writer inserted and has discarded. */
+  private static final int[] UNKNOWN = {};
 
   /** A stretch of inserted items, a gap, or two parts in a row. */
   private static final class Part {
@@ -97,6 +100,10 @@ final class TypedItems {
     Part added = new Part(items, 0, items.length);
     added.marks = marks;
     root = insert(cut(root, position), position, added);
+  }
+
+  void addUnknown(long position, int count) {
+    root = insert(cut(root, position), position, new Part(UNKNOWN, 0, count));
   }
 
   /** Someone else inserts before the item that has so many of others' on its left. */
@@ -203,7 +210,7 @@ final class TypedItems {
     if (part.height > 0) {
       read(part.open().left(), reader);
       read(part.right(), reader);
-    } else if (part.items == null) {
+    } else if (part.items == null || part.items.length == 0) {
       reader.gap();
     } else if (!part.deleted) {
       reader.text(part.items, part.from, part.from + (int) part.length, part.marks);

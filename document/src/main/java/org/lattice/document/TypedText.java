@@ -4,12 +4,15 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +28,9 @@ public final class TypedText {
   private static final String TITLE = "title";
   private static final int MESSAGE_BYTES = 320;
   private static final int ADDRESS_BYTES = 128;
+
+  /** A delta must have an operation. */
+  private static final List<Op> NO_EDIT = List.of(new Op.DeleteMessage(1));
 
   private final Map<Long, Typing> messages = new LinkedHashMap<>();
   private final Set<String> formattedAddresses = new LinkedHashSet<>();
@@ -53,17 +59,65 @@ public final class TypedText {
                     && !Marks.of(format.attributes()).equals(Marks.NONE));
   }
 
+  /**
+   * Where a delta inserted, without what. Each insert becomes a deletion of as many items, and all
+   * else is left out. With it, later deltas can be followed though this one's text is gone.
+   */
+  public static Delta outline(Delta delta) {
+    List<Op> ops = new ArrayList<>();
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.Edit edit) {
+        List<Step> steps = new ArrayList<>();
+        long keep = 0;
+        for (Step step : edit.steps()) {
+          keep += step.keep();
+          if (step instanceof Step.Insert) {
+            steps.add(new Step.Delete(Ints.saturatedCast(keep), step.count()));
+          }
+          keep = step instanceof Step.Insert ? 0 : keep + step.count();
+        }
+        if (!steps.isEmpty()) {
+          ops.add(new Op.Edit(edit.message(), steps));
+        }
+      }
+    }
+    return Delta.of(
+        delta.writer(),
+        delta.number(),
+        delta.baseVersion(),
+        delta.baseHash(),
+        delta.previous(),
+        ops.isEmpty() ? NO_EDIT : ops);
+  }
+
+  /** Takes an {@link #outline} in its delta's place. */
+  public void addOutline(Delta outline, long frame) {
+    for (Op op : outline.ops()) {
+      if (op instanceof Op.Edit edit) {
+        change(edit, frame, typing -> typing.addOutline(edit));
+      }
+    }
+  }
+
   public void add(Delta delta, long frame) {
     for (Op op : delta.ops()) {
       if (op instanceof Op.Edit edit) {
-        Typing typing = messages.computeIfAbsent(edit.message(), _ -> new Typing());
-        typingBytes -= typing.weight();
-        typing.add(frame, edit);
-        typingBytes += typing.weight();
+        change(edit, frame, typing -> typing.add(edit));
       } else if (op instanceof Op.SetAttribute set && set.key().equals(TITLE)) {
         title = set.value();
       }
     }
+  }
+
+  private void change(Op.Edit edit, long frame, Consumer<Typing> change) {
+    Typing typing = messages.computeIfAbsent(edit.message(), _ -> new Typing());
+    typingBytes -= typing.weight();
+    if (frame != typing.frame) {
+      typing.settle();
+      typing.frame = frame;
+    }
+    change.accept(typing);
+    typingBytes += typing.weight();
   }
 
   /** Someone else inserted items. The position leaves out what these deltas inserted. */
@@ -96,11 +150,16 @@ public final class TypedText {
     private TypedItems items = new TypedItems();
     private long frame;
 
-    void add(long newFrame, Op.Edit edit) {
-      if (newFrame != frame) {
-        settle();
-        frame = newFrame;
+    void addOutline(Op.Edit edit) {
+      long position = 0;
+      for (Step step : edit.steps()) {
+        position += step.keep();
+        items.addUnknown(position, step.count());
+        position += step.count();
       }
+    }
+
+    void add(Op.Edit edit) {
       long position = 0;
       for (Step step : edit.steps()) {
         position += step.keep();

@@ -19,6 +19,8 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
+import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.platform.Store;
 
 class InboxTest extends Story {
   private final User alicesClient = federation.user(ALICE);
@@ -86,6 +88,49 @@ class InboxTest extends Story {
     alice.edit(edit -> edit.delete(FIRST_MESSAGE, 201, 10).insert(FIRST_MESSAGE, 201, "secret"));
     assertThat(ids("postgres")).isEmpty();
     assertThat(ids("secret")).containsExactly(PAD);
+  }
+
+  @Test
+  void wordsInQuotationMarksAreFoundAsAPhrase() {
+    alicesClient.create("apart", "over and over they fail", List.of(BOB));
+    alice.edit(
+        edit -> edit.insert(FIRST_MESSAGE, 1, "fail, " + "so ".repeat(20) + "Fail \nover 5\""));
+
+    assertThat(ids("absent")).isEmpty(); // This leaves filters.
+    assertThat(ids("fail over")).hasSize(2);
+    for (String query : List.of("\"fail over\"", "so “FAIL  över”", "„fail ov", "5\"")) {
+      assertThat(ids(query)).as(query).containsExactly(PAD);
+    }
+    assertThat(first("\"fail over\"").snippet()).startsWith("…").endsWith("so Fail over 5\"");
+    assertThat(ids("\"over fail\"")).isEmpty();
+    assertThat(ids("\"\"")).isEmpty();
+  }
+
+  @Test
+  void anInboxThatLeavesOutItsOldestConversationsSaysSo() {
+    InboxQuery query = new InboxQuery("", null, "", 1);
+    assertThat(list(query).partial()).isFalse();
+    Store.Batch rows = new Store.Batch();
+    byte[] row =
+        ConversationRow.newBuilder()
+            .setFormat(Stored.FORMAT)
+            .addLocals("bea@b.test")
+            .setHash(alice.hash())
+            .build()
+            .toByteArray();
+    for (int i = 0; i < 200_000; i++) {
+      rows.put(Keys.INBOX.of("bea@b.test", A + "/old" + i), Keys.NOTHING);
+      rows.put(Keys.CONVERSATION.of(A + "/old" + i), row);
+    }
+    federation.domain(B).leader().storage().store().write(rows);
+
+    InboxPage page =
+        federation
+            .domain(B)
+            .call(d -> new Inbox(d, "bea@b.test").list(new InboxQuery("bea@", null, "", 1)));
+
+    assertThat(page.conversations()).extracting(Summary::id).containsExactly(PAD);
+    assertThat(page.partial()).isTrue();
   }
 
   @Test

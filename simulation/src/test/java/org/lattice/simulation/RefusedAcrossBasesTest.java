@@ -18,7 +18,12 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.Step;
 import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.HeldTexts;
 import org.lattice.domain.program.RefusedTexts;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** Bob's refused deltas have several bases, since Alice changes the conversation as he types. */
@@ -73,29 +78,65 @@ class RefusedAcrossBasesTest extends CallStory {
   void textThatWasDiscardedMisplacesNoLaterDelete() {
     make(insert(0, "discarded"));
     refuseTheRest();
-    await(new RefusedTexts(nodeOf(BOB).domain(), BOB).discard("a.test:pad:7"));
+    discard();
     make(insert(9, "ab"));
     alicesEdit(insert(1, "!"));
     make(delete(11));
-    send(deltas.size());
-    federation.runFor(ofSeconds(3));
+    sendTheRest();
+
+    assertThat(texts()).containsExactly("ab");
+  }
+
+  @Test
+  void aLetterThatWasDeletedAfterADiscardIsGoneToo() {
+    make(insert(0, "discarded"));
+    refuseTheRest();
+    discard();
+    make(insert(9, "wordz"));
+    alicesEdit(insert(1, "!"));
+    make(delete(13));
+    sendTheRest();
+
+    assertThat(texts()).containsExactly("word");
+  }
+
+  @Test
+  void aDiscardThatLeftNoOutlineMisplacesNoLaterDelete() {
+    make(insert(0, "discarded"));
+    refuseTheRest();
+    List<Row> asAnEarlierRelease =
+        List.of(
+            Stored.delete(Keys.KEPT.of(BOB, PAD, WRITER.id(), 1L)),
+            Stored.put(Refusals.discardedKey(PAD, WRITER), ByteString.EMPTY));
+    await(nodeOf(BOB).domain().call(s -> s.leadership().request(Stored.write(asAnEarlierRelease))));
+    make(insert(9, "x"));
+    sendTheRest();
+    discard();
+    make(insert(10, "ab"));
+    alicesEdit(insert(1, "!"));
+    make(delete(12));
+    sendTheRest();
 
     assertThat(texts()).containsExactly("ab");
   }
 
   @Test
   @ExpectedToFail(
-      value = "6.5: positions cannot be followed past a delta that was discarded",
+      value = "6.5: what others inserted between two lost versions cannot be known",
       withExceptions = AssertionError.class)
-  void aLetterThatWasDeletedAfterADiscardIsGoneToo() {
-    make(insert(0, "discarded"));
-    refuseTheRest();
-    await(new RefusedTexts(nodeOf(BOB).domain(), BOB).discard("a.test:pad:7"));
-    make(insert(9, "wordz"));
-    alicesEdit(insert(1, "!"));
-    make(delete(13));
-    send(deltas.size());
+  void aLetterThatWasDeletedOnAVersionThatARestoreLostIsGoneToo() {
+    List<ByteString> backups = List.of(backUp(A), backUp(B));
+    make(insert(1, "wordz"));
+    alicesEdit(insert(0, "So"));
+    make(delete(7));
+    federation.domain(A).restore(backups.get(0), 3);
+    federation.domain(B).restore(backups.get(1), 3);
+    federation.runFor(ofSeconds(30));
+    save(new Op.SetParticipant(BOB, Role.READER));
     federation.runFor(ofSeconds(3));
+    RawClient again = new RawClient(federation, BOB);
+    deltas.forEach(delta -> again.submit(PAD, delta));
+    federation.runFor(ofSeconds(30));
 
     assertThat(texts()).containsExactly("word");
   }
@@ -103,9 +144,46 @@ class RefusedAcrossBasesTest extends CallStory {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void anyTypingReadsAsItStoodThoughEarlierDeltasWereSavedLate(int seed) {
+    int saved = 4 * (seed - 1);
+    List<Cell> cells = typeAtRandom(seed, saved);
+    refuseTheRest();
+
+    assertThat(texts()).containsExactly(textAfter(saved, cells));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void alsoAfterItsStartWasDiscarded(int seed) {
+    int saved = 4 * (seed - 1);
+    List<Cell> cells = typeAtRandom(seed, saved);
+    refuseThrough(saved + 8);
+    discard();
+    send(saved + 15);
+    federation.runFor(ofSeconds(3));
+    discard();
+    sendTheRest();
+
+    assertThat(texts()).containsExactly(textAfter(saved + 15, cells));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void alsoWhileItIsHeld(int seed) {
+    int saved = 4 * (seed - 1);
+    List<Cell> cells = typeAtRandom(seed, saved);
+    federation.runFor(ofSeconds(3));
+    federation.linkDown(A);
+    sendTheRest();
+
+    assertThat(await(new HeldTexts(nodeOf(BOB).domain(), BOB).list("")).texts())
+        .extracting(HeldTexts.Text::text)
+        .containsExactly(textAfter(saved, cells));
+  }
+
+  /** Makes 40 deltas beyond those that are saved. */
+  private List<Cell> typeAtRandom(int seed, int saved) {
     Random random = new Random(seed);
     List<Cell> cells = new ArrayList<>(List.of(new Cell(">", 0)));
-    int saved = 4 * (seed - 1);
     for (int step = 0; deltas.size() < saved + 40; step++) {
       String letter = Character.toString(0x4e00 + step);
       int at = random.nextInt(cells.size() + 1);
@@ -128,11 +206,22 @@ class RefusedAcrossBasesTest extends CallStory {
       }
     }
     awaitSaved(saved);
-    refuseTheRest();
+    return cells;
+  }
 
+  private static String textAfter(int number, List<Cell> cells) {
     String places =
-        cells.stream().map(cell -> cell.number() > saved ? cell.letter() : "_").collect(joining());
-    assertThat(texts()).containsExactly(places.replaceAll("^_+|_+$", "").replaceAll("_+", " … "));
+        cells.stream().map(cell -> cell.number() > number ? cell.letter() : "_").collect(joining());
+    return places.replaceAll("^_+|_+$", "").replaceAll("_+", " … ");
+  }
+
+  private void discard() {
+    await(new RefusedTexts(nodeOf(BOB).domain(), BOB).discard("a.test:pad:7"));
+  }
+
+  private void sendTheRest() {
+    send(deltas.size());
+    federation.runFor(ofSeconds(3));
   }
 
   private void make(Op op) {
@@ -162,8 +251,12 @@ class RefusedAcrossBasesTest extends CallStory {
   }
 
   private void refuseTheRest() {
+    refuseThrough(deltas.size());
+  }
+
+  private void refuseThrough(int number) {
     federation.linkDown(B);
-    send(deltas.size());
+    send(number);
     save(new Op.SetParticipant(BOB, Role.READER));
     federation.heal(B);
     federation.await("it is refused", () -> !bob.received(ServerMessage::hasRefused).isEmpty());

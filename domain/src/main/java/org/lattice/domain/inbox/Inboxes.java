@@ -151,17 +151,15 @@ public final class Inboxes implements Ledger.Listener {
     }
   }
 
-  /** A departure takes the conversation off the list before the host has heard of it, */
+  /** The author's other devices show what is held, and a departure takes it off their lists. */
   @Override
   public void held(ConversationCopy copy, WriterId writer) {
-    if (watchers.containsKey(writer.author())
-        && Access.isLeaving(copy, writer)
-        && mark(writer.author(), copy.id())) {
+    if (mark(writer.author(), copy.id())) {
       batcher.request();
     }
   }
 
-  /** and the host's refusal brings it back. */
+  /** The host's refusal of a departure brings the conversation back. */
   @Override
   public void refused(ConversationCopy copy, Refusal refusal) {
     if (watchers.containsKey(refusal.getAuthor())

@@ -170,7 +170,10 @@ final class Listing {
 
   private InboxPage page() {
     List<String> given = found.keySet().stream().map(Place::conversation).toList();
-    return new InboxPage(List.copyOf(found.values()), walk.isOver() ? null : walk.endPage(given));
+    return new InboxPage(
+        List.copyOf(found.values()),
+        walk.isOver() ? null : walk.endPage(given),
+        order != null && order.isPartial());
   }
 
   private boolean isFull() {

@@ -23,6 +23,8 @@ final class Order {
   private final TreeSet<Place> sorted = new TreeSet<>();
   private byte @Nullable [] nextKey;
 
+  private boolean partial;
+
   /** Whether the {@link TrigramBuilder} has been given it. */
   boolean primed;
 
@@ -62,7 +64,13 @@ final class Order {
     }
     if (place != null && sorted.add(place) && sorted.size() > MOST_PLACES) {
       places.remove(sorted.removeLast().conversation());
+      partial = true;
     }
+  }
+
+  /** Whether any conversation has been left out. */
+  boolean isPartial() {
+    return partial;
   }
 
   @Nullable Place after(Place place) {

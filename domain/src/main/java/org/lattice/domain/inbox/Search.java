@@ -8,10 +8,14 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.domain.text.Folding;
@@ -19,8 +23,8 @@ import org.lattice.domain.text.Spellings;
 import org.lattice.platform.Store;
 
 /**
- * Looks through one conversation, a little at a time. It matches if each word is somewhere in its
- * title, its participants' addresses or its messages, once both are folded.
+ * Looks through one conversation, a little at a time. It matches if each word or phrase is
+ * somewhere in its title, its participants' addresses or its messages, once both are folded.
  */
 final class Search {
   private static final int MOST_QUERY_LENGTH = 200;
@@ -30,7 +34,14 @@ final class Search {
   /** A long message is read in pieces, which overlap so that no word falls between two. */
   private static final int OVERLAP = 8 * MOST_QUERY_LENGTH;
 
+  /** A phrase in quotation marks, which may still lack the closing one, or else a word. */
+  private static final Pattern TERM =
+      Pattern.compile("[\"“”„«»]([^\"“”„«»]+)[\"“”„«»]?|\\S+", Pattern.UNICODE_CHARACTER_CLASS);
+
+  private static final CharMatcher BLANK = CharMatcher.whitespace();
+
   private final List<String> words;
+  private final Map<String, Pattern> phrases = new HashMap<>();
   private final List<String> missing;
   private final ByteString startHash;
   private final Trigrams trigrams = new Trigrams();
@@ -68,13 +79,19 @@ final class Search {
     return new Search(List.of("A"), document);
   }
 
+  /** A phrase counts as one word, with a space between its parts. */
   static List<String> words(String query) {
     checkArgument(
         query.length() <= MOST_QUERY_LENGTH, "q has at most %s characters", MOST_QUERY_LENGTH);
-    Splitter splitter = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
-    List<String> words = splitter.splitToList(fold(query));
+    List<String> words =
+        TERM.matcher(query)
+            .results()
+            .map(term -> fold(term.group(1) != null ? term.group(1) : term.group()))
+            .map(term -> BLANK.trimAndCollapseFrom(term, ' '))
+            .filter(term -> !term.isEmpty())
+            .toList();
     // A query of accents alone finds nothing, where no words would find everything.
-    return words.isEmpty() ? splitter.splitToList(query) : words;
+    return words.isEmpty() ? Splitter.on(BLANK).omitEmptyStrings().splitToList(query) : words;
   }
 
   /** Returns whether more remains. */
@@ -136,16 +153,30 @@ final class Search {
     if (inMessage.addAll(found) && inMessage.size() > snippetWords) {
       snippetWords = inMessage.size();
       if (match == null || match.message() != message) {
-        int index = Folding.originalIndex(text, folded.indexOf(found.getFirst()));
+        int index = Folding.originalIndex(text, indexOf(found.getFirst(), folded));
         match = new Match(message, Snippets.at(text, index));
       }
     }
   }
 
   private List<String> find(String folded) {
-    List<String> found = words.stream().filter(folded::contains).toList();
+    List<String> found = words.stream().filter(word -> indexOf(word, folded) >= 0).toList();
     missing.removeAll(found);
     trigrams.add(folded);
     return found;
+  }
+
+  private int indexOf(String word, String folded) {
+    if (word.indexOf(' ') < 0) {
+      return folded.indexOf(word);
+    }
+    Matcher phrase = phrases.computeIfAbsent(word, Search::withAnyBlanks).matcher(folded);
+    return phrase.find() ? phrase.start() : -1;
+  }
+
+  private static Pattern withAnyBlanks(String phrase) {
+    return Pattern.compile(
+        Splitter.on(' ').splitToStream(phrase).map(Pattern::quote).collect(joining("\\s++")),
+        Pattern.UNICODE_CHARACTER_CLASS);
   }
 }

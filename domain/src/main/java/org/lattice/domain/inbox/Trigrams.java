@@ -32,7 +32,8 @@ final class Trigrams {
     for (String word : words) {
       for (int i = 0; i + 2 < word.length(); i++) {
         int bit = hash(word, i) & mask;
-        if ((row[HEADER_BYTES + bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {
+        boolean inOneWord = word.indexOf(' ', i, i + 3) < 0; // A phrase takes any blanks.
+        if (inOneWord && (row[HEADER_BYTES + bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {
           return true;
         }
       }

@@ -82,17 +82,33 @@ public final class Refusals {
     return kept.isEmpty() ? null : Stored.delta(kept).link();
   }
 
-  /** Whether all these deltas were refused here, and have no kept row only for lack of text. */
+  /**
+   * Whether all these deltas were refused here, and lack a row or outline only for lack of text.
+   */
   public boolean hadNoText(ConversationCopy copy, WriterId writer, List<Long> numbers) {
     return numbers.isEmpty()
-        || (store.get(discardedKey(copy.id(), writer)) == null
+        || (isOutlined(copy.id(), writer)
             && numbers.stream()
                 .allMatch(n -> store.get(Keys.REFUSED_LINK.of(copy.id(), writer, n)) != null));
   }
 
-  /** An empty row here says that some of the writer's text was discarded. No delta has number 0. */
+  /** Whether each of the writer's deltas that was discarded has left its outline. */
+  public boolean isOutlined(String conversation, WriterId writer) {
+    byte[] mark = store.get(discardedKey(conversation, writer));
+    return mark == null || mark.length > 0;
+  }
+
+  /**
+   * A row here says that some of the writer's text was discarded. No delta has number 0. Earlier
+   * releases, which keep no outlines, leave it empty.
+   */
   public static byte[] discardedKey(String conversation, WriterId writer) {
     return Keys.REFUSED_LINK.of(conversation, writer, 0L);
+  }
+
+  /** The row here has the {@link TypedText#outline} of a delta that was discarded. */
+  public static byte[] outlineKey(String conversation, WriterId writer, long number) {
+    return Keys.REFUSED_LINK.of(conversation, writer, 0L, number);
   }
 
   void deny(ConversationCopy copy, Denial denial) {

@@ -70,7 +70,7 @@ public final class Inbox {
                 new Unread(
                     page.conversations().size(),
                     page.conversations().stream().mapToLong(Summary::unread).sum(),
-                    page.next() != null));
+                    page.next() != null || page.partial()));
   }
 
   /** Marking an earlier version than before changes nothing. */

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.program.HeldTexts;
 import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.text.Spellings;
@@ -28,8 +29,8 @@ final class Costs {
   /** So an account makes few tokens at once: of those that cross, all but one start again. */
   private static final int TOKEN_BYTES = 8 << 20;
 
-  /** A page of refused text, as it is gathered and as text. */
-  private static final int REFUSED_BYTES = 24 << 20;
+  /** A page of held or refused text, as it is gathered and as text. */
+  private static final int TEXTS_BYTES = 24 << 20;
 
   private Costs() {}
 
@@ -68,13 +69,16 @@ final class Costs {
     return switch (route.path()) {
       case "/v1/conversations", "/v1/unread" ->
           new Cost(services.inboxes().listingBytes(call.address()), 0, true);
+      case "/v1/held" -> ofTexts(HeldTexts.isLittle(services.ledger(), call.address()));
       case "/v1/refused" ->
-          RefusedTexts.isLittle(services.ledger().store(), call.address())
-              ? new Cost(READ_BYTES, 0)
-              : new Cost(REFUSED_BYTES, 0, true);
+          ofTexts(RefusedTexts.isLittle(services.ledger().store(), call.address()));
       case "/v1/tokens" -> new Cost(READ_BYTES, 0);
       default -> NOTHING;
     };
+  }
+
+  private static Cost ofTexts(boolean little) {
+    return little ? new Cost(READ_BYTES, 0) : new Cost(TEXTS_BYTES, 0, true);
   }
 
   private static Cost ofConversation(Call call, UserApi.Route route) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.program.HeldTexts;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.text.Spellings;
@@ -13,7 +14,7 @@ import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 
-/** An account's list of conversations, what it has read, and its refused text. */
+/** An account's list of conversations, what it has read, and its held and refused text. */
 final class InboxCalls {
   private static final int USUAL_LIMIT = 50;
   private static final int MOST_LIMIT = 200;
@@ -34,13 +35,15 @@ final class InboxCalls {
       @Nullable String parent,
       CopyStatus copy) {}
 
-  private record Page(List<Entry> conversations, @Nullable String next) {}
+  private record Page(List<Entry> conversations, @Nullable String next, boolean partial) {}
 
   private record Mark(Long version) {}
 
   private record Refused(String id, String conversation, String reason, String text, long timeMs) {}
 
   private record RefusedPage(List<Refused> refused, boolean more) {}
+
+  private record HeldPage(List<HeldTexts.Text> held, @Nullable String next) {}
 
   private InboxCalls() {}
 
@@ -66,7 +69,8 @@ final class InboxCalls {
                                 page.copies().stream().map(CopyStatus::of),
                                 InboxCalls::entry)
                             .toList(),
-                        page.next())));
+                        page.next(),
+                        page.partial())));
   }
 
   static CompletableFuture<Response> unread(Call call) {
@@ -77,6 +81,13 @@ final class InboxCalls {
     return new Inbox(call.domain(), call.address())
         .markRead(call.conversation(), call.request().json(Mark.class).version())
         .thenApply(_ -> Response.empty(204));
+  }
+
+  static CompletableFuture<Response> held(Call call) {
+    return new HeldTexts(call.domain(), call.address())
+        .list(call.request().query("after", ""))
+        .thenCompose(
+            page -> call.render(() -> Bodies.json(new HeldPage(page.texts(), page.next()))));
   }
 
   static CompletableFuture<Response> refused(Call call) {

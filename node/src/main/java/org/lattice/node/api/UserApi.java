@@ -111,6 +111,7 @@ public final class UserApi {
         new Route("GET", "/v1/addresses/{address}", PeopleCalls::lookUp),
         new Route("GET", "/v1/unread", InboxCalls::unread),
         new Route("GET", "/v1/events", EventStream::ofInbox),
+        new Route("GET", "/v1/held", InboxCalls::held, "after"),
         new Route("GET", "/v1/refused", InboxCalls::refused),
         new Route("DELETE", "/v1/refused/{id}", InboxCalls::discard),
         new Route("GET", "/v1/tokens", TokenCalls::list),

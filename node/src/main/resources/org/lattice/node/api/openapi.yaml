@@ -156,7 +156,7 @@ paths:
       parameters:
         - name: q
           in: query
-          description: Words that must each occur in the title, an address or a message, whatever their case and accents.
+          description: Words that must each occur in the title, an address or a message, whatever their case and accents. Words in quotation marks must stand together.
           schema: { type: string, maxLength: 200 }
         - name: parent
           in: query
@@ -178,8 +178,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [conversations]
+                required: [conversations, partial]
                 properties:
+                  partial:
+                    type: boolean
+                    description: Whether you have over 200,000 conversations, so that the least recent were left out of all pages.
                   conversations: { type: array, items: { $ref: "#/components/schemas/InboxEntry" } }
                   next: { type: string }
         default: { $ref: "#/components/responses/Error" }
@@ -554,6 +557,39 @@ paths:
           content:
             text/event-stream:
               schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/held:
+    get:
+      operationId: listHeld
+      summary: Edits of yours, from any device or program, that your server holds until their host answers
+      parameters:
+        - name: after
+          in: query
+          description: The `next` of the page before.
+          schema: { type: string }
+      responses:
+        "200":
+          description: One item for each editor or write, or for each part of a very long one. Only a page without `next` is the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [held]
+                properties:
+                  next: { type: string }
+                  held:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, conversation, writer, first, last, text]
+                      properties:
+                        id: { type: string, description: Its id under `/v1/refused` if the host refuses it. }
+                        conversation: { $ref: "#/components/schemas/ConversationId" }
+                        writer: { type: integer, description: The editor's session or the write. }
+                        first: { type: integer, description: The number of the writer's first delta in this item. It grows as the host saves them. }
+                        last: { type: integer, description: The number of its last. }
+                        text: { type: string, description: What was typed. It is empty if the edits only change people or what was there before. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/refused:

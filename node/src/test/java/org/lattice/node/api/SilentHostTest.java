@@ -2,6 +2,7 @@ package org.lattice.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +49,20 @@ class SilentHostTest {
   @AfterAll
   static void stop() {
     federation.close();
+  }
+
+  @Test
+  void aHeldWriteIsListedOnEveryNodeForItsAuthorAlone() throws Exception {
+    String post = "{'text':'Is <b>anyone</b> there?'}";
+    assertThat(bob.call("POST " + PAD + "/messages?wait=0", post).status()).isEqualTo(202);
+
+    for (URI node : b.urls()) {
+      Program.Answer held = bob.through(node).call("GET held").ok();
+      assertThat(held.all("text")).containsExactly("Is <b>anyone</b> there?");
+      assertThat(held.at("/held/0/conversation")).isEqualTo("a.test/pad");
+    }
+    assertThat(Program.signUp(b, "bea").call("GET held").ok().all("text")).isEmpty();
+    assertThat(bob.call("GET held?after=nonsense").status()).isEqualTo(400);
   }
 
   /** Were each to keep the memory for an answer, most would give up waiting for the others'. */

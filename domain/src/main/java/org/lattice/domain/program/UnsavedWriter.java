@@ -19,13 +19,14 @@ import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /**
- * Reads one writer's refused deltas, with the history between their bases, which says how others'
- * inserts moved the writer's text. Where that cannot be known, no later delete drops a letter.
+ * Reads one writer's held or refused deltas, with the history between their bases, which says how
+ * others' inserts moved the writer's text. Where that cannot be known, no later delete drops a
+ * letter.
  *
  * <p>A base counts only with its hash, which proves that the writer had seen it. So someone who has
  * been removed learns nothing of later versions.
  */
-final class RefusedWriter {
+final class UnsavedWriter {
   private static final int MOST_SKIPPED = 1024;
 
   private final TypedText typed;
@@ -58,7 +59,7 @@ final class RefusedWriter {
   /** The base up to which {@link #typed} has others' inserts. */
   private long reached;
 
-  RefusedWriter(Ledger ledger, String conversation, TypedText typed) {
+  UnsavedWriter(Ledger ledger, String conversation, TypedText typed) {
     this.typed = typed;
     this.ledger = ledger;
     this.conversation = conversation;
@@ -75,6 +76,23 @@ final class RefusedWriter {
     if (isSaved && delta.equals(compared)) {
       return;
     }
+    follow(delta);
+    typed.add(delta, frame);
+  }
+
+  /** Takes the {@link TypedText#outline} of a delta that was discarded. */
+  void addOutline(Delta outline) {
+    follow(outline);
+    typed.addOutline(outline, frame);
+  }
+
+  /** Some deltas will be left out. */
+  void loseTrack() {
+    isLost = true;
+    frame++;
+  }
+
+  private void follow(Delta delta) {
     if (last == null) {
       firstNumber = delta.number();
       readVersion = reached = delta.baseVersion();
@@ -83,7 +101,6 @@ final class RefusedWriter {
       frame += isLost && delta.baseVersion() != last.baseVersion() ? 1 : 0;
       skip(last.number() + 1, delta.number());
     }
-    typed.add(delta, frame);
     last = delta;
   }
 
@@ -131,19 +148,16 @@ final class RefusedWriter {
     return segment.versionsAfter(version - 1).getFirst().entry().delta();
   }
 
-  /** Finds the writer's last saved delta, which its refused ones count even before their bases. */
+  /** Finds the writer's last saved delta, which its unsaved ones count even before their bases. */
   private void begin(ConversationCopy copy, Delta next) {
     Refusal refusal = ledger.refusals().of(copy, next.writer());
-    if (refusal == null || refusal.getNumber() > firstNumber) {
-      isLost = true;
-      return;
-    }
+    long firstUnsaved = refusal == null ? firstNumber : Math.min(firstNumber, refusal.getNumber());
     Conversation document = ledger.documents().of(copy);
-    boolean hasSaved = document.lastNumber(next.writer()) == refusal.getNumber() - 1;
+    boolean hasSaved = document.lastNumber(next.writer()) == firstUnsaved - 1;
     if (hasSaved) {
       savedVersion = document.lastVersion(next.writer());
-      isLost = savedVersion == 0 && refusal.getNumber() > 1;
-      skip(refusal.getNumber(), firstNumber);
+      isLost = savedVersion == 0 && firstUnsaved > 1;
+      skip(firstUnsaved, firstNumber);
       inserts = new OthersInserts(next.writer());
     } else {
       isLost = !checkMore(copy);
