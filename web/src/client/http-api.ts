@@ -52,12 +52,31 @@ export interface InboxQuery {
 export interface InboxPage {
   readonly conversations: readonly InboxEntry[];
   readonly next?: string | null;
+  /** Whether the account has so many that the least recent were left out. */
+  readonly partial?: boolean;
 }
 
 export interface ChangesPage {
   readonly changes: readonly Change[];
   /** Whether the conversation had later versions when it was read. */
   readonly more: boolean;
+}
+
+/** One writer's edits that the account's server holds, and that their host has not answered. */
+export interface HeldText {
+  readonly id: string;
+  readonly conversation: string;
+  readonly writer: number;
+  /** The numbers of its first and last delta. */
+  readonly first: number;
+  readonly last: number;
+  /** Empty if they change only people, or what was there before. */
+  readonly text: string;
+}
+
+export interface HeldPage {
+  readonly held: readonly HeldText[];
+  readonly next?: string;
 }
 
 export interface RefusedText {
@@ -158,14 +177,16 @@ export class HttpApi {
   /** The latest conversations. A search's pages may be short or empty, so this reads on. */
   async inbox({ limit, ...filter }: InboxQuery, wanted = () => true): Promise<InboxPage> {
     const entries = new Map<string, InboxEntry>();
+    let partial = false;
     let after: string | undefined;
     do {
       const query = { ...filter, after, limit: Math.min(limit - entries.size, INBOX_PAGE_ENTRIES) };
       const page = await this.json<InboxPage>("conversations", { query });
       for (const entry of page.conversations) entries.set(entry.id, entry);
+      partial ||= page.partial === true;
       after = page.next ?? undefined;
     } while (after && entries.size < limit && wanted());
-    return { conversations: [...entries.values()], next: after };
+    return { conversations: [...entries.values()], next: after, partial };
   }
 
   /** A conversation's entry, however far down the inbox it is, unless all of it has been read. */
@@ -221,6 +242,11 @@ export class HttpApi {
     // The other formats come with their length, which `fetch` checks.
     const isWhole = format === "history" ? isWholeHistory : undefined;
     return (await this.call(path, { query: { format }, accept: "*/*", isWhole })).blob();
+  }
+
+  /** `after` is the `next` of the page before. */
+  held(after?: string): Promise<HeldPage> {
+    return this.json("held", { query: { after } });
   }
 
   async refused(): Promise<RefusedText[]> {

@@ -12,6 +12,8 @@ export interface InboxView {
   readonly query: string;
   readonly entries: readonly InboxEntry[];
   readonly more: boolean;
+  /** Whether the server left out the least recent conversations. */
+  readonly partial?: boolean;
 }
 
 export function isUnread({ unread, newGuest }: InboxEntry): boolean {
@@ -118,7 +120,12 @@ export class Inbox {
         wanted,
       );
       if (!wanted()) return;
-      this.view.value = { query, entries: page.conversations, more: Boolean(page.next) };
+      this.view.value = {
+        query,
+        entries: page.conversations,
+        more: Boolean(page.next),
+        partial: page.partial,
+      };
       this.error.value = undefined;
       if (!query) this.latest = page.conversations;
       if (query || page.next) this.unlisted.request();

@@ -12,6 +12,7 @@ import { explainRefusal } from "../ui/explanations";
 import { toast } from "../ui/toasts";
 import { forgetToken } from "./accounts";
 import { DeviceStore } from "./device-store";
+import { HeldTexts } from "./held-texts";
 import { Inbox } from "./inbox";
 import { LeftEdits } from "./left-edits";
 import { answers, knownNodes, rememberNodes } from "./nodes";
@@ -27,6 +28,7 @@ export class Session {
   readonly api: HttpApi;
   readonly inbox: Inbox;
   readonly refused: RefusedTexts;
+  readonly held: HeldTexts;
   readonly typing: TypingStatus;
   readonly connection = signal<ConnectionState>("connecting");
   /** Conversations that were left with unsaved edits, and how to stop watching each. */
@@ -60,6 +62,11 @@ export class Session {
     this.leftEdits = new LeftEdits(this.address, this.api);
     this.inbox = new Inbox(this.api);
     this.refused = new RefusedTexts(this.api, store);
+    this.held = new HeldTexts(this.api, this.refused, this.client);
+    this.watch(
+      () => true,
+      () => this.held.refresh(),
+    );
     this.typing = new TypingStatus(this.client, store);
     this.client.stateChanges.subscribe(() => this.connectionChanged());
     this.client.inboxChanges.subscribe(() => this.inbox.refresh());
@@ -133,6 +140,7 @@ export class Session {
   close(): void {
     this.closing.abort();
     this.inbox.close();
+    this.held.close();
     this.client.close();
     this.typing.close();
     this.store.release();

@@ -4,6 +4,7 @@ import { type Conversation, hostOf } from "../../client";
 import { useSession } from "../account/session";
 import { PATIENCE_MS } from "../account/typing-status";
 import { AccountStatus, statusOf } from "../shell/account-status";
+import { HeldItems } from "../shell/held-dialog";
 import { RefusedItem } from "../shell/refused-dialog";
 import { sentence } from "../ui/explanations";
 import { absencesIn, describeAbsence, useParticipantList } from "./absences";
@@ -54,6 +55,7 @@ export function Notices({ conversation }: { conversation: Conversation }) {
   );
   const hostName = hostOf(conversation.id);
   const refused = session.refused.all.value.filter((kept) => kept.conversation === conversation.id);
+  const held = session.held.withText.value.filter((it) => it.conversation === conversation.id);
   return (
     <div class="notices" role="status">
       {offline && (
@@ -133,6 +135,11 @@ export function Notices({ conversation }: { conversation: Conversation }) {
             {earlier}
           </pre>
         </Notice>
+      )}
+      {held.length > 0 && (
+        <div class="notice info">
+          <HeldItems conversation={conversation.id} held={held} />
+        </div>
       )}
       {refused.map((kept) => (
         <div key={kept.id} class="notice danger">

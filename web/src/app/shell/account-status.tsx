@@ -10,9 +10,9 @@ type Shown = Omit<TypingState, "place"> & {
   readonly waiting?: TypingState;
 };
 
-/** The worst of all that the account has typed on this device. Of equals, the open conversation's. */
-export function statusOf({ typing, refused }: Session, open?: string): Shown {
-  const states = typing.all.value;
+/** The worst of all that the account has typed on this device, or that its server holds. Of equals, the open conversation's. */
+export function statusOf({ typing, held, refused }: Session, open?: string): Shown {
+  const states = [...typing.all.value, ...held.states.value];
   const worst = worstOf([...states.filter(({ conversation }) => conversation === open), ...states]);
   // Only this asks for something to be done at once.
   if (worst.place === "tab") return worst;

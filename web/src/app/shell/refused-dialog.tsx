@@ -5,7 +5,8 @@ import { onFirstClick } from "../ui/controls";
 import { Dialog } from "../ui/dialog";
 import { explainRefusal } from "../ui/explanations";
 import { messageTime } from "../ui/times";
-import { copyText, toastError } from "../ui/toasts";
+import { toastError } from "../ui/toasts";
+import { KeptText } from "./kept-text";
 
 export function RefusedItem({ kept }: { kept: Refused }) {
   const { refused } = useSession();
@@ -13,26 +14,23 @@ export function RefusedItem({ kept }: { kept: Refused }) {
   const [sure, setSure] = useState(false);
   const discard = () => (sure ? void refused.discard(kept).catch(toastError) : setSure(true));
   const { text, undone = [] } = kept;
+  const changes = undone.length > 0 && (
+    <>
+      {text && <p>Nor were these changes:</p>}
+      <ul>
+        {undone.map((change) => (
+          <li key={change}>{change}</li>
+        ))}
+      </ul>
+    </>
+  );
   return (
     <section class="refused" aria-label={`Text refused at ${messageTime(kept.timeMs)}`}>
       <p>
         <b>{text ? "This text was not saved." : "These changes were not saved."}</b>{" "}
         {explainRefusal(kept.reason)}
       </p>
-      {text && (
-        <pre class="kept-text" tabIndex={0}>
-          {text}
-        </pre>
-      )}
-      {text && undone.length > 0 && <p>Nor were these changes:</p>}
-      {undone.length > 0 && (
-        <ul>
-          {undone.map((change) => (
-            <li key={change}>{change}</li>
-          ))}
-        </ul>
-      )}
-      <div class="buttons">
+      <KeptText text={text} below={changes}>
         <time class="note">{messageTime(kept.timeMs)}</time>
         <button
           class={sure ? "button danger" : "button"}
@@ -41,12 +39,7 @@ export function RefusedItem({ kept }: { kept: Refused }) {
         >
           {sure ? "Discard for good" : "Discard"}
         </button>
-        {text && (
-          <button class="button primary" onClick={() => copyText(text)}>
-            Copy text
-          </button>
-        )}
-      </div>
+      </KeptText>
     </section>
   );
 }

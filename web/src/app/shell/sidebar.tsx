@@ -4,6 +4,7 @@ import {
   Lock,
   LogOut,
   Search,
+  Server,
   SquarePen,
   SunMoon,
   TriangleAlert,
@@ -23,6 +24,7 @@ import { listOfPeople, titleOf } from "../ui/names";
 import { briefTime } from "../ui/times";
 import { toastError } from "../ui/toasts";
 import { AccountStatus, statusOf } from "./account-status";
+import { HeldDialog } from "./held-dialog";
 import { LeftTyping } from "./left-typing";
 import { NewConversationDialog } from "./new-conversation-dialog";
 import { unreadConversations } from "./page-title";
@@ -38,6 +40,7 @@ export function Sidebar() {
   const session = useSession();
   const { inbox } = session;
   const view = inbox.view.value;
+  const held = session.held.withText.value.length;
   const refused = session.refused.all.value.length;
   const unread = [...inbox.unread.value].filter((id) => !isBeingRead(id)).length;
   useEffect(() => void (unreadConversations.value = unread), [unread]);
@@ -97,10 +100,22 @@ export function Sidebar() {
             </li>
           )}
         </ul>
+        {view?.partial && (view.query || !view.more) && (
+          <p class="note">
+            Only your 200,000 most recent conversations{" "}
+            {view.query ? "were searched" : "are listed"}.
+          </p>
+        )}
         {inbox.error.value && <p class="note">This list may be out of date. {inbox.error.value}</p>}
       </div>
       <LeftTyping except={session.address} />
       {!route.value.conversation && <WaitingTyping />}
+      {(held > 0 || session.held.more.value) && (
+        <button class="button held" onClick={() => openDialog(<HeldDialog />)}>
+          <Server /> Held text ({held}
+          {session.held.more.value && "+"})
+        </button>
+      )}
       {refused > 0 && (
         <button class="button unsaved" onClick={() => openDialog(<RefusedDialog />)}>
           <TriangleAlert /> Unsaved text ({refused})

@@ -14,9 +14,15 @@ export function highlight(name: string, elements: Iterable<Element>, query: stri
   CSS.highlights.set(name, ranges);
 }
 
-/** As the server reads a search: folded, and split only at blanks. */
+/** As the server reads a search: folded, and split at blanks outside quotation marks. */
 export function wordsOf(query: string): string[] {
-  return fold(query).split(/\s+/).filter(Boolean);
+  return [...query.matchAll(/["“”„«»]([^"“”„«»]+)["“”„«»]?|\S+/g)]
+    .map(([word, phrase]) =>
+      fold(phrase ?? word)
+        .trim()
+        .replace(/\s+/g, " "),
+    )
+    .filter(Boolean);
 }
 
 /** Drops what a search ignores: case, accents, Unicode forms and the anchors of inline replies. */

@@ -20,6 +20,7 @@ export type SaveState = "device" | "held" | "saved" | "refused";
 /** How long one writer's deltas have waited, by `performance.now()`. */
 export interface Wait {
   readonly conversation: string;
+  readonly writer: number;
   /** When the oldest that is not saved was handed over. */
   readonly unsavedSinceMs: number;
   /** The same for the oldest that the server does not hold, or Infinity. */
@@ -138,11 +139,11 @@ export class Outbox {
     const since = (submission?: Submission) =>
       (submission && this.sinceMs.get(submission)) ?? Infinity;
     return [...this.backlogs.values()].flatMap((backlog) => {
-      const { conversation, submissions } = backlog;
+      const { conversation, writer, submissions } = backlog;
       const [first] = submissions;
       const unsent = firstNotHeld(backlog);
       if (!first || (!unsent && submissions.length === 1 && isDeparture(first))) return [];
-      return { conversation, unsavedSinceMs: since(first), unsentSinceMs: since(unsent) };
+      return { conversation, writer, unsavedSinceMs: since(first), unsentSinceMs: since(unsent) };
     });
   }
 

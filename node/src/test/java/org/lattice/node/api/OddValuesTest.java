@@ -64,6 +64,7 @@ class OddValuesTest extends ApiFixture {
       GET|/v1/addresses/<x@a.test>||
       GET|/v1/unread|Authorization|
       GET|/v1/events|X-Forwarded-For|
+      GET|/v1/held?after=<a.test:pad:1>||
       GET|/v1/refused||
       DELETE|/v1/refused/<0>||
       GET|/v1/tokens||

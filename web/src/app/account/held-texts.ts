@@ -1,0 +1,99 @@
+import { computed, signal } from "@preact/signals";
+import type { Client, HeldText, HttpApi } from "../../client";
+import { Throttle } from "../ui/throttle";
+import type { RefusedTexts } from "./refused-texts";
+import type { TypingState } from "./typing-state";
+import { PATIENCE_MS } from "./typing-status";
+
+/** The server does not announce every answer, as when the account has left that conversation. */
+const RECHECK_MS = 10_000;
+
+/** What the account's server holds for absent hosts, of edits that were not made in this tab. */
+export class HeldTexts {
+  readonly all = computed(() =>
+    this.lasting.value.filter(({ writer }) => !this.ownWriters.value.has(writer)),
+  );
+  readonly withText = computed(() => this.all.value.filter(({ text }) => text.trim() !== ""));
+  readonly states = computed(() =>
+    this.all.value.map(({ conversation }): TypingState => ({
+      place: "held",
+      moving: false,
+      unsent: false,
+      conversation,
+    })),
+  );
+  /** Whether the server holds more than has been asked for. */
+  readonly more = signal(false);
+
+  private readonly lasting = signal<readonly HeldText[]>([]);
+  /** This tab shows their typing itself. */
+  private readonly ownWriters = signal<ReadonlySet<number>>(new Set());
+  /** The last delta of each item in the answer before. Undefined until the first. */
+  private numbers: ReadonlyMap<string, number> | undefined;
+  private pages = 1;
+  private timer: ReturnType<typeof setTimeout> | undefined;
+  private readonly throttle = new Throttle(PATIENCE_MS, () => this.load());
+  private readonly stop: () => void;
+
+  constructor(
+    private readonly api: HttpApi,
+    private readonly refused: RefusedTexts,
+    private readonly client: Client,
+  ) {
+    this.stop = client.saveChanges.subscribe(() => this.noteOwnWriters());
+  }
+
+  refresh(): void {
+    this.throttle.request();
+  }
+
+  showMore(): void {
+    this.pages++;
+    this.numbers = undefined;
+    this.refresh();
+  }
+
+  close(): void {
+    this.stop();
+    this.throttle.cancel();
+    clearTimeout(this.timer);
+  }
+
+  private noteOwnWriters(): void {
+    const known = this.ownWriters.peek();
+    const added = this.client.waits().filter(({ writer }) => !known.has(writer));
+    if (added.length > 0)
+      this.ownWriters.value = new Set([...known, ...added.map(({ writer }) => writer)]);
+  }
+
+  private async load(): Promise<void> {
+    const answered = await this.ask().then(
+      () => true,
+      () => false,
+    );
+    clearTimeout(this.timer);
+    if (!answered || this.all.peek().length > 0)
+      this.timer = setTimeout(() => this.refresh(), RECHECK_MS);
+  }
+
+  private async ask(): Promise<void> {
+    const listed: HeldText[] = [];
+    let after: string | undefined;
+    for (let pages = 0; pages === 0 || (after && pages < this.pages); pages++) {
+      const page = await this.api.held(after);
+      listed.push(...page.held);
+      after = page.next;
+    }
+    const others = listed.filter(({ writer }) => !this.ownWriters.peek().has(writer));
+    const before = this.numbers;
+    // Every keystroke is held for a moment, so an edit counts once it has been seen to wait.
+    const lasting = others.filter(({ id, first }) => !before || first <= (before.get(id) ?? 0));
+    const numbers = new Map(others.map(({ id, last }) => [id, last]));
+    // What is no longer held may have been refused, and must not seem saved meanwhile.
+    if (this.all.peek().some(({ id }) => !numbers.has(id))) await this.refused.loadFromServer();
+    if (others.length > (before ? lasting.length : 0)) this.refresh();
+    this.numbers = numbers;
+    this.lasting.value = lasting;
+    this.more.value = Boolean(after);
+  }
+}

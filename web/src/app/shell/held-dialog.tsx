@@ -1,0 +1,46 @@
+import { type HeldText, hostOf } from "../../client";
+import { useSession } from "../account/session";
+import { closeDialog, Dialog } from "../ui/dialog";
+import { titleOf } from "../ui/names";
+import { KeptText } from "./kept-text";
+import { hrefOf } from "./route";
+
+/** The texts of one conversation. */
+export function HeldItems({ conversation, held }: { conversation: string; held: HeldText[] }) {
+  const text = held.map((it) => it.text.trim()).join("\n\n");
+  return (
+    <section aria-label={`Text held for ${conversation}`}>
+      <p>
+        <b>What you wrote elsewhere is not saved yet.</b> Your server holds it, and delivers it once{" "}
+        {hostOf(conversation)} answers.
+      </p>
+      <KeptText text={text} />
+    </section>
+  );
+}
+
+export function HeldDialog() {
+  const { held, inbox } = useSession();
+  const groups = Map.groupBy(held.withText.value, ({ conversation }) => conversation);
+  return (
+    <Dialog title="Held text">
+      {[...groups].map(([conversation, texts]) => {
+        const entry = inbox.entry(conversation);
+        return (
+          <div key={conversation}>
+            <a href={hrefOf({ conversation })} onClick={closeDialog}>
+              {entry ? titleOf(entry.title) : conversation}
+            </a>
+            <HeldItems conversation={conversation} held={texts} />
+          </div>
+        );
+      })}
+      {held.more.value && (
+        <button class="button" onClick={() => held.showMore()}>
+          Show more
+        </button>
+      )}
+      {groups.size === 0 && !held.more.value && <p class="note">None is held any more.</p>}
+    </Dialog>
+  );
+}
