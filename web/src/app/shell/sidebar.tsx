@@ -99,13 +99,13 @@ export function Sidebar() {
               {view.query ? `Nothing matches “${view.query}”.` : "No conversations yet."}
             </li>
           )}
+          {view?.partial && (view.query || !view.more) && (
+            <li class="note">
+              Only your 200,000 most recent conversations{" "}
+              {view.query ? "were searched" : "are listed"}.
+            </li>
+          )}
         </ul>
-        {view?.partial && (view.query || !view.more) && (
-          <p class="note">
-            Only your 200,000 most recent conversations{" "}
-            {view.query ? "were searched" : "are listed"}.
-          </p>
-        )}
         {inbox.error.value && <p class="note">This list may be out of date. {inbox.error.value}</p>}
       </div>
       <LeftTyping except={session.address} />
