@@ -282,7 +282,10 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 57.1 | [On a thin link, a follower stopped a conversation for a key that it had hardly asked for](57.1-patience-for-a-signer.md) |
 | 58.1 | [A cut took the signatures of what it kept](58.1-cut-takes-signatures.md) |
 | 58.2 | [A held edit was saved under a revoked key](58.2-repeat-under-a-replaced-key.md) |
+| 58.6 | [Calls that waited or walked kept their memory](58.6-calls-that-wait-or-walk.md) |
 | 58.7 | [The repeat of a write that 0.2.0 refused got 404](58.7-refusal-of-an-unknown-request.md) |
+| 59.6 | [Held text could not be seen from another device](59.6-held-text-unseen.md) |
+| 59.7, 59.8 | [A phrase found nothing, and a partial search seemed complete](59.7-phrases-and-partial-searches.md) |
 | 59.10 | [A disabled editor had no status, even on her own domain](59.10-disabled-editor-has-no-status.md) |
 | 59.12 | [A change of password succeeded with a wrong current one](59.12-wrong-current-password-is-accepted.md) |
 | 60.1 | [A bare name invited a namesake](60.1-bare-name.md) |
