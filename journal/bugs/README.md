@@ -282,10 +282,16 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 57.1 | [On a thin link, a follower stopped a conversation for a key that it had hardly asked for](57.1-patience-for-a-signer.md) |
 | 58.1 | [A cut took the signatures of what it kept](58.1-cut-takes-signatures.md) |
 | 58.2 | [A held edit was saved under a revoked key](58.2-repeat-under-a-replaced-key.md) |
+| 58.5 | [A full node was called down](58.5-full-node-called-down.md) |
 | 58.6 | [Calls that waited or walked kept their memory](58.6-calls-that-wait-or-walk.md) |
 | 58.7 | [The repeat of a write that 0.2.0 refused got 404](58.7-refusal-of-an-unknown-request.md) |
+| 59.1 | [Behind nginx, a download that was cut short was called saved](59.1-downloads-cut-short.md) |
+| 59.2, 59.3 | [Proxies misjudged nodes, and the commands misjudged proxies](59.2-proxies.md) |
+| 59.4 | [A changed file with the same date was not read again](59.4-files-with-the-same-date.md) |
+| 59.5 | [The C locale garbled arguments and file names](59.5-the-c-locale.md) |
 | 59.6 | [Held text could not be seen from another device](59.6-held-text-unseen.md) |
 | 59.7, 59.8 | [A phrase found nothing, and a partial search seemed complete](59.7-phrases-and-partial-searches.md) |
+| 59.9 | [The alert bot took a half-typed word for an acknowledgement](59.9-half-typed-acknowledgement.md) |
 | 59.10 | [A disabled editor had no status, even on her own domain](59.10-disabled-editor-has-no-status.md) |
 | 59.12 | [A change of password succeeded with a wrong current one](59.12-wrong-current-password-is-accepted.md) |
 | 60.1 | [A bare name invited a namesake](60.1-bare-name.md) |
@@ -298,6 +304,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 60.8 | [Playback called the undoer the writer](60.8-writer-of-restored-words.md) |
 | 60.9 | [Pasting turned "5 µg" into "5 mg", and letters into numbers](60.9-symbol-font-and-list-types.md) |
 | 60.10 | [An export showed a deleted message as empty and edited](60.10-markers-in-a-deleted-message.md) |
+| 61 | [Smaller faults in serving](61-serving.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](token-revoked-unseen.md) |
