@@ -44,7 +44,8 @@ class BehindCopiesTest {
           .first()
           .returns(Status.State.CATCHING_UP, message -> message.getStatus().getState());
 
-      CompletableFuture<Void> learned = services(node).learnTargets(ids);
+      CompletableFuture<Void> learned = new CompletableFuture<>();
+      services(node).copies().targets().learn(ids, () -> true, () -> learned.complete(null));
       federation.await("the leader answers", ofMillis(100), learned::isDone);
       assertThat(behind(node))
           .hasSizeGreaterThan(2048)
@@ -101,7 +102,7 @@ class BehindCopiesTest {
   }
 
   private static Status status(SimulatedNode node, String id) {
-    return services(node).views().status(services(node).ledger().conversation(id));
+    return services(node).copies().status(services(node).ledger().conversation(id));
   }
 
   private static Services services(SimulatedNode node) {

@@ -464,14 +464,15 @@ class CopyStateTest extends CallStory {
     return await(
         node.domain()
             .call(
-                services ->
-                    services
-                        .learnTargets(List.of(PAD))
-                        .thenApply(
-                            _ ->
-                                services
-                                    .views()
-                                    .status(services.ledger().conversation(PAD))
-                                    .getState())));
+                services -> {
+                  CompletableFuture<Void> learnt = new CompletableFuture<>();
+                  services
+                      .copies()
+                      .targets()
+                      .learn(List.of(PAD), () -> true, () -> learnt.complete(null));
+                  return learnt.thenApply(
+                      _ ->
+                          services.copies().status(services.ledger().conversation(PAD)).getState());
+                }));
   }
 }

@@ -104,7 +104,10 @@ public final class NodeCalls {
 
   /** Repeats the open questions now, as whom they are for may have changed. */
   public void repeatAll() {
-    List.copyOf(open.values()).forEach(Question::repeat);
+    for (Question question : List.copyOf(open.values())) {
+      question.tries = 0; // A node that has just won an election does not answer at once.
+      question.repeat();
+    }
   }
 
   public void receive(int node, Call call) {

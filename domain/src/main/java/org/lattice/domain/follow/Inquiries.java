@@ -67,7 +67,8 @@ final class Inquiries {
       return;
     }
     Fetch fetch = fetcher.find(conversation);
-    boolean astray = isStopped(conversation) || (fetch != null && fetch.check);
+    boolean astray =
+        term.ledger().conversation(conversation).stop() != null || (fetch != null && fetch.check);
     boolean askAgain = false;
     for (var all = waiters.values().iterator(); all.hasNext(); ) {
       Waiter waiter = all.next();
@@ -78,11 +79,7 @@ final class Inquiries {
       askAgain |= !waiter.takesNextAnswer;
       if (waiter.takesNextAnswer) {
         all.remove();
-        term.loop()
-            .execute(
-                () ->
-                    waiter.answer.accept(
-                        waiter.inquiry.toBuilder().setVersion(head.getVersion()).build()));
+        tell(waiter, waiter.inquiry.toBuilder().setVersion(head.getVersion()));
       }
       waiter.takesNextAnswer = true;
     }
@@ -104,9 +101,9 @@ final class Inquiries {
     ConversationCopy copy = term.ledger().conversation(membership.getConversation());
     Inquiry.Builder answer = waiter.inquiry.toBuilder();
     if (copy.stop() != null && (membership.getOutside() || staysBarred(copy, membership))) {
-      term.loop().execute(() -> waiter.answer.accept(answer.setVersion(0).build()));
+      tell(waiter, answer.setVersion(0));
     } else if (!membership.getOutside()) {
-      term.loop().execute(() -> waiter.answer.accept(answer.setTakesPart(true).build()));
+      tell(waiter, answer.setTakesPart(true));
     }
   }
 
@@ -122,8 +119,8 @@ final class Inquiries {
             .equals(invitedBy.getHash());
   }
 
-  private boolean isStopped(String conversation) {
-    return term.ledger().conversation(conversation).stop() != null;
+  private void tell(Waiter waiter, Inquiry.Builder answer) {
+    term.loop().execute(() -> waiter.answer.accept(answer.build()));
   }
 
   private boolean isListed(Inquiry inquiry) {

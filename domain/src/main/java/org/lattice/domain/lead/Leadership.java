@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.NodeCalls;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.CallProto.Call;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Fitness;
 import org.lattice.domain.proto.LedgerProto.Health;
@@ -69,11 +71,11 @@ public final class Leadership implements Ledger.Listener {
   /** What a node hears from the leader. */
   public interface Listener {
     /** Commands sent before may have been lost. */
-    void newLeader();
+    default void newLeader() {}
 
     void health(Health before, Health now);
 
-    void cursors(Cursors cursors);
+    default void cursors(Cursors cursors) {}
   }
 
   public Leadership(Settings settings, Environment environment, Ledger ledger) {
@@ -87,7 +89,7 @@ public final class Leadership implements Ledger.Listener {
     this.succession = new Succession(environment, ledger);
     this.calls =
         new NodeCalls(
-            loop, settings.node(), (node, call) -> tell(node, Note.newBuilder().setCall(call)));
+            loop, settings.node(), (node, call) -> tell(node, CopyQuestions.toNote(call)));
     this.pressure =
         new DomainPressure(
             loop,
@@ -95,6 +97,7 @@ public final class Leadership implements Ledger.Listener {
             () -> leader == null ? 0 : leader.queueNanos(),
             millis -> tellSiblings(Note.newBuilder().setGatherMs(millis)));
     ledger.listen(this);
+    CopyQuestions.serve(calls, task -> Optional.ofNullable(leader).ifPresent(task));
   }
 
   public void listen(Listener listener) {
@@ -121,12 +124,12 @@ public final class Leadership implements Ledger.Listener {
   }
 
   /** Whether no leader has repeated {@link #health} for too long to go by it. */
-  boolean isHealthStale() {
+  public boolean isHealthStale() {
     return loop.nanos() - healthHeardNanos > HEALTH_STALE_NANOS;
   }
 
   /** When the note before the latest was replaced, or went stale if that was sooner. */
-  long earlierHealthEndNanos() {
+  public long earlierHealthEndNanos() {
     return earlierHealthEndNanos;
   }
 
@@ -260,9 +263,10 @@ public final class Leadership implements Ledger.Listener {
     if (note.hasFitness() && note.getTerm() == term && succession.heard(note.getFitness())) {
       tellSiblings(Note.newBuilder().setFitter(true));
     }
-    if (note.hasCall()) {
-      if (note.getCall().hasQuestion() || note.getTerm() >= term) {
-        calls.receive(sibling, note.getCall());
+    Call call = CopyQuestions.toCall(note);
+    if (call != null) {
+      if (call.hasQuestion() || note.getTerm() >= term) {
+        calls.receive(sibling, call);
       }
     } else if (note.hasGatherMs()) {
       pressure.heard(sibling, note.getGatherMs());

@@ -134,6 +134,9 @@ public final class ConversationCopy {
 
     /** The document takes more or less memory, at the same version. */
     void reweigh();
+
+    /** Whether someone has had it open for long enough that the host holds nothing back. */
+    boolean isWatched();
   }
 
   ConversationCopy(String id, String ownDomain, OutboxShares outboxShares) {

@@ -35,14 +35,16 @@ public final class Freshness {
 
   /** Notes a copy that is about to be read, if it is live without anyone being asked. */
   void notice(String conversation) {
-    if (services.views().isKeptCurrent(copy(conversation), startNanos) && isLive(conversation)) {
+    if (services.copies().isKeptCurrent(copy(conversation), startNanos) && isLive(conversation)) {
       note(conversation);
     }
   }
 
   /** Asks about the copies, and notes those that are live after a short wait. */
   CompletableFuture<Void> confirm(List<String> conversations) {
-    return Confirmation.of(services, address, conversations)
+    return services
+        .copies()
+        .confirm(conversations, address)
         .thenCompose(
             _ -> {
               List<String> live =
@@ -71,7 +73,7 @@ public final class Freshness {
       throw new UnavailableException("the node is repairing itself");
     }
     ConversationCopy copy = copy(conversation);
-    Status now = services.views().status(copy);
+    Status now = services.copies().status(copy);
     Long live = liveAt.get(conversation);
     return now.getState() != Status.State.LIVE || (live != null && live <= shown)
         ? now
@@ -83,7 +85,7 @@ public final class Freshness {
   }
 
   private boolean isLive(String conversation) {
-    return services.views().status(copy(conversation)).getState() == Status.State.LIVE;
+    return services.copies().status(copy(conversation)).getState() == Status.State.LIVE;
   }
 
   private ConversationCopy copy(String conversation) {

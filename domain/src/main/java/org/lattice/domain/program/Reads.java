@@ -35,7 +35,7 @@ public final class Reads {
 
   /** Completes once the copy is as fresh as a short wait can make it, and its status is known. */
   public CompletableFuture<Void> prepare(String conversation) {
-    return domain.call(services -> Confirmation.of(services, address, List.of(conversation)));
+    return domain.call(services -> services.copies().confirm(List.of(conversation), address));
   }
 
   /** As {@link #prepare}, for a read that follows and says how the copy stands. */

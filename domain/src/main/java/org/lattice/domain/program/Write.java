@@ -163,7 +163,7 @@ public final class Write {
         conversation,
         (services, document) -> {
           ConversationCopy copy = services.ledger().conversation(conversation);
-          if (!Absence.isReason(cause) && services.views().mayHaveLost(copy)) {
+          if (!Absence.isReason(cause) && services.copies().mayHaveLost(copy)) {
             throw Submission.unanswered(); // What has yet to come back may hold the first try.
           }
           boolean stranger = !services.ledger().access().wasInvited(copy, caller.address());

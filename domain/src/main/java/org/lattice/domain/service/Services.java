@@ -3,6 +3,7 @@ package org.lattice.domain.service;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.current.Copies;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
@@ -37,6 +38,7 @@ public final class Services {
   private final PendingCalls calls;
   private final Ledger ledger;
   private final Leadership leadership;
+  private final Copies copies;
   private final Views views;
   private final Sessions sessions;
   private final Balance balance;
@@ -67,7 +69,9 @@ public final class Services {
     splitter = new Splitter(settings, environment.on(scope), ledger, leadership, shardCalls);
     background = new BackgroundWork(scope, BACKGROUND_SHARE);
     calls = new PendingCalls(scope, environment.log(), background);
-    SessionParts parts = new SessionParts(scope, ledger, environment.log(), leadership, background);
+    copies = new Copies(scope, ledger, leadership, calls);
+    SessionParts parts =
+        new SessionParts(scope, ledger, environment.log(), leadership, copies, background);
     views = new Views(parts, settings.budget());
     inboxes =
         new Inboxes(
@@ -86,17 +90,14 @@ public final class Services {
             nodeLoad -> leadership.tellSiblings(Note.newBuilder().setNodeLoad(nodeLoad)));
     rewinds = new Rewinds(scope, ledger, calls);
     scope.execute(ledger.keyClock()::keepSaving);
-    standings =
-        new Standings(
-            scope,
-            ledger,
-            leadership::send,
-            (id, address, wanted) -> views.hostHeads().ask(id, address, wanted, () -> {})::endsBy);
+    standings = new Standings(scope, ledger, leadership::send, copies::isCurrent);
     ReplicatedLog log = environment.log();
     agreement =
         new Agreement(settings, scope, log, ledger, leadership, () -> changed(log.status()));
+    leadership.listen(copies);
     leadership.listen(views);
 
+    ledger.listen(copies);
     ledger.listen(views);
     ledger.listen(sessions);
     ledger.listen(inboxes);
@@ -157,6 +158,10 @@ public final class Services {
     return calls.read(() -> true).thenCompose(_ -> splitter.halve(shard));
   }
 
+  public Copies copies() {
+    return copies;
+  }
+
   public Views views() {
     return views;
   }
@@ -171,19 +176,6 @@ public final class Services {
 
   public Rewinds rewinds() {
     return rewinds;
-  }
-
-  /** Completes once {@link Views#status} knows which of these the leader knows to be behind. */
-  public CompletableFuture<Void> learnTargets(List<String> conversations) {
-    CompletableFuture<Void> result = calls.start();
-    Loop.Timer timeout = calls.failWithoutLeader(result);
-    Runnable done =
-        () -> {
-          timeout.cancel();
-          result.complete(null);
-        };
-    views.targets().learn(conversations, () -> !result.isDone(), done);
-    return result;
   }
 
   /** Completes once no deposed leader acts on what it knew. That is at once, but for a failover. */
@@ -229,10 +221,6 @@ public final class Services {
       agreement.heard(sibling, note.getSplitList());
     } else if (note.hasGivenPage()) {
       inboxes.givenPages().keep(note.getGivenPage());
-    } else if (note.hasTargetQuestion() || note.hasTargetAnswer()) {
-      views.targets().receive(note);
-    } else if (note.hasInquiry() || note.hasInquiryAnswer()) {
-      views.hostHeads().receive(note);
     } else {
       leadership.receive(sibling, note);
     }

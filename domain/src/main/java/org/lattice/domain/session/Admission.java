@@ -1,6 +1,7 @@
 package org.lattice.domain.session;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterables;
 import java.util.LinkedHashSet;
@@ -10,11 +11,12 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Leap;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
-import org.lattice.domain.lead.Targets;
+import org.lattice.domain.current.HostQuestion;
+import org.lattice.domain.current.Targets;
+import org.lattice.domain.current.Waits;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.session.Viewer.State;
-import org.lattice.platform.Alarm;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -31,7 +33,10 @@ final class Admission {
 
   private static final long UNREAD_BYTES = 1 << 20;
   private static final long READER_PAUSE_NANOS = 20 * MILLI;
-  private static final long LOOK_AGAIN_NANOS = 200 * MILLI;
+  private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
+
+  /** No news tells that a host is no longer trusted, or that a recovery is over. */
+  private static final long SILENCE_NANOS = 2 * SECOND;
 
   private final SessionParts parts;
   private final Targets targets;
@@ -39,15 +44,15 @@ final class Admission {
   private final ConversationCopy copy;
   private final Set<Viewer> waiting = new LinkedHashSet<>(2);
   private final Access access;
-  private final Alarm admitLater;
+  private final Waits.Wait news;
 
-  Admission(SessionParts parts, Targets targets, View view) {
+  Admission(SessionParts parts, View view) {
     this.parts = parts;
-    this.targets = targets;
+    this.targets = parts.copies().targets();
     this.view = view;
     this.copy = view.copy();
     this.access = parts.ledger().access();
-    this.admitLater = new Alarm(parts.loop(), this::admitAll);
+    this.news = parts.copies().newWait(parts.loop(), List.of(copy.id()), this::admitAll);
   }
 
   /** How many viewers have been shown nothing yet. */
@@ -160,7 +165,7 @@ final class Admission {
     } else if (document.version() < viewer.open.getVersion()) {
       awaitVersion(viewer);
     } else if (awaitsRest(viewer, document)) {
-      admitLater.within(LOOK_AGAIN_NANOS);
+      news.atMost(SILENCE_NANOS);
     } else if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
       waiting.remove(viewer);
       viewer.admittedAt = admitted ? document.version() : viewer.admittedAt;
@@ -169,37 +174,27 @@ final class Admission {
         view.showStatus(viewer);
       }
     } else {
-      admitLater.within(LOOK_AGAIN_NANOS);
+      news.atMost(SNAPSHOT_PAUSE_NANOS);
     }
   }
 
   /** Closes one whom the history up to a version does not admit, unless more of it may. */
   private void turnAway(Viewer viewer, long version) {
-    boolean stranger = viewer.asStranger != null;
-    // Were a stranger to wait only for this copy, the wait would show that there is one.
-    boolean sure =
-        (viewer.question == null && view.isShutOut(viewer.session.address()))
-            || (!copy.hosted() && !parts.ledger().trusts(copy.host()))
-            || (!copy.hosted() && copy.stop() != null && takesPart(viewer))
-            || (hostEndsBy(viewer, version) && !(stranger && targets.mayBeBehind(copy.id())));
-    if (!sure) {
-      admitLater.within(LOOK_AGAIN_NANOS);
+    if (!askHost(viewer).allowsDenial(version) && !(copy.stop() != null && takesPart(viewer))) {
+      news.atMost(SILENCE_NANOS);
     } else if (!viewer.resumes() || viewer.open.getVersion() == 0) {
       viewer.close(Closed.Cause.NOT_FOUND);
     } else {
       // A restore may have lost the invitation, or the whole conversation.
-      boolean lost = stranger && parts.ledger().cache().restores().any();
+      boolean lost = viewer.asStranger != null && parts.ledger().cache().restores().any();
       viewer.close(lost ? Closed.Cause.DIVERGED : Closed.Cause.REMOVED);
     }
   }
 
   /** Whether the viewer may know of the copy, which need not hold its invitation yet. */
   boolean takesPart(Viewer viewer) {
-    String address = viewer.session.address();
-    return access.lists(copy, address)
-        || (viewer.question != null
-            && viewer.question.takesPart()
-            && (copy.stop() != null || !access.isBarred(copy, address)));
+    return access.lists(copy, viewer.session.address())
+        || (viewer.question != null && viewer.question.takesPart());
   }
 
   /** One whose invitation had to be fetched starts at the host's head, not at that invitation. */
@@ -216,27 +211,25 @@ final class Admission {
     if (version <= copy.version()) {
       return;
     }
-    boolean hostLacksIt = hostEndsBy(viewer, version - 1);
+    boolean hostLacksIt = askHost(viewer).endsBy(version - 1);
     if (hostLacksIt
         && copy.stop() == null
         && (viewer.resumes() || parts.ledger().cache().restores().any())) {
       viewer.close(Closed.Cause.DIVERGED);
     } else if (!hostLacksIt) {
-      admitLater.within(LOOK_AGAIN_NANOS);
+      news.atMost(SILENCE_NANOS);
     }
   }
 
-  /** Whether the host is known to have had nothing after a version, since the viewer came. */
-  private boolean hostEndsBy(Viewer viewer, long version) {
-    if (copy.hosted()) {
-      return !parts.ledger().isRecovering();
-    }
+  private HostQuestion askHost(Viewer viewer) {
     if (viewer.question == null) {
+      Runnable answered = parts.loop().guard(() -> admit(viewer));
       viewer.question =
-          view.askHost(
-              viewer.session.address(), () -> viewer.state == State.WAITING, () -> admit(viewer));
+          parts
+              .copies()
+              .ask(copy, viewer.session.address(), () -> viewer.state == State.WAITING, answered);
     }
-    return viewer.question.endsBy(version);
+    return viewer.question;
   }
 
   private void start(Viewer viewer, Conversation document, boolean admitted) {

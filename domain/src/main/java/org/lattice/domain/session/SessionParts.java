@@ -1,6 +1,7 @@
 package org.lattice.domain.session;
 
 import java.util.function.BooleanSupplier;
+import org.lattice.domain.current.Copies;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -17,10 +18,11 @@ public record SessionParts(
     Ledger ledger,
     ReplicatedLog log,
     Leadership leadership,
+    Copies copies,
     BackgroundWork background) {
   /** The same, for the work on one conversation. {@code failed} runs if any of it throws. */
   SessionParts attempting(Runnable failed) {
-    return new SessionParts(loop.attempting(failed), ledger, log, leadership, background);
+    return new SessionParts(loop.attempting(failed), ledger, log, leadership, copies, background);
   }
 
   /** Repeats a step in the background for as long as it returns true. */

@@ -13,7 +13,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Pool;
-import org.lattice.domain.lead.HostHeads;
+import org.lattice.domain.current.HostQuestion;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
@@ -84,7 +84,7 @@ final class SubmittedRun {
   private long refusedThrough;
 
   /** Null until the host is asked. */
-  private HostHeads.@Nullable Question question;
+  private @Nullable HostQuestion question;
 
   /** What it takes while its author has never been invited, and so holds no document. */
   private Pool.@Nullable Claim asStranger;
@@ -321,17 +321,17 @@ final class SubmittedRun {
 
   /** Whether the copy is known to lack nothing that the host had when this was first called. */
   private boolean holdsAllOfHost() {
-    if (copy.hosted()) {
-      return !parts.ledger().isRecovering();
-    }
     if (question == null) {
-      question = view.askHost(writer.author(), this::awaitsHost, this::pump);
+      question =
+          parts
+              .copies()
+              .ask(copy, writer.author(), this::awaitsHost, parts.loop().guard(this::pump));
     }
-    return question.endsBy(copy.version());
+    return question.isFinal(copy.version());
   }
 
   private boolean awaitsHost() {
-    return !closed && (question == null || !question.endsBy(copy.version()));
+    return !closed && (question == null || !question.isFinal(copy.version()));
   }
 
   private void handBack(long number, String reason) {

@@ -8,15 +8,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
-import org.lattice.domain.lead.HostHeads;
-import org.lattice.domain.lead.Targets;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
@@ -84,16 +81,6 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     /** {@code shown} is how far its viewers have been brought while it was catching up. */
     Status status(ConversationCopy copy, long shown);
 
-    /** What anyone may know, whether or not the conversation exists. */
-    Status hostStatus(ConversationCopy copy);
-
-    HostHeads hostHeads();
-
-    boolean isShutOut(ConversationCopy copy, String account);
-
-    /** Runs {@code done} once the host has sent what it held back, or that has taken too long. */
-    void prepareRead(ConversationCopy copy, String account, Runnable done);
-
     /** Passes a cursor to the other nodes and domains. */
     void share(String conversation, Cursor cursor);
 
@@ -101,14 +88,14 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     void closed(ConversationCopy copy);
   }
 
-  View(SessionParts shared, Limits limits, Targets targets, Owner owner, ConversationCopy copy) {
+  View(SessionParts shared, Limits limits, Owner owner, ConversationCopy copy) {
     this.parts = shared.attempting(this::fail);
     this.limits = limits;
     this.owner = owner;
     this.ledger = parts.ledger();
     this.copy = copy;
     this.submissions = new Submissions(parts, limits.quotas(), this);
-    this.admission = new Admission(parts, targets, this);
+    this.admission = new Admission(parts, this);
     this.holders = new Holders(limits.openDocuments(), copy, this::turnAway);
     this.housekeeping = new Alarm(parts.loop(), this::keepHouse);
     this.status = owner.status(copy, copy.version());
@@ -136,33 +123,28 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     return holders;
   }
 
-  HostHeads.Question askHost(String address, BooleanSupplier wanted, Runnable answered) {
-    return owner.hostHeads().ask(copy.id(), address, wanted, parts.loop().guard(answered));
-  }
-
-  boolean isShutOut(String address) {
-    return owner.isShutOut(copy, address);
-  }
-
   /** Runs {@code done} once the status is true of a snapshot. */
   void prepareSnapshot(String address, Runnable done) {
     if (status.getTarget() > copy.version()) {
       done.run(); // It says that it is behind.
       return;
     }
-    owner.prepareRead(
-        copy,
-        address,
-        () -> {
-          if (!copy.hosted() && hasViewers()) {
-            showStatus();
-          }
-          done.run();
-        });
+    parts
+        .copies()
+        .catchUp(
+            parts.loop(),
+            List.of(copy.id()),
+            address,
+            () -> {
+              if (!copy.hosted() && hasViewers()) {
+                showStatus();
+              }
+              done.run();
+            });
   }
 
-  /** Whether someone has had it open for long enough that the host holds nothing back. */
-  boolean isWatched() {
+  @Override
+  public boolean isWatched() {
     return viewers.stream()
         .filter(viewer -> !viewer.resumes() || nanos() - viewer.openedNanos >= RESUMED_NANOS)
         .anyMatch(viewer -> viewer.state != Viewer.State.SYNCING && viewer.asStranger == null);
@@ -330,7 +312,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     }
     boolean entitled =
         viewer.state != Viewer.State.WAITING || viewer.resumed || admission.takesPart(viewer);
-    Status now = entitled ? status : owner.hostStatus(copy);
+    Status now = entitled ? status : parts.copies().hostStatus(copy).build();
     boolean known =
         viewer.status == null
             ? now.getState() == Status.State.LIVE && now.getVouchedCount() == 0

@@ -2,7 +2,7 @@ package org.lattice.domain.session;
 
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.budget.Pool;
-import org.lattice.domain.lead.HostHeads;
+import org.lattice.domain.current.HostQuestion;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Open;
@@ -31,7 +31,7 @@ final class Viewer {
   long needs;
 
   /** Null until the host is asked. */
-  HostHeads.@Nullable Question question;
+  @Nullable HostQuestion question;
 
   /** What it takes while its account has never been invited, and so holds no document. */
   Pool.@Nullable Claim asStranger;

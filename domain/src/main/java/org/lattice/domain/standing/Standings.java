@@ -2,9 +2,7 @@ package org.lattice.domain.standing;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -44,20 +42,12 @@ public final class Standings implements Ledger.Listener {
     }
   }
 
-  /** The way to a followed conversation's host. */
-  public interface Hosts {
-    /** Asks while it is {@code wanted}. The result says whether the host had no later version. */
-    LongPredicate askHead(String conversation, String address, BooleanSupplier wanted);
-  }
-
   /** {@code leader} takes a command for the log, and may lose it. */
-  public Standings(Loop loop, Ledger ledger, Consumer<Command> leader, Hosts hosts) {
+  public Standings(Loop loop, Ledger ledger, Consumer<Command> leader, CurrentCopies current) {
     this.loop = loop;
     this.background = new BackgroundWork(loop, SHARE);
-    this.reviews =
-        new Passes(new Reviews(ledger, Keys.REVIEW, leader, new CurrentCopies(loop, hosts)));
-    this.lateReviews =
-        new Passes(new Reviews(ledger, Keys.LATE_REVIEW, leader, new CurrentCopies(loop, hosts)));
+    this.reviews = new Passes(new Reviews(ledger, Keys.REVIEW, leader, current));
+    this.lateReviews = new Passes(new Reviews(ledger, Keys.LATE_REVIEW, leader, current));
     this.sweeps = new Passes(new Sweeps(ledger, leader));
   }
 

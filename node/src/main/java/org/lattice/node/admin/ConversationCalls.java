@@ -98,7 +98,7 @@ final class ConversationCalls {
             ? CompletableFuture.completedFuture(null)
             : new Reads(domain, copy.locals().iterator().next()).prepare(id);
     return fresh
-        .thenApply(_ -> services().views().status(services().ledger().conversation(id)))
+        .thenApply(_ -> services().copies().status(services().ledger().conversation(id)))
         .thenApply(status -> Ascii.toLowerCase(status.getState().name()));
   }
 

@@ -100,7 +100,7 @@ class EndedStopTest extends HostileStory {
           for (SimulatedNode node : federation.domain(B).nodes()) {
             Services services = requireNonNull(node.domain().services());
             ConversationCopy copy = services.ledger().conversation(bob.id());
-            if (services.views().status(copy).getState() == Status.State.LIVE) {
+            if (services.copies().status(copy).getState() == Status.State.LIVE) {
               liveAt.add(copy.version());
             } else {
               done = false;

@@ -1,11 +1,13 @@
-package org.lattice.domain.lead;
+package org.lattice.domain.current;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.platform.Loop;
@@ -15,10 +17,7 @@ import org.lattice.platform.Loop;
  * first, so what its predecessor said stands: bad news until the host answers, and good for a
  * while.
  */
-public final class HostStates {
-  /** As long as a silent link takes to be called lost, and longer than a failover. */
-  public static final long GRACE_NANOS = 3 * SECOND;
-
+final class HostStates {
   /** On a thin link nothing is heard for as long as one block of history takes to cross. */
   private static final long BLOCK_NANOS = 10 * SECOND;
 
@@ -44,15 +43,19 @@ public final class HostStates {
   private Set<String> confirmed = Set.of();
   private Set<String> lacking = Set.of();
 
-  public HostStates(Loop loop, Ledger ledger, Leadership leadership) {
+  HostStates(Loop loop, Ledger ledger, Leadership leadership) {
     this.loop = loop;
     this.ledger = ledger;
     this.leadership = leadership;
   }
 
-  public void take(Health health) {
+  /** Returns the hosts of which that is news. */
+  Set<String> take(Health health) {
     Set<String> now = Set.copyOf(health.getConfirmedList());
     Set<String> lackingNow = Set.copyOf(health.getLackingList());
+    Set<String> changed = new HashSet<>(Sets.symmetricDifference(confirmed, now));
+    changed.addAll(Sets.symmetricDifference(lacking, lackingNow));
+    changed.addAll(Sets.difference(Set.copyOf(health.getUnreachableList()), unreachable));
     steadyNanos.keySet().removeIf(this::isUnknown);
     for (String host : now) {
       if (!lackingNow.contains(host)
@@ -75,25 +78,26 @@ public final class HostStates {
     unreachable.addAll(health.getUnreachableList());
     lapsedNanos.keySet().removeIf(host -> confirmed.contains(host) || unreachable.contains(host));
     steadyNanos.keySet().removeAll(unreachable);
+    return changed;
   }
 
   /** Whether nothing of the host's has been known or suspected to be missing since then. */
-  public boolean isSteadySince(String host, long nanos) {
+  boolean isSteadySince(String host, long nanos) {
     Long steady = steadyNanos.get(host);
     return steady != null && steady - nanos <= 0 && !isInDoubt(host);
   }
 
   /** Whether nothing of the host's was missing at some time since this node started. */
-  public boolean wasEverSteady(String host) {
+  boolean wasEverSteady(String host) {
     return everSteady.contains(host);
   }
 
-  public boolean isUnreachable(String host) {
+  boolean isUnreachable(String host) {
     return unreachable.contains(host) || !ledger.trusts(host);
   }
 
   /** Whether the host fell silent just now, while it was sending history that may still come. */
-  public boolean mayBeSending(String host) {
+  boolean mayBeSending(String host) {
     Long stalled = stalledNanos.get(host);
     return stalled != null && loop.nanos() - stalled < BLOCK_NANOS && ledger.trusts(host);
   }
@@ -115,6 +119,7 @@ public final class HostStates {
     }
     Long lapsed = lapsedNanos.get(host);
     return leadership.isHealthStale()
-        || !(confirmed.contains(host) || (lapsed != null && loop.nanos() - lapsed < GRACE_NANOS));
+        || !(confirmed.contains(host)
+            || (lapsed != null && loop.nanos() - lapsed < Copies.GRACE_NANOS));
   }
 }
