@@ -54,3 +54,7 @@ Restores have a case of their own, since the checker takes an account or a token
 
 **Wrong guesses.** One case first required held posts to be saved in the order of their holding. The HTTP API says that they may not be.
 And the forked recorders inherited the harness's handler of SIGTERM, so a failed story hung instead of ending. The harness now kills them.
+
+**A broken promise that was probably the test's.** In one run on full cores, tokens of one account that should have ended were still welcomed. The record was deleted with the case's folder, so failed cases now keep theirs.
+Churn's `two_changes` gave one password in two calls at once, one of them with `keep_tokens=1`. If that one ends before the other begins, the other changes nothing and rightly ends no token. 0.3.0 does the same when the calls come in that order.
+The two now give different passwords, so the tokens must end in either order. We could not show that this was the account's way of ending.

@@ -73,11 +73,13 @@ class _Ending:
     async def _end(self, token_id: str, token: str, sign_in: str) -> None:
         domain, name = self._domain, self._name
         account = [{"name": name, "password": self._replacement}]
+        # If both changes gave one password, the later would change nothing, and end no token.
+        other = [{"name": name, "password": secrets.token_hex(8)}]
         change = {"current": self._password, "replacement": self._replacement}
         new_password = partial(domain.admin, "accounts", account)
         calls = {
             "new_password": [new_password],
-            "two_changes": [new_password, partial(domain.admin, "accounts?keep_tokens=1", account)],
+            "two_changes": [new_password, partial(domain.admin, "accounts?keep_tokens=1", other)],
             "own_password": [partial(domain.call, "v1/password", change, sign_in)],
             "disable": [partial(domain.admin, f"accounts/{name}/disable")],
             "revoke": [partial(domain.admin, f"accounts/{name}/tokens/{token_id}", None, "DELETE")],

@@ -251,11 +251,11 @@ class Rig:
         self.relay.start()
         each(join, self.domains)
 
-    def close(self) -> None:
+    def close(self, keep: bool) -> None:
         self.also_stop.close()
         for server in [self.relay, *(node for domain in self.domains for node in domain.nodes)]:
             server.stop(signal.SIGKILL)
-        if os.environ.get("KEEP"):
+        if keep or os.environ.get("KEEP"):
             print("kept", self.folder)
         else:
             shutil.rmtree(self.folder, ignore_errors=True)
@@ -264,7 +264,7 @@ class Rig:
 def main(story: Callable[[Rig], str | None]) -> NoReturn:
     """The story returns what is wrong, if anything is."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    rig = Rig()
+    rig, code = Rig(), 2
     try:
         wrong = story(rig)
         code, line = (1, f"BUG: {wrong}") if wrong else (0, "OK")
@@ -272,6 +272,6 @@ def main(story: Callable[[Rig], str | None]) -> NoReturn:
         traceback.print_exc()
         code, line = 2, f"HARNESS FAILED: {error}"
     finally:
-        rig.close()
+        rig.close(keep=code != 0)
     print(line, flush=True)
     sys.exit(code)

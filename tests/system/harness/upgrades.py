@@ -48,6 +48,4 @@ def refusal(node: Node, launcher: str) -> str:
 
 
 def finish(node: Node, check: bool = True) -> tuple[int, str]:
-    code, body = node.admin("POST", "/finish-upgrade")
-    need(not check or code == 204, f"{code} {body}")
-    return int(code != 204), str(body)
+    return node.cli("finish-upgrade", check=check)

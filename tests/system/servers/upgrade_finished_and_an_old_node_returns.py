@@ -8,10 +8,24 @@ Tags: quick, long
 
 import shutil
 import signal
-import time
+from collections.abc import Callable
 
-from rig import LATTICE, Rig, each, main, need
+from rig import LATTICE, Node, Rig, each, main, need, until
 from upgrades import OLD, finish, install, old_federation, start
+
+
+def serves_before_it_stops(nodes: list[Node], meanwhile: Callable[[], None]) -> bool:
+    """Waits until one of them serves or stops."""
+    served = False
+
+    def is_decided() -> bool:
+        nonlocal served
+        meanwhile()
+        served = any(node.ready() for node in nodes)
+        return served or not all(node.running() for node in nodes)
+
+    until("the last release stops", is_decided)
+    return served
 
 
 def story(rig: Rig) -> str | None:
@@ -28,6 +42,10 @@ def story(rig: Rig) -> str | None:
     start(node, LATTICE)
     finish(node)
 
+    def post() -> None:
+        posts.append(f"post {len(posts)}")
+        alpha.post("alice", pad, posts[-1], good)
+
     for disk in ("its own", "an earlier", "an empty"):
         node.stop(signal.SIGKILL)
         if disk != "its own":
@@ -36,12 +54,8 @@ def story(rig: Rig) -> str | None:
             shutil.copytree(rig.folder / "earlier", node.data)
         logged, node.launcher = len(node.log()), OLD
         node.start()
-        for _ in range(30):
-            posts.append(f"post {len(posts)}")
-            alpha.post("alice", pad, posts[-1], good)
-            if node.ready():
-                return f"on {disk} disk, the last release serves"
-            time.sleep(0.5)
+        if serves_before_it_stops([node], post):
+            return f"on {disk} disk, the last release serves"
         said = node.log()[logged:]
         need("format 4" in said, f"on {disk} disk, its log does not name the cause: {said}")
         install(node, LATTICE)
@@ -52,8 +66,7 @@ def story(rig: Rig) -> str | None:
     for node in alpha.nodes:
         node.launcher = OLD
     each(lambda node: node.start(), alpha.nodes)
-    time.sleep(15)
-    if any(node.ready() for node in alpha.nodes):
+    if serves_before_it_stops(alpha.nodes, lambda: None):
         return "all three went back, and serve"
     alpha.stop()
     for node in alpha.nodes:
