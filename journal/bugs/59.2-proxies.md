@@ -13,4 +13,6 @@ The cost of trusting Java's authorities is that any of them could vouch for a no
 
 A ping would make 20,000 standbys answer too, and a pong needs no answer. With HAProxy's timeouts at 30 s, a 0.3.0 node's standby was closed at 30 s, and today's was open at 50 s.
 
+**What went wrong on the way.** The route for `OPTIONS /` hid the web app, so `GET /` answered 405. Only the browser's tests saw it; `HttpServerTest` now does too.
+
 **Test.** `ProxyTest`, with Debian's nginx and HAProxy, and `WebSocketTest` for the pongs.

@@ -406,6 +406,14 @@ class HttpServerTest {
   }
 
   @Test
+  void aHealthCheckAtTheRootDoesNotHideTheWebApp() throws Exception {
+    router.add("OPTIONS", "/", _ -> Response.empty(503).now());
+    router.add("GET", "/*", _ -> Response.json("page").now());
+    assertThat(send(to("/")).body()).isEqualTo("\"page\"");
+    assertThat(raw("OPTIONS / HTTP/1.0\r\n\r\n")).contains(" 503 ");
+  }
+
+  @Test
   void refusesPlainTextOffLoopback() {
     assertThatThrownBy(
             () ->
