@@ -120,7 +120,7 @@ public final class Shards {
             log,
             new Seats(mesh.channel(NOTE_CHANNEL), shard, everyNode),
             new Beside(shard, mesh.channel(CALL_CHANNEL)),
-            given.relay(),
+            given.relays(),
             keyring,
             given.spareCores());
     Copy copy =

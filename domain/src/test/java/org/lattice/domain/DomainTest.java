@@ -14,7 +14,6 @@ import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
-import org.lattice.platform.RelayPort;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
@@ -46,7 +45,7 @@ class DomainTest {
             new Log(),
             siblings,
             new Alone(siblings),
-            new NoRelay(),
+            List.of(new NoRelay()),
             keyring,
             List.of());
     new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts).start();
@@ -116,16 +115,5 @@ class DomainTest {
 
     @Override
     public void forked(int child, @Nullable Heritage heritage) {}
-  }
-
-  private static final class NoRelay implements RelayPort {
-    @Override
-    public void send(String domain, byte[] frame) {}
-
-    @Override
-    public void claim(long term, Receiver receiver) {}
-
-    @Override
-    public void release() {}
   }
 }

@@ -65,11 +65,12 @@ final class ShardHardware implements Machine {
         hardware.storage().apply(folder.storage(), loop),
         folder.encoder(),
         shared.siblings().part(shard, loop),
-        new MeteredPort(
-            loop,
-            loop.equals(shared.relayLoop())
-                ? shared.relay()
-                : new CrossThreadPort(loop, shared.relayLoop(), shared.relay())),
+        List.of(
+            new MeteredPort(
+                loop,
+                loop.equals(shared.relayLoop())
+                    ? shared.relay()
+                    : new CrossThreadPort(loop, shared.relayLoop(), shared.relay()))),
         shard == ShardMap.ROOT ? spareCores(loop) : List.of());
   }
 

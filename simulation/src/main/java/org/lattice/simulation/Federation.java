@@ -10,45 +10,69 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.lattice.client.ClientListener;
 import org.lattice.client.Credentials;
 import org.lattice.document.Names;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.setup.Settings;
+import org.lattice.platform.RelayPort;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
+import org.lattice.relay.fault.Faults;
 import org.lattice.relay.fault.Impairment;
 import org.lattice.relay.fault.LinkDelays;
 import org.lattice.replication.ReplicaSettings;
 import org.lattice.trust.testing.TestFederation;
 
-/** Domains, a relay and clients, all production logic, on one thread and one seed. */
+/** Domains, relays and clients, all production logic, on one thread and one seed. */
 public final class Federation {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Options options;
   private final Scheduler scheduler;
   private final TestFederation trust;
-  private final SimulatedRelay relay;
+  private final List<SimulatedRelay> relays;
   private final Map<String, SimulatedDomain> domains = new LinkedHashMap<>();
   private final Map<String, Credentials> accounts = new LinkedHashMap<>();
 
   private final Set<String> enrolled = new HashSet<>();
   private Observer observer = Observer.NONE;
 
-  /** How nodes differ from production's. */
-  public record Options(UnaryOperator<Settings> settings, IntFunction<ReplicaSettings> replica) {
+  /**
+   * How nodes differ from production's.
+   *
+   * @param relays for each domain, the numbers of those that it lists
+   */
+  public record Options(
+      UnaryOperator<Settings> settings,
+      IntFunction<ReplicaSettings> replica,
+      Function<String, List<Integer>> relays) {
     public static final Options PRODUCTION =
         new Options(settings -> settings, node -> ReplicaSettings.of(node, SimulatedDomain.NODES));
+
+    /** With one relay. */
+    public Options(UnaryOperator<Settings> settings, IntFunction<ReplicaSettings> replica) {
+      this(settings, replica, _ -> List.of(0));
+    }
+
+    public Options withRelays(Function<String, List<Integer>> listed) {
+      return new Options(settings, replica, listed);
+    }
   }
 
   public Federation(long seed, Options options, List<String> names) {
     this.options = options;
     this.scheduler = new Scheduler(seed);
     this.trust = new TestFederation(seed, SimulatedProcess.START_WALL_MILLIS);
-    this.relay = new SimulatedRelay(scheduler);
+    int last = names.stream().map(options.relays()).flatMap(List::stream).reduce(0, Integer::max);
+    this.relays =
+        IntStream.rangeClosed(0, last)
+            .mapToObj(n -> new SimulatedRelay(scheduler.newProcess(n == 0 ? "relay" : "relay" + n)))
+            .toList();
     names.forEach(trust::keyring);
     names.forEach(name -> domains.put(name, new SimulatedDomain(this, name)));
     domains.values().forEach(SimulatedDomain::start);
@@ -69,7 +93,7 @@ public final class Federation {
             0.01,
             new Impairment.Reorder(0, 0),
             1000);
-    federation.relay.change(faults -> faults.impair(usual));
+    federation.changeRelays(faults -> faults.impair(usual));
     return federation;
   }
 
@@ -86,8 +110,13 @@ public final class Federation {
     return trust;
   }
 
+  /** The first, and usually the only one. */
   public SimulatedRelay relay() {
-    return relay;
+    return relays.getFirst();
+  }
+
+  public List<SimulatedRelay> relays() {
+    return relays;
   }
 
   public Collection<SimulatedDomain> domains() {
@@ -136,11 +165,15 @@ public final class Federation {
   }
 
   public void linkDown(String domain) {
-    relay.change(faults -> faults.linkDown(List.of(domain), false));
+    changeRelays(faults -> faults.linkDown(List.of(domain), false));
   }
 
   public void heal(String domain) {
-    relay.change(faults -> faults.heal(List.of(domain)));
+    changeRelays(faults -> faults.heal(List.of(domain)));
+  }
+
+  public void changeRelays(UnaryOperator<Faults> change) {
+    relays.forEach(relay -> relay.change(change));
   }
 
   public void runFor(Duration duration) {
@@ -156,6 +189,13 @@ public final class Federation {
     if (!scheduler.runUntil(condition, limit)) {
       throw new AssertionError("waited " + limit + " in vain until " + what);
     }
+  }
+
+  /** Connects one of a domain's nodes to the relays that the domain lists. */
+  List<RelayPort> attach(String domain, SimulatedProcess process) {
+    return options.relays().apply(domain).stream()
+        .map(number -> relays.get(number).attach(domain, process))
+        .toList();
   }
 
   Observer observer() {

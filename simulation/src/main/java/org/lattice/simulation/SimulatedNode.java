@@ -161,7 +161,7 @@ public final class SimulatedNode {
           mounted,
           mounted.background(),
           channel -> owner.network().attach(Mesh.address(number(), shard), channel, process),
-          federation.relay().attach(settings.domain(), process),
+          federation.attach(settings.domain(), process),
           // So that a domain has nodes of both kinds.
           number() == 1 ? List.of(spareCore(process), spareCore(process)) : List.of());
     }

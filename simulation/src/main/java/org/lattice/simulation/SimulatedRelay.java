@@ -1,8 +1,8 @@
 package org.lattice.simulation;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.RelayPort;
-import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.relay.fault.Counters;
 import org.lattice.relay.fault.Downlink;
@@ -25,13 +24,13 @@ public final class SimulatedRelay {
 
   private final Uplink uplink;
   private final Downlink downlink;
-  private final Map<String, List<Port>> claimants = new HashMap<>();
+  private final Map<String, List<Port>> claimants = new LinkedHashMap<>();
   private final Set<SimulatedProcess> disconnected = new HashSet<>();
   private Faults faults = Faults.NONE;
   private Predicate<Parcel> passes = _ -> true;
+  private boolean dead;
 
-  SimulatedRelay(Scheduler scheduler) {
-    SimulatedProcess process = scheduler.newProcess("relay");
+  SimulatedRelay(SimulatedProcess process) {
     Counters counters = new Counters();
     downlink = new Downlink(process, counters, MOST_BYTES, this::deliver);
     uplink = new Uplink(process, counters, MOST_BYTES, downlink);
@@ -72,6 +71,17 @@ public final class SimulatedRelay {
         .flatMap(List::stream)
         .filter(port -> port.process.equals(process))
         .forEach(port -> port.tell(RelayPort.Receiver::reconnected));
+  }
+
+  /** Every node loses it, and knows that. It delivers nothing more. */
+  public void kill() {
+    dead = true;
+  }
+
+  /** Ends a {@link #kill}. */
+  public void restart() {
+    dead = false;
+    claimants.keySet().forEach(this::reconnect);
   }
 
   /** Connects a process as one of a domain's nodes. */
@@ -124,7 +134,7 @@ public final class SimulatedRelay {
 
     @Override
     public boolean isConnected() {
-      return !disconnected.contains(process);
+      return !dead && !disconnected.contains(process);
     }
 
     void tell(Consumer<Receiver> news) {

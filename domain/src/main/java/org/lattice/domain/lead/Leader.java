@@ -29,7 +29,6 @@ import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
-import org.lattice.platform.RelayPort;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Position;
 
@@ -45,7 +44,6 @@ public final class Leader implements Ledger.Listener {
   private static final int MANY_PEERS = 32;
 
   private final ScopedLoop scope;
-  private final RelayPort relay;
   private final Ledger ledger;
 
   private final LeaderTerm term;
@@ -65,7 +63,6 @@ public final class Leader implements Ledger.Listener {
       Consumer<Note.Builder> nodes,
       IntSupplier gatherMillis) {
     this.scope = new ScopedLoop(environment.loop());
-    this.relay = environment.relay();
     this.ledger = ledger;
 
     int format = ledger.isBlank() ? settings.firstFormat() : ledger.format();
@@ -92,7 +89,7 @@ public final class Leader implements Ledger.Listener {
             signing,
             time,
             background,
-            relay,
+            environment.relays(),
             environment.keyring(),
             new Publisher.Term(epoch, lease::confirm, gatherMillis),
             environment.spareCores().stream().map(worker -> scope.guard(worker)).toList(),
@@ -105,7 +102,7 @@ public final class Leader implements Ledger.Listener {
     listeners().forEach(ledger::listen);
     peers.start();
     if (ledger.keys().hasFollowed()) {
-      relay.claim(termNumber, peers.links());
+      peers.links().claim(termNumber);
     }
     lease.keepRenewing();
     rootConflicts.start();
@@ -123,7 +120,7 @@ public final class Leader implements Ledger.Listener {
   public void close() {
     scope.close();
     if (ledger.keys().hasFollowed()) {
-      relay.release();
+      peers.links().release();
     }
     listeners().forEach(ledger::forget);
   }

@@ -102,7 +102,7 @@ final class Peers implements Links.Handler {
       Signing signing,
       Timekeeper time,
       BackgroundWork background,
-      RelayPort relay,
+      List<RelayPort> relays,
       Keyring keyring,
       Publisher.Term publishing,
       List<Worker> spareCores,
@@ -118,7 +118,7 @@ final class Peers implements Links.Handler {
         new FetchParts(new WaitingHistory(term.loop().meters()), signerGate, time, background);
     this.gatherMillis = publishing.gatherMillis();
 
-    this.links = new Links(term.loop(), relay, keyring, background, spareCores, this);
+    this.links = new Links(term.loop(), relays, keyring, background, spareCores, this);
     this.recovery = new Recovery(term, fetching, links);
     this.audiences = new Audiences(term, keyring, links);
     this.borrower =

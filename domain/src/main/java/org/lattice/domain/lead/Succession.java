@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Fitness;
 import org.lattice.domain.setup.Environment;
+import org.lattice.platform.RelayPort;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
 import org.lattice.trust.UntrustedException;
@@ -41,7 +42,7 @@ final class Succession {
   /** What this node tells its siblings while it leads. */
   Fitness fitness() {
     return Fitness.newBuilder()
-        .setHasRelay(environment.relay().isConnected())
+        .setHasRelay(relays() > 0)
         .setSignerInfo(ledger.signers().own().info())
         .setProvenTimeMs(ledger.keyClock().provenMillis())
         .setKeysDigest(environment.keyring().digest())
@@ -71,10 +72,7 @@ final class Succession {
     if (!fitter) {
       fitterSinceNanos = now;
     }
-    fitter =
-        serving
-            && environment.relay().isConnected()
-            && (!leaders.getHasRelay() || hasBetterKey(leaders));
+    fitter = serving && relays() > 0 && (!leaders.getHasRelay() || hasBetterKey(leaders));
     return fitter && now - fitterSinceNanos >= FITTER_FOR_NANOS;
   }
 
@@ -83,8 +81,12 @@ final class Succession {
     LOG.warn(
         "Stepping down: node {} has {}, and this node does not",
         sibling,
-        environment.relay().isConnected() ? "a newer signing key" : "the relay");
+        relays() > 0 ? "a newer signing key" : "the relay");
     environment.log().stepDown();
+  }
+
+  private int relays() {
+    return (int) environment.relays().stream().filter(RelayPort::isConnected).count();
   }
 
   /** Whether the leader's key has ended, and it lacks the files that replace it. */

@@ -4,11 +4,13 @@ import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.Arrays;
 import org.lattice.protocol.proto.FederationProto.Header;
 
 /**
  * Measures one link from the time stamps on its packets: the round trip, from which every timer
- * follows, and how much of the delay towards us is queueing. The two clocks need not agree.
+ * follows, and how much of the delay towards us is queueing. The two clocks need not agree. Each
+ * relay has a least delay of its own, so that a slower one is not taken for a queue.
  */
 final class Delays {
   private static final long UNMEASURED_NANOS = 250 * MILLI;
@@ -39,13 +41,19 @@ final class Delays {
 
   // One-way delays in microseconds, counted from the first so that the stamps may wrap.
   private int origin;
-  private int leastBefore = NONE;
-  private int leastNow = NONE;
+  private final Least[] byRelay;
   private long periodStartNanos;
-  private int leastUnreported = NONE;
 
-  Delays(LoopLateness lateness) {
+  private static final class Least {
+    int before = NONE;
+    int now = NONE;
+    int unreported = NONE;
+  }
+
+  Delays(LoopLateness lateness, int relays) {
     this.lateness = lateness;
+    this.byRelay = new Least[relays];
+    Arrays.setAll(byRelay, _ -> new Least());
   }
 
   long roundTripNanos() {
@@ -66,13 +74,11 @@ final class Delays {
   void newSession(long now) {
     sessionNanos = now;
     heard = false;
-    leastBefore = NONE;
-    leastNow = NONE;
-    leastUnreported = NONE;
+    Arrays.setAll(byRelay, _ -> new Least());
   }
 
   /** Returns the frame's one-way delay, less that of the session's first. */
-  long received(Header header, long now) {
+  long received(Header header, int relay, long now) {
     int oneWay = micros(now) - header.getSentUs();
     if (!heard) {
       origin = oneWay;
@@ -88,13 +94,16 @@ final class Delays {
         quickestBefore = quickestNow;
         quickestNow = NEVER;
       }
-      leastBefore = leastNow;
-      leastNow = NONE;
+      for (Least least : byRelay) {
+        least.before = least.now;
+        least.now = NONE;
+      }
       periodStartNanos = now;
     }
-    leastNow = Math.min(leastNow, oneWay - origin);
+    Least least = byRelay[relay];
+    least.now = Math.min(least.now, oneWay - origin);
     if (header.getWantsReport()) {
-      leastUnreported = Math.min(leastUnreported, oneWay - origin);
+      least.unreported = Math.min(least.unreported, oneWay - origin);
     }
     if (header.getEchoUs() != 0) {
       long nanos = (micros(now) - header.getEchoUs()) * MICRO;
@@ -110,10 +119,12 @@ final class Delays {
     if (heard && now - peerSentAtNanos < 60 * SECOND) {
       header.setEchoUs(peerSentMicros + micros(now - peerSentAtNanos));
     }
-    if (leastUnreported != NONE) {
-      long queueNanos = (leastUnreported - Math.min(leastBefore, leastNow)) * MICRO;
-      header.setQueueUs(micros(lateness.without(queueNanos)));
-      leastUnreported = NONE;
+    for (Least least : byRelay) {
+      if (least.unreported != NONE) {
+        long queueNanos = (least.unreported - Math.min(least.before, least.now)) * MICRO;
+        header.setQueueUs(micros(lateness.without(queueNanos)));
+        least.unreported = NONE;
+      }
     }
   }
 

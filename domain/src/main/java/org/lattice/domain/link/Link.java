@@ -2,6 +2,7 @@ package org.lattice.domain.link;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
@@ -37,7 +38,7 @@ public final class Link {
   private final Handshake handshake;
   private final Delays delays;
   private final Patience patience;
-  private final Congestion congestion;
+  private final Routes routes;
   private final LinkPace pace;
   private final PacedSender.Queue urgentSources;
   private final PacedSender.Queue bulkSources;
@@ -76,9 +77,9 @@ public final class Link {
     this.loop = loop;
     long now = loop.nanos();
     this.handshake = new Handshake(loop.random());
-    this.delays = new Delays(links.lateness());
+    this.delays = new Delays(links.lateness(), links.relays().size());
     this.patience = new Patience(delays);
-    this.congestion = new Congestion(now);
+    this.routes = new Routes(peer, links.relays(), now);
     this.pace = new LinkPace(links.paced().pacer(), now);
     this.incoming = new IncomingPackets(this, links.inbound(), links.handler());
     this.urgentSources = new PacedSender.Queue(this, pace.own(), Traffic.URGENT);
@@ -160,6 +161,11 @@ public final class Link {
   /** How long an acknowledgement has lately taken, if that was far more than a round trip. */
   public long slowestNanos() {
     return patience.slowestNanos();
+  }
+
+  /** Whether the peer's frames come by that one of the node's relays. */
+  public boolean isReachedBy(int relay) {
+    return connection != null && routes.reaches(relay);
   }
 
   public double lossRate() {
@@ -263,7 +269,8 @@ public final class Link {
       // A large frame takes time to cross a link even when nothing is ahead of it. An empty one
       // just before it meets only the queue that earlier ones have left.
       timesNextFrame = true;
-      if (packet.size() > TIMED_BYTES) {
+      if (packet.size() > TIMED_BYTES
+          || (routes.hasChoice() && PeerConnection.isSpread(packet, traffic, copies))) {
         connection.sendUnnumbered(ByteString.EMPTY);
       }
     }
@@ -320,7 +327,7 @@ public final class Link {
     }
   }
 
-  void receive(Opened.Payload frame, Envelope envelope) {
+  void receive(Opened.Payload frame, Envelope envelope, int relay) {
     keyInUse = frame.sender();
     calledNanos = loop.nanos();
     protocol = envelope.getProtocol();
@@ -350,16 +357,23 @@ public final class Link {
       case UNKNOWN -> offer(header.getFrom());
       case NEW -> {
         session = frame.session();
-        connect(header, frame.sequence(), envelope.getPacket());
+        connect(header, frame.sequence(), envelope.getPacket(), relay);
       }
-      case CURRENT -> accept(header, frame.sequence(), envelope.getPacket());
+      case CURRENT -> accept(header, frame.sequence(), envelope.getPacket(), relay);
     }
   }
 
-  void repeated(long fromSession, long sequence) {
+  void repeated(long fromSession, long sequence, int relay) {
     if (connection != null && fromSession == session) {
       connection.repeated(sequence);
+      routes.repeated(relay, sequence, loop.nanos());
     }
+  }
+
+  boolean isReachedWithout(int relay) {
+    return !isLost()
+        && IntStream.range(0, links.relays().size())
+            .anyMatch(other -> other != relay && isReachedBy(other));
   }
 
   /** Frames may have been lost, or the peer has shown a key that lets it be sent some. */
@@ -367,6 +381,7 @@ public final class Link {
     if (connection == null) {
       offer(0);
     } else if (offers.take(1, loop.nanos())) {
+      routes.tryAll(loop.nanos());
       connection.probe();
     }
   }
@@ -383,31 +398,25 @@ public final class Link {
     return next;
   }
 
-  private void connect(Header header, long sequence, ByteString packet) {
+  private void connect(Header header, long sequence, ByteString packet, int relay) {
     silentSinceNanos = loop.nanos() - silentNanos();
     endConnection();
     prober.stop();
     delays.newSession(loop.nanos());
-    congestion.newSession();
+    routes.newSession(loop.nanos());
     connection =
         new PeerConnection(
-            loop,
-            delays,
-            patience,
-            congestion,
-            links.windows(),
-            links.meters().resent(),
-            new Wire());
+            loop, delays, patience, routes, links.windows(), links.meters().resent(), new Wire());
     connectedNanos = loop.nanos();
     links.meters().connections().add(1);
     if (lastError.startsWith("speaks federation protocol")) {
       lastError = "";
     }
     links.handler().connected(this);
-    accept(header, sequence, packet);
+    accept(header, sequence, packet, relay);
   }
 
-  private void accept(Header header, long sequence, ByteString packet) {
+  private void accept(Header header, long sequence, ByteString packet, int relay) {
     PeerConnection current = connection;
     if (current == null) {
       return;
@@ -419,7 +428,7 @@ public final class Link {
             : header.getCopies() > 0 ? meters.liveFrames() : meters.otherFrames())
         .add(1);
     long pacedBefore = current.pacedArrived();
-    boolean fresh = current.receive(header, sequence);
+    boolean fresh = current.receive(header, sequence, packet, relay);
     links.handler().clock(this, header.getClockMs());
     gatherMillis = Math.clamp(header.getGatherMs(), 0, Protocols.LONGEST_GATHER_MILLIS);
     pace.delivered(current.pacedArrived() - pacedBefore, loop.nanos());
@@ -484,22 +493,25 @@ public final class Link {
       header
           .addAllCredits(Collections.nCopies(Credit.KINDS, (long) Credit.FIRST_BYTES))
           .setWantedCopies(2);
-      send(header, ByteString.EMPTY, 2);
+      routes.sendByAll(seal(header, ByteString.EMPTY), 2);
     }
   }
 
-  private void send(Header.Builder header, ByteString packet, int times) {
+  private RelayPort.Draft seal(Header.Builder header, ByteString packet) {
     delays.stamp(header, loop.nanos());
     Envelope.Builder envelope =
         Envelope.newBuilder().setProtocol(Protocols.FEDERATION).setHeader(header).setPacket(packet);
-    RelayPort.Draft frame = links.seal(peer, envelope.build());
-    links.send(peer, frame, Math.min(times, 2));
+    return links.seal(peer, envelope.build());
+  }
+
+  private void send(RelayPort.Draft frame, int times, boolean spread) {
+    routes.send(frame, Math.min(times, 2), spread, loop.nanos());
     // Both still arrive before a repair would, which begins only when the burst is over.
     if (times >= 3) {
-      loop.schedule(roundTripNanos() / 2, () -> links.send(peer, frame, 1));
+      loop.schedule(roundTripNanos() / 2, () -> routes.send(frame, 1, false, loop.nanos()));
     }
     if (times >= 4) {
-      loop.schedule(roundTripNanos() * 5 / 4, () -> links.send(peer, frame, 1));
+      loop.schedule(roundTripNanos() * 5 / 4, () -> routes.send(frame, 1, false, loop.nanos()));
     }
   }
 
@@ -507,7 +519,7 @@ public final class Link {
     private final Signer firstKey = links.ownKey();
 
     @Override
-    public void transmit(Header.Builder header, ByteString packet, int times) {
+    public void transmit(Header.Builder header, ByteString packet, int times, boolean spread) {
       if (connection != null) {
         int gather = links.gatherMillis();
         connection.stamp(header, Links.dropsCopies(gather));
@@ -517,7 +529,9 @@ public final class Link {
             .setGatherMs(gather)
             .setWantsReport(timesNextFrame);
         timesNextFrame = false;
-        send(header.setClockMs(loop.wallMillis()), packet, times);
+        header.setClockMs(loop.wallMillis());
+        // A timed frame must meet the queue that paced ones leave.
+        send(seal(header, packet), times, spread && !header.getWantsReport());
       }
     }
 

@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** All of a leader's links. Only packets that a trusted peer sealed for us get past it. */
-public final class Links implements RelayPort.Receiver {
+public final class Links {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
 
   /** A node that asks for this much gathering would rather have a repair than a second copy. */
@@ -52,7 +52,7 @@ public final class Links implements RelayPort.Receiver {
   private final String domain;
   private final Loop loop;
   private final BackgroundWork background;
-  private final RelayPort relay;
+  private final List<RelayPort> relays;
   private final Keyring keyring;
   private final Seals seals;
   private final Handler handler;
@@ -104,7 +104,7 @@ public final class Links implements RelayPort.Receiver {
 
   public Links(
       Loop loop,
-      RelayPort relay,
+      List<RelayPort> relays,
       Keyring keyring,
       BackgroundWork background,
       List<Worker> spareCores,
@@ -112,7 +112,7 @@ public final class Links implements RelayPort.Receiver {
     this.domain = keyring.own().domain();
     this.loop = loop;
     this.background = background;
-    this.relay = relay;
+    this.relays = relays;
     this.keyring = keyring;
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
     this.handler = handler;
@@ -163,10 +163,25 @@ public final class Links implements RelayPort.Receiver {
     return inbound;
   }
 
-  @Override
-  public Runnable receive(String from, byte[] frame) {
+  /** Asks each relay for the domain's frames. */
+  public void claim(long term) {
+    for (int relay = 0; relay < relays.size(); relay++) {
+      relays.get(relay).claim(term, new Arrivals(relay));
+    }
+  }
+
+  public void release() {
+    relays.forEach(RelayPort::release);
+  }
+
+  List<RelayPort> relays() {
+    return relays;
+  }
+
+  /** On any thread. Returns the rest, for the loop. */
+  private Runnable receive(int relay, String from, byte[] frame) {
     if (!Seals.isHello(frame)) {
-      return open(from, frame);
+      return open(relay, from, frame);
     }
     return () -> {
       if (waitingHellos < MOST_WAITING_HELLOS && frame.length <= LONGEST_HELLO_BYTES) {
@@ -175,18 +190,20 @@ public final class Links implements RelayPort.Receiver {
         background.add(
             () -> {
               waitingHellos--;
-              open(from, frame).run();
+              open(relay, from, frame).run();
               return false;
             });
       }
     };
   }
 
-  @Override
-  public void reconnected() {
+  private void reconnected(int relay) {
     for (Link link : List.copyOf(links.values())) {
-      greet(link.peer());
-      link.check();
+      // A link that another relay has kept up finds this one again by itself.
+      if (!link.isReachedWithout(relay)) {
+        greet(link.peer());
+        link.check();
+      }
     }
   }
 
@@ -228,7 +245,8 @@ public final class Links implements RelayPort.Receiver {
     Long last = greetedNanos.get(peer);
     if (!keyring.blocked(peer) && (last == null || loop.nanos() - last >= GREETING_GAP_NANOS)) {
       greetedNanos.put(peer, loop.nanos());
-      sendTwice(peer, seals.hello(true));
+      byte[] hello = seals.hello(true);
+      relays.forEach(relay -> sendTwice(relay, peer, hello));
     }
   }
 
@@ -245,10 +263,6 @@ public final class Links implements RelayPort.Receiver {
     return new Sealed(seals, peer, envelope);
   }
 
-  void send(String peer, RelayPort.Draft frame, int copies) {
-    relay.send(peer, frame, copies);
-  }
-
   void log(String peer, String error) {
     if (logLines.take(1, loop.nanos())) {
       LOG.warn("{}: {}", peer, error);
@@ -256,43 +270,44 @@ public final class Links implements RelayPort.Receiver {
   }
 
   /** On any thread. Returns the rest, for the loop. */
-  private Runnable open(String from, byte[] frame) {
+  private Runnable open(int relay, String from, byte[] frame) {
     if (from.equals(domain) || !Names.isDomain(from)) {
       return () -> {};
     }
     return switch (seals.open(from, frame)) {
-      case Opened.Payload payload -> read(from, payload);
-      case Opened.Repeat(long session, long sequence) -> () -> repeated(from, session, sequence);
-      case Opened.Met met -> () -> met(from, met);
+      case Opened.Payload payload -> read(relay, from, payload);
+      case Opened.Repeat(long session, long sequence) ->
+          () -> repeated(relay, from, session, sequence);
+      case Opened.Met met -> () -> met(relay, from, met);
       case Opened.Stranger _ -> () -> greet(from);
       case Opened.Rejected(String reason) -> () -> reject(from, reason);
     };
   }
 
   /** On any thread. */
-  private Runnable read(String from, Opened.Payload payload) {
+  private Runnable read(int relay, String from, Opened.Payload payload) {
     try {
       CodedInputStream in = payload.bytes().newCodedInput();
       in.enableAliasing(true);
       Envelope envelope = ENVELOPES.parseFrom(in);
-      return () -> to(from).receive(payload, envelope);
+      return () -> to(from).receive(payload, envelope, relay);
     } catch (IOException e) {
       return () -> to(from).blame("sent a frame that cannot be read");
     }
   }
 
-  private void repeated(String from, long session, long sequence) {
+  private void repeated(int relay, String from, long session, long sequence) {
     meters.copies().add(1);
     Link known = links.get(from);
     if (known != null) {
-      known.repeated(session, sequence);
+      known.repeated(session, sequence, relay);
     }
   }
 
-  private void met(String from, Opened.Met met) {
+  private void met(int relay, String from, Opened.Met met) {
     handler.met(met.signer());
     if (met.wantsReply()) {
-      sendTwice(from, seals.hello(false));
+      sendTwice(relays.get(relay), from, seals.hello(false));
     }
     to(from).check();
   }
@@ -309,7 +324,7 @@ public final class Links implements RelayPort.Receiver {
     }
   }
 
-  private void sendTwice(String peer, byte[] frame) {
+  private static void sendTwice(RelayPort relay, String peer, byte[] frame) {
     relay.send(peer, frame);
     relay.send(peer, frame);
   }
@@ -318,5 +333,24 @@ public final class Links implements RelayPort.Receiver {
     List<Link> due = unflushed;
     unflushed = new ArrayList<>();
     due.forEach(Link::flush);
+  }
+
+  /** What one relay brings. */
+  private final class Arrivals implements RelayPort.Receiver {
+    private final int relay;
+
+    Arrivals(int relay) {
+      this.relay = relay;
+    }
+
+    @Override
+    public Runnable receive(String from, byte[] frame) {
+      return Links.this.receive(relay, from, frame);
+    }
+
+    @Override
+    public void reconnected() {
+      Links.this.reconnected(relay);
+    }
   }
 }

@@ -30,6 +30,7 @@ final class PeerConnection {
   private static final long SLOW_REPAIR_NANOS = 260 * MILLI;
 
   private static final int COPIED_BYTES = 32 << 10;
+  private static final int SPREAD_PACED_BYTES = 2 << 10;
   private static final int RESENT_BYTES = 16 << 10;
   private static final long LONGEST_RESEND_NANOS = 600 * MILLI;
 
@@ -44,7 +45,7 @@ final class PeerConnection {
   private final Delays delays;
   private final Patience patience;
   private final Losses losses = new Losses();
-  private final Congestion congestion;
+  private final Routes routes;
   private final Alarm acknowledge;
   private final Alarm reportGap;
   private final Alarm overdue;
@@ -55,12 +56,16 @@ final class PeerConnection {
   private int resends;
   private long heardNanos;
   private long progressNanos;
+
+  /** When the main relay last delivered a packet, or was given a probe. */
+  private long mainCheckedNanos;
+
   private boolean closed;
 
   /** The link that the connection belongs to. */
   interface Owner {
-    /** Completes the header, and sends the frame this often. */
-    void transmit(Header.Builder header, ByteString packet, int times);
+    /** Completes the header, and sends the frame this often. {@link Routes} explains spreading. */
+    void transmit(Header.Builder header, ByteString packet, int times, boolean spread);
 
     /** Sends whatever is waiting for a frame, or else a bare header. */
     void acknowledge();
@@ -76,7 +81,7 @@ final class PeerConnection {
       Loop loop,
       Delays delays,
       Patience patience,
-      Congestion congestion,
+      Routes routes,
       Windows windows,
       Counter resent,
       Owner owner) {
@@ -85,9 +90,10 @@ final class PeerConnection {
     this.owner = owner;
     this.delays = delays;
     this.patience = patience;
-    this.congestion = congestion;
+    this.routes = routes;
     this.heardNanos = loop.nanos();
     this.progressNanos = heardNanos;
+    this.mainCheckedNanos = heardNanos;
     patience.connected(heardNanos);
     this.received = new ReceivedPackets(windows, heardNanos);
     this.acknowledge = new Alarm(loop, owner::acknowledge);
@@ -152,13 +158,13 @@ final class PeerConnection {
     }
 
     // Two copies are both lost too seldom to pay for noticing it sooner.
-    transmit(
-        sent.add(packet, traffic), times, wantsReply || (traffic != Traffic.BULK && times != 2));
+    boolean prompt = wantsReply || (traffic != Traffic.BULK && times != 2);
+    transmit(sent.add(packet, traffic), times, prompt, isSpread(packet, traffic, times));
   }
 
   /** Sends once what is not worth sending again. */
   void sendUnnumbered(ByteString packet) {
-    owner.transmit(header(0), packet, 1);
+    owner.transmit(header(0), packet, 1, isSpread(packet, Traffic.LIVE, 0));
   }
 
   /** Makes sure that a frame leaves within the time that an acknowledgement may wait. */
@@ -172,10 +178,12 @@ final class PeerConnection {
   }
 
   /** Returns whether the frame's packet is new. */
-  boolean receive(Header header, long sequence) {
+  boolean receive(Header header, long sequence, ByteString packet, int relay) {
     long now = loop.nanos();
     heardNanos = now;
-    congestion.received(delays.received(header, now), now);
+    boolean spread =
+        !header.getWantsReport() && isSpread(packet, header.getTraffic(), header.getCopies());
+    routes.received(relay, sequence, spread, delays.received(header, relay, now), now);
     if (header.getCopies() > 0) {
       losses.received(
           header.getLiveFrames(), sequence, header.getCopies(), delays.roundTripNanos() / 2, now);
@@ -184,13 +192,18 @@ final class PeerConnection {
     if (copies == 2 && delays.roundTripNanos() > SLOW_REPAIR_NANOS) {
       copies = 3;
     }
+    long unspreadBefore = sent.unspreadArrived();
     if (sent.acknowledge(header)) {
       patience.answered(now - progressNanos, now);
       resends = 0;
       progressNanos = now;
     }
+    if (sent.unspreadArrived() > unspreadBefore) {
+      routes.arrived(now);
+      mainCheckedNanos = now;
+    }
     long lostBefore = now - delays.roundTripNanos() - delays.reorderNanos() / 2;
-    sent.overtaken(header, lostBefore).forEach(this::sendAgain);
+    repair(sent.overtaken(header, lostBefore), now);
 
     long number = header.getNumber();
     boolean fresh = number == 0 || received.add(number);
@@ -232,25 +245,57 @@ final class PeerConnection {
   /** Adds the acknowledgements, the grants and the wish for copies. */
   void stamp(Header.Builder header, boolean overloaded) {
     long now = loop.nanos();
-    received.stamp(header, delays.roundTripNanos(), congestion.isCongested(now), now);
-    header.setWantedCopies(overloaded || congestion.isCongested(now) ? 1 : losses.wantedCopies());
+    boolean congested = routes.isCongested(now);
+    received.stamp(header, delays.roundTripNanos(), congested, now);
+    // However clean the link, one copy would not survive the loss of its relay.
+    int wanted = Math.max(losses.wantedCopies(), routes.areSeveral() ? 2 : 1);
+    header.setWantedCopies(overloaded || congested ? 1 : wanted);
     acknowledge.clear();
+  }
+
+  /** Only what follows a packet through the same relay shows that it was lost. */
+  private void repair(List<Sent> overtaken, long now) {
+    boolean inDoubt = false;
+    for (Sent packet : overtaken) {
+      if (sent.mayBeQueueing(packet)) {
+        inDoubt = true;
+      } else {
+        sendAgain(packet);
+      }
+    }
+    if (inDoubt && now - mainCheckedNanos > timeoutNanos()) {
+      mainCheckedNanos = now;
+      routes.lost(now, now);
+      transmit(sent.add(ByteString.EMPTY, Traffic.LIVE), 0, true, false);
+    }
   }
 
   private void sendAgain(Sent packet) {
     resent.add(1);
-    transmit(
-        packet,
-        packet.packet.size() > (packet.traffic == Traffic.LIVE ? RESENT_BYTES : RESENT_BYTES / 4)
-            ? 0
-            : Math.max(2, copies),
-        true);
+    if (!packet.spread) {
+      routes.lost(packet.sentNanos, loop.nanos());
+    }
+    packet.ambiguous = routes.hasChoice();
+    boolean small =
+        packet.packet.size() <= (packet.traffic == Traffic.LIVE ? RESENT_BYTES : RESENT_BYTES / 4);
+    transmit(packet, small ? Math.max(2, copies) : 0, true, small);
   }
 
-  private void transmit(Sent packet, int times, boolean wantsReply) {
+  /**
+   * Besides live copies, acknowledgements and probes are, since no repair works without them. So
+   * are the keystrokes of a conversation that is busy enough to be paced.
+   */
+  static boolean isSpread(ByteString packet, Traffic traffic, int times) {
+    return traffic == Traffic.LIVE
+        ? times > 1 || packet.isEmpty()
+        : times > 1 && packet.size() <= SPREAD_PACED_BYTES;
+  }
+
+  private void transmit(Sent packet, int times, boolean wantsReply, boolean spread) {
     long wait = timeoutNanos() + (wantsReply ? 0 : LAZY_ACK_NANOS + Alarm.ROUGH_NANOS);
     packet.sentNanos = loop.nanos();
     packet.copies = Math.max(1, times);
+    packet.spread = spread && routes.wouldSpread(packet.sentNanos);
     packet.dueNanos = packet.sentNanos + wait;
     if (wantsReply) {
       overdue.within(wait);
@@ -259,7 +304,7 @@ final class PeerConnection {
     }
     Header.Builder header =
         header(times).setNumber(packet.number).setTraffic(packet.traffic).setWantsReply(wantsReply);
-    owner.transmit(header, packet.packet, Math.max(1, times));
+    owner.transmit(header, packet.packet, Math.max(1, times), spread);
   }
 
   private Header.Builder header(int times) {
@@ -313,6 +358,7 @@ final class PeerConnection {
 
   /** The rest may only be queueing. If a later packet arrives, its acknowledgement tells. */
   private void resendOldest(long nextNanos) {
+    routes.tryAll(loop.nanos());
     // A peer that keeps not answering is sent ever less.
     int left = RESENT_BYTES >> Math.min(resends / 2, 2);
     for (Sent packet : List.copyOf(sent.all())) {

@@ -23,6 +23,8 @@ final class SentPackets {
   private final long[] spent = new long[Credit.KINDS];
   private final long[] credits = new long[Credit.KINDS];
   private @Nullable Sent lastSentOfArrived;
+  private @Nullable Sent lastUnspreadOfArrived;
+  private long unspreadArrived;
 
   /** A numbered packet. */
   static final class Sent {
@@ -31,6 +33,12 @@ final class SentPackets {
     final Traffic traffic;
     int copies = 1;
     long sentNanos;
+
+    /** Whether it last went by several relays. */
+    boolean spread;
+
+    /** Whether its arrival may be that of an earlier sending, by another relay. */
+    boolean ambiguous;
 
     /** When its acknowledgement is overdue. */
     long dueNanos;
@@ -94,15 +102,19 @@ final class SentPackets {
 
   /** The packets, last sent before a time, that one sent after them has overtaken. */
   List<Sent> overtaken(Header header, long beforeNanos) {
-    Sent latest = lastSentOfArrived;
-    if (header.getReceivedBeyond().isEmpty() || latest == null) {
+    if (header.getReceivedBeyond().isEmpty()) {
       return List.of();
     }
     long highest = header.getReceived() + beyond(header).length();
     return unacknowledged.stream()
         .takeWhile(sent -> sent.number < highest)
-        .filter(sent -> sent.sentNanos - beforeNanos <= 0 && sent.sentNanos - latest.sentNanos <= 0)
+        .filter(sent -> sent.sentNanos - beforeNanos <= 0 && !isAfter(sent, lastSentOfArrived))
         .toList();
+  }
+
+  /** Whether an overtaken packet may only be queueing at one relay, and was passed by another. */
+  boolean mayBeQueueing(Sent sent) {
+    return !sent.spread && isAfter(sent, lastUnspreadOfArrived);
   }
 
   /** Oldest first. */
@@ -114,12 +126,26 @@ final class SentPackets {
     return pacedArrived;
   }
 
+  long unspreadArrived() {
+    return unspreadArrived;
+  }
+
   private void arrived(Sent sent) {
     pacedArrived += sent.traffic == Traffic.LIVE ? 0 : (long) sent.copies * sent.packet.size();
     bytes -= sent.packet.size();
-    if (lastSentOfArrived == null || sent.sentNanos - lastSentOfArrived.sentNanos > 0) {
+    if (isAfter(sent, lastSentOfArrived)) {
       lastSentOfArrived = sent;
     }
+    if (!sent.spread) {
+      unspreadArrived++;
+      if (!sent.ambiguous && isAfter(sent, lastUnspreadOfArrived)) {
+        lastUnspreadOfArrived = sent;
+      }
+    }
+  }
+
+  private static boolean isAfter(Sent sent, @Nullable Sent other) {
+    return other == null || sent.sentNanos - other.sentNanos > 0;
   }
 
   private static BitSet beyond(Header header) {

@@ -15,6 +15,7 @@ import org.lattice.trust.Keyring;
  *
  * @param aside for computing that nobody waits for
  * @param siblings a channel apart from the log's
+ * @param relays independent of each other
  * @param spareCores if there are any, they parse and check what peers send
  */
 public record Environment(
@@ -24,11 +25,11 @@ public record Environment(
     ReplicatedLog log,
     Siblings siblings,
     Neighbours neighbours,
-    RelayPort relay,
+    List<RelayPort> relays,
     Keyring keyring,
     List<Worker> spareCores) {
   public Environment on(Loop other) {
     return new Environment(
-        other, aside, store, log, siblings, neighbours, relay, keyring, spareCores);
+        other, aside, store, log, siblings, neighbours, relays, keyring, spareCores);
   }
 }

@@ -29,6 +29,6 @@ public interface Machine {
       Storage storage,
       Worker aside,
       Mesh mesh,
-      RelayPort relay,
+      List<RelayPort> relays,
       List<Worker> spareCores) {}
 }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.domain.NoRelay;
 import org.lattice.platform.Loop;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.proto.FederationProto.Header;
@@ -29,13 +30,13 @@ class PeerConnectionTest {
   private BooleanSupplier lost = () -> false;
 
   private final class End implements PeerConnection.Owner {
-    final Delays delays = new Delays(new LoopLateness(loop));
+    final Delays delays = new Delays(new LoopLateness(loop), 1);
     final PeerConnection connection =
         new PeerConnection(
             loop,
             delays,
             new Patience(delays),
-            new Congestion(loop.nanos()),
+            new Routes("peer", List.of(new NoRelay()), loop.nanos()),
             new Windows(() -> 200),
             loop.meters().counter("resent", ""),
             this);
@@ -45,7 +46,7 @@ class PeerConnectionTest {
     long frames;
 
     @Override
-    public void transmit(Header.Builder builder, ByteString packet, int times) {
+    public void transmit(Header.Builder builder, ByteString packet, int times, boolean spread) {
       connection.stamp(builder, false);
       delays.stamp(builder, loop.nanos());
       Header header = builder.build();
@@ -74,7 +75,7 @@ class PeerConnectionTest {
     }
 
     void receive(Header header, long sequence, ByteString packet) {
-      if (connection.receive(header, sequence) && header.getNumber() > 0 && handles) {
+      if (connection.receive(header, sequence, packet, 0) && header.getNumber() > 0 && handles) {
         if (!packet.isEmpty()) {
           packets.add(packet.toStringUtf8().strip());
         }

@@ -81,11 +81,11 @@ final class Nemesis {
     }
   }
 
-  /** Takes the whole relay down until {@link #heal}. */
+  /** Takes every relay down until {@link #heal}. */
   void takeRelayDown() {
     world.trace().add(() -> "FAULT the relay is down");
-    relay.change(faults -> faults.linkDown(names, dice.oneIn(2)));
-    remedies.add(() -> relay.change(faults -> faults.heal(names)));
+    world.federation().changeRelays(faults -> faults.linkDown(names, dice.oneIn(2)));
+    remedies.add(() -> world.federation().changeRelays(faults -> faults.heal(names)));
   }
 
   /** Ends every fault. The relay stays as lossy as it usually is. */

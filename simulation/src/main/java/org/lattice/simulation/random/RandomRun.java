@@ -32,6 +32,7 @@ public final class RandomRun {
   private final Dice setting;
 
   private final PoorLinks links;
+  private final SecondRelay secondRelay;
   private final Upgrades upgrades;
 
   /**
@@ -46,7 +47,10 @@ public final class RandomRun {
     Dice dice = new Dice(new SplittableRandom(seed).split());
     List<String> names = NAMES.subList(0, dice.pick(List.of(2, 2, 3, 3, 3, 4)));
     upgrades = new Upgrades(seed);
-    Federation federation = new Federation(seed, options(dice, upgrades::begin), names);
+    secondRelay = new SecondRelay(seed, names);
+    Federation federation =
+        new Federation(
+            seed, options(dice, upgrades::begin).withRelays(secondRelay::listedBy), names);
     Trace trace =
         lines == null
             ? Trace.NONE
@@ -106,6 +110,7 @@ public final class RandomRun {
     Federation federation = world.federation();
     Strangers strangers = new Strangers(federation);
     strangers.choose(setting, world.tally());
+    secondRelay.begin(world);
     WrongClocks clocks = new WrongClocks(world, setting);
     Crowd crowd = new Crowd(world, strangers);
     crowd.gather();
@@ -117,6 +122,7 @@ public final class RandomRun {
       crowd.act();
       clocks.step();
       links.step();
+      secondRelay.step(world);
       upgrades.step(world);
       federation.runFor(dice.millis(1, longestGapMillis).dividedBy(dice.oneIn(4) ? 20 : 1));
       if (step == outageStep) {
@@ -128,6 +134,7 @@ public final class RandomRun {
     crowd.rest();
     clocks.heal();
     links.heal();
+    secondRelay.heal();
     nemesis.heal();
 
     Convergence convergence = new Convergence(federation, world.checker());
