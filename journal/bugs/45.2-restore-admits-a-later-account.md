@@ -17,3 +17,14 @@ In 52.2 a node that had admitted the account before the statement came remembere
 Barring every invitation from before the restore would lock out each account that was added again in good faith. `LostAccountsTest.theAccountIsBarredUntilThenToo` is expected to fail.
 
 **Tests.** Four more of `LostAccountsTest`, and the scripts of 45.2, 52.1 and 52.2.
+
+## Fixed in 0.4.0
+
+An invitation from before the restore, of an account that was added since, is *awaited* as it comes back (`Invitations.awaitRest`). It admits nobody, and nobody is denied meanwhile.
+The leader's review asks the host how far the conversation goes, and logs the end of the wait once the copy has that much. By then any statement has come back too.
+
+**Not chosen.** Each node could note for itself that a copy has caught up. An inbox asks no host, so it would show the conversation too early, or never.
+
+**Tests.** `LostAccountsTest.theAccountIsBarredUntilThenToo` and `anAccountThatOpensItMeanwhileWaitsForTheRest`.
+
+**Cost.** Such an account waits a second or two longer than its history, and cannot read what other followers have lent while the host is away. The host's dates still say what came before the restore.

@@ -293,6 +293,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 59.7, 59.8 | [A phrase found nothing, and a partial search seemed complete](59.7-phrases-and-partial-searches.md) |
 | 59.9 | [The alert bot took a half-typed word for an acknowledgement](59.9-half-typed-acknowledgement.md) |
 | 59.10 | [A disabled editor had no status, even on her own domain](59.10-disabled-editor-has-no-status.md) |
+| 59.11 | [A guest who was left as the only owner could not dismiss the invitation](59.11-invited-owner-cannot-dismiss.md) |
 | 59.12 | [A change of password succeeded with a wrong current one](59.12-wrong-current-password-is-accepted.md) |
 | 60.1 | [A bare name invited a namesake](60.1-bare-name.md) |
 | 60.2 | [One misspelt invitation got everything after it refused](60.2-misspelt-invitation.md) |

@@ -19,7 +19,9 @@ import org.lattice.domain.lead.CopyQuestions;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Inquiry;
 import org.lattice.domain.proto.LedgerProto.Stop;
@@ -218,6 +220,11 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
     waits.wake(copy.id());
+  }
+
+  @Override
+  public void applied(Command command) {
+    Invitations.forEachArrived(command, (_, conversation) -> waits.wake(conversation));
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class HostQuestion {
   /** As {@link #endsBy}, but a stranger waits for all of the host's copies, lest this one show. */
   public boolean isFinal(long version) {
     return endsBy(version)
+        && !ledger.invitations().isAwaited(address, conversation)
         && (ledger.access().wasInvited(copy(), address) || !targets.mayBeBehind(conversation));
   }
 

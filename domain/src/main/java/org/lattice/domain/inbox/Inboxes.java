@@ -15,6 +15,7 @@ import org.lattice.domain.budget.Loads;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -49,6 +50,7 @@ public final class Inboxes implements Ledger.Listener {
   private final Listing.Parts listingParts;
   private final BackgroundWork background;
   private final Access access;
+  private final Invitations invitations;
   private final Orders orders;
   private final TrigramBuilder trigramBuilder;
   private final Loads scans;
@@ -80,6 +82,7 @@ public final class Inboxes implements Ledger.Listener {
             loop, background, new BackgroundWork(loop, SEARCH_SHARE), calls, ledger, leader);
     this.background = background;
     this.access = ledger.access();
+    this.invitations = ledger.invitations();
     this.orders = new Orders(loop);
     this.trigramBuilder = new TrigramBuilder(loop, ledger, orders, leader);
     this.scans = new Loads(loop);
@@ -172,6 +175,13 @@ public final class Inboxes implements Ledger.Listener {
   /** What is read on one device stops being unread on the others. */
   @Override
   public void applied(Command command) {
+    Invitations.forEachArrived(
+        command,
+        (address, conversation) -> {
+          if (!invitations.predatesAccount(address, conversation) && mark(address, conversation)) {
+            batcher.request();
+          }
+        });
     for (Row row : command.getRows().getRowsList()) {
       if (row.getKey().byteAt(0) == READ_TABLE) {
         byte[] key = row.getKey().toByteArray();

@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
-import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -33,9 +32,6 @@ final class Listing {
   private static final long DEADLINE_NANOS = 10 * SECOND;
 
   private static final long LOAD_PAUSE_NANOS = 50 * MILLI;
-
-  /** One who has dismissed so many invitations in a row is taken not to have written before. */
-  private static final int MOST_DISMISSALS = 16;
 
   private final Parts parts;
   private final Inboxes inboxes;
@@ -227,7 +223,7 @@ final class Listing {
               copy.timeMillis(),
               address,
               read,
-              read == 0 && !hasWritten(copy, document),
+              read == 0 && !new Dismissals(ledger, document).hasWritten(address),
               search.match(),
               repliesTo);
       if (!onlyUnread || summary.isUnread()) {
@@ -255,17 +251,6 @@ final class Listing {
       paused = copy.stop() == null;
       return paused;
     }
-  }
-
-  /** Whether the account has done more in it than leave, as in dismissing an invitation. */
-  private boolean hasWritten(ConversationCopy copy, Conversation document) {
-    return document.lastVersionsOf(address, MOST_DISMISSALS).stream()
-        .map(last -> ledger.histories().after(copy, last - 1).versionsAfter(last - 1).getFirst())
-        .map(version -> version.entry().delta())
-        .anyMatch(
-            delta ->
-                delta.number() > 1
-                    || !delta.ops().equals(List.of(new Op.RemoveParticipant(address))));
   }
 
   private boolean isRead(Place place) {

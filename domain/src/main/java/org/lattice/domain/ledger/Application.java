@@ -406,6 +406,9 @@ final class Application {
     extend(segment);
     if (format >= 3 && !segment.outline().messagesOnly()) {
       ledger.invitations().recall(ledger.domain(), copy, segment, index);
+      if (format >= 4) {
+        ledger.invitations().awaitRest(copy, segment, index);
+      }
     }
     if (!append.getOthersOnly()) {
       answerHeld(segment);

@@ -3,12 +3,15 @@ package org.lattice.domain.ledger;
 import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
@@ -24,6 +27,7 @@ import org.lattice.protocol.Version;
  */
 public final class Invitations {
   private static final byte CREATED = Keys.CREATED.of()[0];
+  private static final byte AWAITED = Keys.AWAITED.of()[0];
 
   private final Store store;
 
@@ -136,6 +140,54 @@ public final class Invitations {
           (address, place) ->
               batch.put(Keys.INBOX.of(address, copy.id()), Longs.toByteArray(place)));
       store.write(batch);
+    }
+  }
+
+  /**
+   * The statement that bars an address may come back long after its invitation. So one from before
+   * a restore counts, for an account that was added since, only once the copy is current.
+   */
+  void awaitRest(ConversationCopy copy, Segment segment, long index) {
+    if (copy.hosted() || !Restores.lieBetween(0, index)) {
+      return;
+    }
+    Store.Batch batch = new Store.Batch();
+    for (Version version : segment.versions()) {
+      for (Op op : version.entry().ops()) {
+        if (op instanceof Op.SetParticipant(String address, Role _)
+            && copy.isLocal(address)
+            && existedBefore(address, index)
+            && !isFromBackup(address, index)) {
+          if (version.entry().timeMillis() < beganMillis()) {
+            batch.put(Keys.AWAITED.of(copy.id(), address), Keys.NOTHING);
+            review(batch, address, copy.id(), index);
+            copy.unbarred.remove(address);
+          } else {
+            batch.delete(Keys.AWAITED.of(copy.id(), address));
+          }
+        }
+      }
+    }
+    store.write(batch);
+  }
+
+  /** Whether it is too early to say if the address's invitation counts. */
+  public boolean isAwaited(String address, String conversation) {
+    return store.get(Keys.AWAITED.of(conversation, address)) != null;
+  }
+
+  /** To be logged once the copy has all that its host had. */
+  public static Row arrived(String address, String conversation) {
+    return Stored.delete(Keys.AWAITED.of(conversation, address));
+  }
+
+  /** Visits the address and the conversation of each such row. */
+  public static void forEachArrived(Command command, BiConsumer<String, String> visitor) {
+    for (Row row : command.getRows().getRowsList()) {
+      if (row.getKey().byteAt(0) == AWAITED) {
+        byte[] key = row.getKey().toByteArray();
+        visitor.accept(Keys.name(key, Keys.afterName(key, 1)), Keys.name(key, 1));
+      }
     }
   }
 

@@ -24,6 +24,7 @@ import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.inbox.Dismissals;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
@@ -380,7 +381,10 @@ public final class Write {
     try {
       ops = change.ops(document);
       Change better = change.anchored(document);
-      anchored = better.equals(change) ? ops : better.ops(document);
+      anchored =
+          better.equals(change)
+              ? new Dismissals(services.ledger(), document).complete(writer, ops)
+              : better.ops(document);
     } catch (Refusal refusal) {
       throw new DeniedException(refusal.code(), refusal.getMessage());
     }

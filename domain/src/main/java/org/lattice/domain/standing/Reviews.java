@@ -20,6 +20,7 @@ import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
@@ -63,6 +64,9 @@ final class Reviews implements Standings.Table {
       return false;
     }
     ConversationCopy copy = ledger.conversation(conversation(keys.getFirst()));
+    if (awaitsRest(copy, keys)) {
+      return skip();
+    }
     try {
       if (ledger.documents().advance(copy)) {
         return true;
@@ -93,6 +97,23 @@ final class Reviews implements Standings.Table {
     early = null;
     from = keys.isEmpty() ? from : Keys.next(keys.getLast());
     return !keys.isEmpty();
+  }
+
+  /**
+   * Lets the invitations count that waited for the copy to be current. Their rows stay till then.
+   */
+  private boolean awaitsRest(ConversationCopy copy, List<byte[]> keys) {
+    List<String> awaited =
+        keys.stream()
+            .map(key -> address(copy, key))
+            .filter(address -> ledger.invitations().isAwaited(address, copy.id()))
+            .toList();
+    if (!awaited.isEmpty() && copy.stop() == null && current.isCurrent(copy, awaited.getFirst())) {
+      leader.accept(
+          Stored.write(
+              awaited.stream().map(address -> Invitations.arrived(address, copy.id())).toList()));
+    }
+    return !awaited.isEmpty();
   }
 
   /** Some rows of one conversation. */

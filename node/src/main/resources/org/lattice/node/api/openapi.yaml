@@ -71,8 +71,8 @@ paths:
       summary: Change your password
       description: >-
         Ends every sign-in and token but the one that makes the call. A wrong `current` answers 403,
-        and counts against the same limits as one at sign-in. A repeat succeeds: the call also passes if
-        `replacement` is the password already.
+        and counts against the same limits as one at sign-in. A repeat of the last change, with the
+        same token and both passwords, succeeds.
       requestBody:
         required: true
         content:

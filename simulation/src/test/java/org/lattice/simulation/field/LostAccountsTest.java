@@ -17,7 +17,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
@@ -194,11 +193,36 @@ class LostAccountsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "45.2: only the statement shows that the invitation met no account",
-      withExceptions = AssertionError.class)
   void theAccountIsBarredUntilThenToo() {
     assertThat(barsWhileALongHistoryComesBack()).containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAccountThatOpensItMeanwhileWaitsForTheRest(boolean hadAccess) {
+    ByteString backup = backUp();
+    OpenConversation alice =
+        federation.user(ALICE).create("pad", ">", hadAccess ? List.of(BOB) : List.of());
+    if (!hadAccess) {
+      federation.linkDown("a.test");
+      alice.edit(edit -> edit.setParticipant(BOB, Role.EDITOR));
+    }
+    writeAtLength(alice);
+    federation.heal("a.test");
+    federation.await("it is stated", () -> hadAccess || absent().containsKey(BOB));
+    federation.linkDown("a.test");
+    federation.relay().change(faults -> faults.impair(thin(faults.impairment())));
+    owners.restore(backup, 3);
+    var again = new Accounts.NewAccount("bob", null, federation.account(BOB).token());
+    owners.call(domain -> domain.accounts().put(List.of(again)));
+    federation.heal("a.test");
+    federation.await("a part is back", () -> ledger().conversation(PAD).version() > 1);
+    assertThat(ledger().conversation(PAD).version()).isLessThan(alice.version());
+
+    OpenConversation bob = federation.user(BOB).open(PAD);
+
+    assertThat(bob.isClosed()).isEqualTo(!hadAccess);
+    assertThat(bob.version()).isEqualTo(hadAccess ? alice.version() : 0);
   }
 
   private List<Boolean> barsWhileALongHistoryComesBack() {
