@@ -282,6 +282,9 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 57.1 | [On a thin link, a follower stopped a conversation for a key that it had hardly asked for](57.1-patience-for-a-signer.md) |
 | 58.1 | [A cut took the signatures of what it kept](58.1-cut-takes-signatures.md) |
 | 58.2 | [A held edit was saved under a revoked key](58.2-repeat-under-a-replaced-key.md) |
+| 58 | [A stopped copy denied an account that had been invited again](58-stopped-copy-denies-a-renewed-invitation.md) |
+| 58.3 | [After a restore, the repeat of a saved write got 404 for good](58.3-restored-departure-denies-a-saved-write.md) |
+| 58.4 | [After leaving was held, calls were let in while the copy caught up](58.4-let-in-after-a-held-departure.md) |
 | 58.5 | [A full node was called down](58.5-full-node-called-down.md) |
 | 58.6 | [Calls that waited or walked kept their memory](58.6-calls-that-wait-or-walk.md) |
 | 58.7 | [The repeat of a write that 0.2.0 refused got 404](58.7-refusal-of-an-unknown-request.md) |
