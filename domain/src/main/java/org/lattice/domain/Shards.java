@@ -36,6 +36,7 @@ public final class Shards {
   private static final int LOG_CHANNEL = 0;
   private static final int NOTE_CHANNEL = 1;
   private static final int CALL_CHANNEL = 2;
+  private static final int INNER_CHANNEL = 3;
 
   private final Settings settings;
   private final ReplicaSettings replicaSettings;
@@ -119,7 +120,7 @@ public final class Shards {
             given.storage().store(),
             log,
             new Seats(mesh.channel(NOTE_CHANNEL), shard, everyNode),
-            new Beside(shard, mesh.channel(CALL_CHANNEL)),
+            new Beside(shard, mesh),
             given.relays(),
             keyring,
             given.spareCores());
@@ -132,10 +133,12 @@ public final class Shards {
   private final class Beside implements Neighbours {
     private final int shard;
     private final Siblings calls;
+    private final Siblings inner;
 
-    Beside(int shard, Siblings calls) {
+    Beside(int shard, Mesh mesh) {
       this.shard = shard;
-      this.calls = calls;
+      this.calls = mesh.channel(CALL_CHANNEL);
+      this.inner = mesh.channel(INNER_CHANNEL);
     }
 
     @Override
@@ -146,6 +149,11 @@ public final class Shards {
     @Override
     public Siblings calls() {
       return calls;
+    }
+
+    @Override
+    public Siblings inner() {
+      return inner;
     }
 
     @Override

@@ -44,7 +44,7 @@ class DomainTest {
             store,
             new Log(),
             siblings,
-            new Alone(siblings),
+            new Alone(siblings, siblings),
             List.of(new NoRelay()),
             keyring,
             List.of());
@@ -91,7 +91,7 @@ class DomainTest {
     }
   }
 
-  private record Alone(Siblings calls) implements Neighbours {
+  private record Alone(Siblings calls, Siblings inner) implements Neighbours {
     @Override
     public int address() {
       return 0;

@@ -33,6 +33,7 @@ public final class AccountChange {
   private final List<Row> rows = new ArrayList<>();
   private final Set<String> restated = new LinkedHashSet<>();
   private boolean endsTokens;
+  private boolean creates;
 
   public AccountChange(Store store, long nowMillis) {
     this.store = store;
@@ -64,6 +65,7 @@ public final class AccountChange {
     endsTokens |= newGeneration;
     if (found == null) {
       write(Invitations.created(name));
+      creates = true;
     } else if (newStanding) {
       restated.add(name);
     }
@@ -121,6 +123,14 @@ public final class AccountChange {
 
   public boolean awaitsEarlierLeaders() {
     return endsTokens;
+  }
+
+  /**
+   * Whether it counts as made only once every shard has it. A sign-in does not. One that writes
+   * nothing may be the repeat of one that failed while it waited for that.
+   */
+  public boolean awaitsEveryShard() {
+    return endsTokens || creates || !restated.isEmpty() || rows.isEmpty();
   }
 
   /** The accounts whose standing the change alters. */

@@ -39,16 +39,21 @@ public final class AccountLog {
       change.write(Sweeps.of(name + "@" + ledger.domain(), ledger.appliedIndex()));
     }
     Command command = change.command();
-    if (command.getRows().getRowsCount() == 0 && !change.awaitsEarlierLeaders()) {
-      return completedFuture(true);
-    }
-    return services
-        .leadership()
-        .attempt(command)
-        .thenCompose(
-            done ->
-                done && change.awaitsEarlierLeaders()
-                    ? services.outlastEarlierLeaders().thenApply(_ -> true)
-                    : completedFuture(done));
+    boolean outlast = change.awaitsEarlierLeaders();
+    CompletableFuture<Boolean> logged =
+        command.getRows().getRowsCount() == 0 && !outlast
+            ? completedFuture(true)
+            : services.leadership().attempt(command);
+    return logged.thenCompose(
+        done -> {
+          if (!done || !change.awaitsEveryShard()) {
+            return completedFuture(done);
+          }
+          var everywhere = services.sharedAccounts().reachEveryShard(outlast);
+          return (outlast
+                  ? everywhere.thenCompose(_ -> services.outlastEarlierLeaders())
+                  : everywhere)
+              .thenApply(_ -> true);
+        });
   }
 }

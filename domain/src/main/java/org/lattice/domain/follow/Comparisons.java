@@ -66,6 +66,7 @@ public final class Comparisons implements Ledger.Listener {
   public void receive(Link link, SignedHead theirs) {
     if (theirs.getSerializedSize() > MOST_HEAD_BYTES
         || !Names.isConversation(theirs.getConversation())
+        || !term.ledger().holds(theirs.getConversation())
         || !link.grants(FAVOURS_PER_HEAD)) {
       return;
     }

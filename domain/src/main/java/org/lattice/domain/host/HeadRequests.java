@@ -8,7 +8,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
-import org.lattice.domain.link.Link;
+import org.lattice.domain.link.PeerChannel;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.SignedHead;
@@ -18,7 +18,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
 final class HeadRequests {
   private HeadRequests() {}
 
-  static void answer(Ledger ledger, Link link, List<Head> asked) {
+  static void answer(Ledger ledger, PeerChannel link, List<Head> asked) {
     if (asked.size() > SignerGate.MOST_PER_PACKET || !link.grants(asked.size())) {
       return;
     }
@@ -47,7 +47,7 @@ final class HeadRequests {
 
   private static boolean mayHave(Ledger ledger, String peer, Head head) {
     String id = head.getConversation();
-    if (!Names.isConversation(id) || !Names.isHostedBy(id, ledger.domain())) {
+    if (!Names.isConversation(id) || !Names.isHostedBy(id, ledger.domain()) || !ledger.holds(id)) {
       return false;
     }
     ConversationCopy copy = ledger.cache().glance(id);

@@ -16,8 +16,8 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.link.Interest;
-import org.lattice.domain.link.Link;
 import org.lattice.domain.link.PacedSender;
+import org.lattice.domain.link.PeerChannel;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
@@ -63,7 +63,7 @@ final class HistoryFeed {
 
   private final Loop loop;
   private final Ledger ledger;
-  private final Link link;
+  private final PeerChannel link;
   private final Publisher publisher;
   private final RecentChanges recent;
   private final Interest interest;
@@ -102,7 +102,7 @@ final class HistoryFeed {
   HistoryFeed(
       Loop loop,
       Ledger ledger,
-      Link link,
+      PeerChannel link,
       Publisher publisher,
       RecentChanges recent,
       Interest interest) {
@@ -143,7 +143,21 @@ final class HistoryFeed {
 
   /** Whether the peer has stored everything that this domain has for it. */
   boolean isCaughtUp() {
-    return listing != null && listing.isDone() && unsent.isEmpty() && confirmedIndex >= toldIndex;
+    return isIdle() && confirmedIndex >= toldIndex;
+  }
+
+  /** Whether everything has been listed and sent. */
+  boolean isIdle() {
+    return listing != null && listing.isDone() && unsent.isEmpty();
+  }
+
+  /** What has been sent names every change up to this index. -1 before a subscription. */
+  long through() {
+    if (listing == null) {
+      return -1;
+    }
+    long index = Math.min(publisher.publishedIndex(), listing.through());
+    return unnamed.isEmpty() ? index : Math.min(index, unnamed.getFirst().unnamedIndex - 1);
   }
 
   boolean isClosed() {
@@ -296,7 +310,7 @@ final class HistoryFeed {
       return;
     }
     liveSentNanos = loop.nanos();
-    while (!live.isEmpty() && link.hasRoom(Traffic.LIVE)) {
+    while (!live.isEmpty() && link.hasLiveRoom(0)) {
       Packet.Builder packet = link.out();
       for (int bytes = 0; !live.isEmpty() && bytes < LIVE_PACKET_BYTES; ) {
         bytes += addLive(live.getFirst(), packet);
@@ -322,7 +336,7 @@ final class HistoryFeed {
   private boolean mayGoAtOnce() {
     return directBytes < LIVE_PACKET_BYTES / 2
         && gatherNanos() == 0
-        && link.hasRoom(Traffic.LIVE, directBytes);
+        && link.hasLiveRoom(directBytes);
   }
 
   private int addLive(Unsent entry, Packet.Builder packet) {
@@ -448,13 +462,7 @@ final class HistoryFeed {
   }
 
   private void addPosition(Packet.Builder packet) {
-    if (listing == null) {
-      return;
-    }
-    long index = Math.min(publisher.publishedIndex(), listing.through());
-    if (!unnamed.isEmpty()) {
-      index = Math.min(index, unnamed.getFirst().unnamedIndex - 1);
-    }
+    long index = through();
     if (index > toldIndex) {
       toldIndex = index;
       packet.setThrough(index);

@@ -24,7 +24,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Timekeeper;
-import org.lattice.domain.link.PacedSender;
+import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.platform.Alarm;
@@ -72,7 +72,7 @@ final class Intake implements Rounds.Source {
 
   private final LeaderTerm term;
   private final Timekeeper time;
-  private final PacedSender paced;
+  private final PeerChannels links;
   private final BooleanSupplier takesEdits;
   private final Map<String, Sender> senders = new LinkedHashMap<>();
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
@@ -161,10 +161,10 @@ final class Intake implements Rounds.Source {
   Intake(
       LeaderTerm term,
       Timekeeper time,
-      PacedSender paced,
+      PeerChannels links,
       Publisher publisher,
       BooleanSupplier takesEdits) {
-    this.paced = paced;
+    this.links = links;
     this.term = term;
     this.time = time;
     this.waits = term.loop().meters().stage("wait_to_be_ordered");
@@ -338,7 +338,7 @@ final class Intake implements Rounds.Source {
     long taken = 0;
     Set<String> sliced = new HashSet<>();
     for (WriterQueue queue : backlogs) {
-      if (taken >= Math.max(needed, ROUND_BACKLOG_DELTAS) || budget <= 0 || !paced.hasRoom()) {
+      if (taken >= Math.max(needed, ROUND_BACKLOG_DELTAS) || budget <= 0 || !links.hasPacedRoom()) {
         return;
       }
       if (sliced.add(queue.conversation) || taken < needed) {

@@ -4,7 +4,7 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.link.Link;
+import org.lattice.domain.link.PeerChannel;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Membership;
@@ -17,7 +17,7 @@ public final class Memberships {
   private Memberships() {}
 
   /** Only a leader that is known to be still in office may answer. */
-  public static void answer(Ledger ledger, Link link, Membership question) {
+  public static void answer(Ledger ledger, PeerChannel link, Membership question) {
     String address = question.getAddress();
     if (!Names.isConversation(question.getConversation())
         || !Names.isHostedBy(question.getConversation(), ledger.domain())

@@ -16,8 +16,8 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Interest;
-import org.lattice.domain.link.Link;
-import org.lattice.domain.link.Links;
+import org.lattice.domain.link.PeerChannel;
+import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Counter;
@@ -48,7 +48,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   private final Loop loop;
   private final Ledger ledger;
-  private final Links links;
+  private final PeerChannels links;
   private final Signing signing;
   private final Term term;
   private final RecentChanges recent;
@@ -71,9 +71,12 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   /** What the operator is told of one peer's feed. */
   public record Progress(boolean caughtUp, int unsent, int stopped) {}
 
+  /** How far one peer's feed has come. See {@link HistoryFeed#through}. */
+  public record Sent(long through, int unsent, boolean idle) {}
+
   private record Change(Segment segment, Members members, long index) {}
 
-  public Publisher(Loop loop, Ledger ledger, Links links, Signing signing, Term term) {
+  public Publisher(Loop loop, Ledger ledger, PeerChannels links, Signing signing, Term term) {
     this.loop = loop;
     this.ledger = ledger;
     this.links = links;
@@ -84,18 +87,17 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
         loop.meters().counter("watched_entries_sent", "To peers that waited for them.");
     this.unwatchedEntries =
         loop.meters().counter("unwatched_entries_sent", "To peers that did not wait for them.");
-    this.recent =
-        new RecentChanges(loop, ledger.histories(), term.gatherMillis(), links.paced()::isThin);
+    this.recent = new RecentChanges(loop, ledger.histories(), term.gatherMillis(), links::isThin);
   }
 
-  public void connected(Link link) {
+  public void connected(PeerChannel link) {
     Interest interest = interests.computeIfAbsent(link.peer(), _ -> Interest.atHost(loop));
     HistoryFeed feed = new HistoryFeed(loop, ledger, link, this, recent, interest);
     feeds.put(link.peer(), feed);
     feed.resendRecent();
   }
 
-  public void disconnected(Link link) {
+  public void disconnected(PeerChannel link) {
     withheld.remove(link.peer());
     HistoryFeed feed = feeds.remove(link.peer());
     if (feed != null) {
@@ -103,14 +105,14 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     }
   }
 
-  public void granted(Link link) {
+  public void granted(PeerChannel link) {
     HistoryFeed feed = feeds.get(link.peer());
     if (feed != null) {
       feed.sendLive();
     }
   }
 
-  public void receive(Link link, Packet packet) {
+  public void receive(PeerChannel link, Packet packet) {
     HistoryFeed feed = feeds.get(link.peer());
     if (feed == null) {
       return;
@@ -152,7 +154,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   }
 
   /** Tells a recovering host which of its conversations this domain holds, in order of id. */
-  public void report(Link link, String after) {
+  public void report(PeerChannel link, String after) {
     List<String> ids = ledger.cache().ids(link.peer() + "/", after, HEADS_PER_REPORT);
     Listing.Builder report = Listing.newBuilder().setMore(ids.size() == HEADS_PER_REPORT);
     for (String id : ids) {
@@ -167,6 +169,13 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   public boolean isWatched(String peer, String conversation) {
     HistoryFeed feed = feeds.get(peer);
     return feed != null && feed.interest().contains(conversation);
+  }
+
+  public Sent sentTo(String peer) {
+    HistoryFeed feed = feeds.get(peer);
+    return feed == null
+        ? new Sent(-1, 0, false)
+        : new Sent(feed.through(), feed.unsent(), feed.isIdle());
   }
 
   public Progress progress(String peer) {
@@ -256,7 +265,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     return recipient.feed;
   }
 
-  private void subscribe(Link link, HistoryFeed feed, Position since) {
+  private void subscribe(PeerChannel link, HistoryFeed feed, Position since) {
     if (since.getEpoch() == term.epoch()
         && since.getIndex() >= 0
         && since.getIndex() <= ledger.appliedIndex()) {
@@ -267,7 +276,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     }
   }
 
-  private void answer(Link link, HistoryFeed feed, List<Want> wants) {
+  private void answer(PeerChannel link, HistoryFeed feed, List<Want> wants) {
     for (Want want : wants) {
       if (!Names.isConversation(want.getConversation()) || want.getAfter() < 0) {
         link.blame("sent a malformed want");
@@ -280,7 +289,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     feed.sendLive();
   }
 
-  private Withheld withheld(Link link) {
+  private Withheld withheld(PeerChannel link) {
     return withheld.computeIfAbsent(link.peer(), _ -> new Withheld());
   }
 }

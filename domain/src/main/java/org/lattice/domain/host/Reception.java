@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -14,8 +15,8 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Timekeeper;
-import org.lattice.domain.link.Link;
-import org.lattice.domain.link.Links;
+import org.lattice.domain.link.PeerChannel;
+import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.protocol.Leaves;
@@ -36,7 +37,7 @@ public final class Reception implements Ledger.Listener {
 
   private final LeaderTerm term;
   private final SignerGate signerGate;
-  private final Links links;
+  private final PeerChannels links;
   private final Intake intake;
   private final Creations creations;
   private final Map<String, Allowance> allowances = new HashMap<>();
@@ -47,13 +48,13 @@ public final class Reception implements Ledger.Listener {
       LeaderTerm term,
       SignerGate signerGate,
       Timekeeper time,
-      Links links,
+      PeerChannels links,
       Publisher publisher,
       BooleanSupplier takesEdits) {
     this.term = term;
     this.signerGate = signerGate;
     this.links = links;
-    this.intake = new Intake(term, time, links.paced(), publisher, takesEdits);
+    this.intake = new Intake(term, time, links, publisher, takesEdits);
     this.creations = new Creations(term.ledger(), term.rounds(), intake);
     this.refusalSender = new Batcher(term.loop(), 0, this::sendRefusals);
   }
@@ -70,7 +71,7 @@ public final class Reception implements Ledger.Listener {
   }
 
   /** Deltas from a peer. */
-  public void submit(Link link, ReceivedSubmission received) {
+  public void submit(PeerChannel link, ReceivedSubmission received) {
     Submission submission = received.submission;
     int count = submission.getDeltasCount();
     if (received.problem != null) {
@@ -88,7 +89,11 @@ public final class Reception implements Ledger.Listener {
     List<Proof> proofs = authenticate(link, received);
 
     for (int i = 0; i < proofs.size(); i++) {
-      ConversationCopy copy = term.ledger().conversation(submission.getDeltas(i).getConversation());
+      String id = submission.getDeltas(i).getConversation();
+      if (!term.ledger().holds(id)) {
+        continue; // Its own shard is given the submission too.
+      }
+      ConversationCopy copy = term.ledger().conversation(id);
       Delta delta = deltas.get(i);
       // Each refusal is stored for good, so a domain that never took part gets few.
       if (!copy.members().domains().contains(link.peer()) && !link.grants(OUTSIDER_FAVOURS)) {
@@ -126,13 +131,13 @@ public final class Reception implements Ledger.Listener {
    * falls behind is sent deltas again, and would otherwise fall further behind for checking it
    * twice.
    */
-  private boolean isRepeat(Link link, Submission submission, List<Delta> deltas) {
+  private boolean isRepeat(PeerChannel link, Submission submission, List<Delta> deltas) {
 
     for (int i = deltas.size() - 1; i >= 0; i--) {
       Delta delta = deltas.get(i);
-      Intake.WriterQueue queue =
-          intake.find(link.peer(), submission.getDeltas(i).getConversation(), delta.writer());
-      if (queue == null || delta.number() > queue.received()) {
+      String id = submission.getDeltas(i).getConversation();
+      Intake.WriterQueue queue = intake.find(link.peer(), id, delta.writer());
+      if ((queue == null || delta.number() > queue.received()) && term.ledger().holds(id)) {
         return false;
       }
     }
@@ -140,24 +145,37 @@ public final class Reception implements Ledger.Listener {
     return true;
   }
 
-  /** A proof for each delta, or none if the peer's signature does not hold. */
-  private List<Proof> authenticate(Link link, ReceivedSubmission received) {
-    Submission submission = received.submission;
+  /** Null if the submission must be dropped. An honest peer repeats it. */
+  public static @Nullable Signer signerOf(
+      Submission submission, PeerChannel link, SignerGate signerGate) {
     Signer signer = signerGate.find(submission.getSigner());
     if (signer == null) {
       link.out().addSignerRequests(submission.getSigner());
-      return List.of();
+      return null;
     }
     if (!signerGate.takesDeltas(signer, submission)) {
-      return reject(link, "signed deltas with an expired or revoked key");
+      link.blame("signed deltas with an expired or revoked key");
+      return null;
     }
+    // A replaced key may be revoked, and the list not be here yet. The repeat is signed anew.
     Signer inUse = link.keyInUse();
-    if (inUse != null && !inUse.equals(signer) && signerGate.trust().replaces(inUse, signer)) {
-      // That key may be revoked, and the list may not be here yet. The peer signs its repeat anew.
+    return inUse != null && !inUse.equals(signer) && signerGate.trust().replaces(inUse, signer)
+        ? null
+        : signer;
+  }
+
+  /** A proof for each delta, or none if the peer's signature does not hold. */
+  private List<Proof> authenticate(PeerChannel link, ReceivedSubmission received) {
+    Submission submission = received.submission;
+    Signer signer = signerOf(submission, link, signerGate);
+    if (signer == null) {
       return List.of();
     }
     List<Proof> proofs = received.proofs(term.ledger().signers().signatures());
-    return proofs.isEmpty() ? reject(link, "submitted deltas that it had not signed") : proofs;
+    if (proofs.isEmpty()) {
+      link.blame("submitted deltas that it had not signed");
+    }
+    return proofs;
   }
 
   private void send(Refusal refusal) {
@@ -181,15 +199,10 @@ public final class Reception implements Ledger.Listener {
     }
   }
 
-  private Allowance allowance(Link link) {
+  private Allowance allowance(PeerChannel link) {
     return allowances.computeIfAbsent(
         link.peer(),
         _ ->
             new Allowance(DOMAIN_DELTAS_PER_SECOND, DOMAIN_DELTAS_PER_SECOND, term.loop().nanos()));
-  }
-
-  private static <T> List<T> reject(Link link, String error) {
-    link.blame(error);
-    return List.of();
   }
 }

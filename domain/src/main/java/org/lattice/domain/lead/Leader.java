@@ -29,6 +29,7 @@ import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Worker;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Position;
 
@@ -48,7 +49,8 @@ public final class Leader implements Ledger.Listener {
 
   private final LeaderTerm term;
   private final RootConflicts rootConflicts;
-  private final Peers peers;
+  private final long epoch;
+  private final Outside outside;
   private final AccountCheck accountCheck;
   private final Lease lease;
 
@@ -81,29 +83,20 @@ public final class Leader implements Ledger.Listener {
     this.accountCheck = new AccountCheck(ledger.store(), rounds);
     this.lease = new Lease(scope, environment.log());
     // An operator's override may lose history as a restore does, and followers must hear of it.
-    long epoch = epoch(rounds) + environment.log().status().era();
-    this.peers =
-        new Peers(
-            term,
-            signerGate,
-            signing,
-            time,
-            background,
-            environment.relays(),
-            environment.keyring(),
-            new Publisher.Term(epoch, lease::confirm, gatherMillis),
-            environment.spareCores().stream().map(worker -> scope.guard(worker)).toList(),
-            nodes);
+    this.epoch = epoch(rounds) + environment.log().status().era();
+    var publishing = new Publisher.Term(epoch, lease::confirm, gatherMillis);
+    var parts = new LeaderParts(term, signerGate, signing, time, background, publishing, nodes);
+    List<Worker> spareCores = environment.spareCores().stream().map(scope::guard).toList();
+    this.outside =
+        ledger.keys().hasFollowed()
+            ? new Peers(parts, environment, spareCores)
+            : new ThroughHome(parts, environment.neighbours());
   }
 
   /** {@code before} is the last that an earlier leader told this node. */
   public void start(long termNumber, Health before) {
-    peers.links().paced().inherit((double) before.getPace());
     listeners().forEach(ledger::listen);
-    peers.start();
-    if (ledger.keys().hasFollowed()) {
-      peers.links().claim(termNumber);
-    }
+    outside.start(termNumber, before);
     lease.keepRenewing();
     rootConflicts.start();
     for (ConversationCopy copy : ledger.copiesWithOutbox()) {
@@ -119,23 +112,21 @@ public final class Leader implements Ledger.Listener {
 
   public void close() {
     scope.close();
-    if (ledger.keys().hasFollowed()) {
-      peers.links().release();
-    }
+    outside.close();
     listeners().forEach(ledger::forget);
   }
 
   public Exchange exchange() {
-    return peers.exchange();
+    return outside.hosting().exchange();
   }
 
   public boolean isCostlyToReplace() {
-    return peers.links().all().size() >= MANY_PEERS;
+    return outside.peerCount() >= MANY_PEERS;
   }
 
   /** How long the oldest live work has waited for the loop or the log. */
   long queueNanos() {
-    return Math.max(peers.links().inbound().waitNanos(), term.rounds().waitNanos());
+    return Math.max(outside.inboundWaitNanos(), term.rounds().waitNanos());
   }
 
   /** The ledger has applied this leader's oldest round. */
@@ -155,13 +146,20 @@ public final class Leader implements Ledger.Listener {
     }
     switch (command.getKindCase()) {
       case ORDER ->
-          peers
+          outside
+              .hosting()
               .reception()
               .submit(
                   ledger.conversation(command.getConversation()),
                   Stored.delta(command.getOrder().getDelta()));
       case HOLD -> hold(command.toBuilder().clearToken().build());
       case CHECKED -> term.rounds().addUnhurried(command, null);
+      case SPLIT ->
+          term.rounds()
+              .add(
+                  command.toBuilder()
+                      .setSplit(command.getSplit().toBuilder().setEpoch(epoch))
+                      .build());
       case ROWS -> accountCheck.write(command);
       default -> term.rounds().add(command);
     }
@@ -177,7 +175,7 @@ public final class Leader implements Ledger.Listener {
     ConversationCopy copy = ledger.conversation(command.getConversation());
     Delta delta = Stored.delta(command.getHold().getDelta());
     if (ledger.refusals().covering(copy, delta) == null) {
-      peers.host(copy.host()).submitter().hurry(copy, delta);
+      home().host(copy.host()).submitter().hurry(copy, delta);
     }
   }
 
@@ -207,7 +205,7 @@ public final class Leader implements Ledger.Listener {
 
   void watched(Watched watched) {
     if (mayCall(watched.getHost())) {
-      peers.host(watched.getHost()).subscription().watchAll(watched.getHashesList());
+      home().host(watched.getHost()).subscription().watchAll(watched.getHashesList());
     }
   }
 
@@ -220,7 +218,7 @@ public final class Leader implements Ledger.Listener {
 
   @Override
   public void answered(ConversationCopy copy, List<Delta> deltas) {
-    peers.host(copy.host()).submitter().answered(copy, deltas);
+    home().host(copy.host()).submitter().answered(copy, deltas);
   }
 
   @Override
@@ -232,7 +230,7 @@ public final class Leader implements Ledger.Listener {
 
   @Override
   public void held(ConversationCopy copy, WriterId writer) {
-    peers.host(copy.host()).submitter().held(copy, writer);
+    home().host(copy.host()).submitter().held(copy, writer);
   }
 
   @Override
@@ -244,30 +242,35 @@ public final class Leader implements Ledger.Listener {
 
   /** What users should be told. */
   public Health health() {
-    return peers.health();
+    return outside.health();
   }
 
   /** The version that the host is known to have, if the copy counts as behind, and otherwise 0. */
   long target(String conversation) {
-    return peers.target(conversation);
+    return home().target(conversation);
   }
 
   /** Whether {@link #target} rests on something that the host has said. */
   boolean isConfirmed(String conversation) {
-    return peers.isConfirmed(conversation);
+    return home().isConfirmed(conversation);
   }
 
   /** What operators should be told. */
   public List<PeerStatus> peers() {
-    return peers.statuses();
+    return outside.statuses();
   }
 
   private HostSubscription subscription(ConversationCopy copy) {
-    return peers.host(copy.host()).subscription();
+    return home().host(copy.host()).subscription();
+  }
+
+  /** For followed conversations, which only the home holds. */
+  private Peers home() {
+    return (Peers) outside;
   }
 
   private boolean mayCall(String host) {
-    return ledger.trusts(host) || ledger.isPeer(host);
+    return outside instanceof Peers && (ledger.trusts(host) || ledger.isPeer(host));
   }
 
   /** A domain's first leader, and the first after a restore, names the epoch. */
@@ -284,7 +287,7 @@ public final class Leader implements Ledger.Listener {
   }
 
   private List<Ledger.Listener> listeners() {
-    List<Ledger.Listener> listeners = new ArrayList<>(peers.listeners());
+    List<Ledger.Listener> listeners = new ArrayList<>(outside.listeners());
     listeners.add(this);
     return listeners;
   }

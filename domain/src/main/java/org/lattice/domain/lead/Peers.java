@@ -3,14 +3,13 @@ package org.lattice.domain.lead;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
@@ -24,11 +23,9 @@ import org.lattice.domain.follow.Lender;
 import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.follow.WaitingHistory;
-import org.lattice.domain.host.EndedRoles;
-import org.lattice.domain.host.Memberships;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
-import org.lattice.domain.host.Reception;
+import org.lattice.domain.inner.Junction;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
@@ -37,12 +34,10 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
-import org.lattice.domain.presence.Exchange;
 import org.lattice.domain.proto.LedgerProto.Health;
-import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.recovery.Recovery;
 import org.lattice.domain.schedule.BackgroundWork;
-import org.lattice.platform.RelayPort;
+import org.lattice.domain.setup.Environment;
 import org.lattice.platform.Worker;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Signatures;
@@ -53,7 +48,7 @@ import org.lattice.trust.Signer;
 import org.lattice.trust.proto.TrustProto.Vouching;
 
 /** A leader's dealings with other domains. It gives each part of a packet to whoever acts on it. */
-final class Peers implements Links.Handler {
+final class Peers implements Outside, Links.Handler {
   private static final long SWEEP_NANOS = 60 * SECOND;
 
   private final LeaderTerm term;
@@ -67,14 +62,14 @@ final class Peers implements Links.Handler {
   private final Audiences audiences;
   private final Borrower borrower;
   private final Lender lender;
-  private final EndedRoles endedRoles;
-  private final Reception reception;
+  private final Hosting hosting;
   private final Publisher publisher;
   private final Comparisons comparisons;
-  private final Exchange exchange;
   private final Signatures signaturesForAnyThread;
   private final IntSupplier gatherMillis;
-  private final Executor stillLeading;
+
+  /** Null while this shard holds the hosted conversations itself. */
+  private final @Nullable Junction junction;
 
   private final Map<String, Host> hosts = new LinkedHashMap<>();
 
@@ -95,46 +90,29 @@ final class Peers implements Links.Handler {
     }
   }
 
-  /** {@code nodes} takes a note for every node, this one included. */
-  Peers(
-      LeaderTerm term,
-      SignerGate signerGate,
-      Signing signing,
-      Timekeeper time,
-      BackgroundWork background,
-      List<RelayPort> relays,
-      Keyring keyring,
-      Publisher.Term publishing,
-      List<Worker> spareCores,
-      Consumer<Note.Builder> nodes) {
-    this.term = term;
-    this.stillLeading = publishing.stillLeading();
-    this.signerGate = signerGate;
-    this.signing = signing;
-    this.time = time;
+  Peers(LeaderParts parts, Environment environment, List<Worker> spareCores) {
+    Keyring keyring = environment.keyring();
+    BackgroundWork background = parts.background();
+    this.term = parts.term();
+    this.signerGate = parts.signerGate();
+    this.signing = parts.signing();
+    this.time = parts.time();
     this.ledger = term.ledger();
     this.signaturesForAnyThread = ledger.signers().signaturesForAnyThread();
     this.fetching =
         new FetchParts(new WaitingHistory(term.loop().meters()), signerGate, time, background);
-    this.gatherMillis = publishing.gatherMillis();
+    this.gatherMillis = parts.publishing().gatherMillis();
 
-    this.links = new Links(term.loop(), relays, keyring, background, spareCores, this);
+    this.links =
+        new Links(term.loop(), environment.relays(), keyring, background, spareCores, this);
     this.recovery = new Recovery(term, fetching, links);
     this.audiences = new Audiences(term, keyring, links);
     this.borrower =
         new Borrower(
             term, fetching, keyring, links, peer -> host(peer).subscription().isCaughtUp());
     this.lender = new Lender(ledger, background, links, audiences);
-    this.publisher = new Publisher(term.loop(), ledger, links, signing, publishing);
-    this.endedRoles = new EndedRoles(term, time);
-    this.reception =
-        new Reception(
-            term,
-            signerGate,
-            time,
-            links,
-            publisher,
-            () -> recovery.takesEdits() && endedRoles.isDone());
+    this.hosting = new Hosting(parts, links, recovery::takesEdits);
+    this.publisher = hosting.publisher();
     this.comparisons =
         new Comparisons(
             term,
@@ -142,36 +120,52 @@ final class Peers implements Links.Handler {
             background,
             links,
             id -> host(Names.hostOf(id)).subscription().isCaughtUp());
-    this.exchange =
-        new Exchange(
-            term.loop(),
-            ledger,
-            links,
-            publisher::isWatched,
-            shown -> nodes.accept(Note.newBuilder().addAllShown(shown)));
+    this.junction =
+        ledger.keys().hasHosted()
+            ? null
+            : new Junction(
+                term, signerGate, time, links, environment.neighbours(), gatherMillis, this::host);
   }
 
-  void start() {
+  @Override
+  public void start(long termNumber, Health before) {
+    links.paced().inherit((double) before.getPace());
+    if (junction != null) {
+      junction.start(termNumber);
+    }
     ledger.signers().inMemory().forEach(links::learn);
     sweep();
     audiences.start();
     borrower.start();
+    links.claim(termNumber);
   }
 
-  List<Ledger.Listener> listeners() {
-    return List.of(publisher, reception, recovery, endedRoles, comparisons);
+  @Override
+  public void close() {
+    links.release();
   }
 
-  Links links() {
-    return links;
+  @Override
+  public List<Ledger.Listener> listeners() {
+    return ImmutableList.<Ledger.Listener>builder()
+        .addAll(hosting.listeners())
+        .add(recovery, comparisons)
+        .build();
   }
 
-  Reception reception() {
-    return reception;
+  @Override
+  public Hosting hosting() {
+    return hosting;
   }
 
-  Exchange exchange() {
-    return exchange;
+  @Override
+  public int peerCount() {
+    return links.all().size();
+  }
+
+  @Override
+  public long inboundWaitNanos() {
+    return links.inbound().waitNanos();
   }
 
   Host host(String peer) {
@@ -198,6 +192,9 @@ final class Peers implements Links.Handler {
     sendCorrections(link);
     audiences.connected(link);
     publisher.connected(link);
+    if (junction != null) {
+      junction.connected(link);
+    }
     host.subscription().connected();
     host.submitter().connected();
     host.checkKey();
@@ -208,6 +205,9 @@ final class Peers implements Links.Handler {
   public void disconnected(Link link) {
     corrected.remove(link.peer());
     publisher.disconnected(link);
+    if (junction != null) {
+      junction.disconnected(link);
+    }
     host(link.peer()).subscription().disconnected();
     recovery.disconnected(link);
     borrower.disconnected(link);
@@ -222,12 +222,18 @@ final class Peers implements Links.Handler {
   @Override
   public void granted(Link link) {
     publisher.granted(link);
+    if (junction != null) {
+      junction.granted(link);
+    }
     host(link.peer()).submitter().granted();
   }
 
   @Override
   public void clock(Link link, long wallMillis) {
     time.heard(link.peer(), wallMillis);
+    if (junction != null) {
+      junction.clock(wallMillis);
+    }
     sendCorrections(link);
   }
 
@@ -243,7 +249,7 @@ final class Peers implements Links.Handler {
     // History that nobody watches may never be read, so its signatures are left until then.
     Signatures signatures = onSpareCore ? signaturesForAnyThread : null;
     ReceivedSubmission submission =
-        packet.hasSubmission()
+        packet.hasSubmission() && junction == null
             ? ReceivedSubmission.parse(
                 packet.getSubmission(), link.peer(), ledger.domain(), signatures)
             : null;
@@ -276,16 +282,8 @@ final class Peers implements Links.Handler {
     if (packet.getProvenTimeMs() != 0) {
       ledger.keyClock().prove(packet.getProvenTimeMs());
     }
-    exchangeSigners(host, packet);
-    // As host.
-    publisher.receive(link, packet);
-    for (var question : packet.getMembershipQuestionsList()) {
-      stillLeading.execute(link.whileConnected(() -> Memberships.answer(ledger, link, question)));
-    }
-    if (submission != null) {
-      reception.submit(link, submission);
-    }
-    // As follower.
+    takeSigners(host, packet);
+    hosting.receive(link, junction == null ? packet : junction.route(link, packet), submission);
     for (ReceivedSegment segment : segments) {
       boolean ours =
           recovery.isActive()
@@ -317,9 +315,6 @@ final class Peers implements Links.Handler {
     if (packet.hasLoan()) {
       borrower.receive(link, packet.getLoan());
     }
-    if (packet.getCursorsCount() > 0) {
-      exchange.fromPeer(link, packet.getCursorsList());
-    }
   }
 
   @Override
@@ -334,7 +329,7 @@ final class Peers implements Links.Handler {
 
   @Override
   public int gatherMillis() {
-    return gatherMillis.getAsInt();
+    return Math.max(gatherMillis.getAsInt(), junction == null ? 0 : junction.gatherMillis());
   }
 
   @Override
@@ -342,8 +337,8 @@ final class Peers implements Links.Handler {
     return term.rounds().hasRoom(bulk);
   }
 
-  /** What users should be told. */
-  Health health() {
+  @Override
+  public Health health() {
     Health.Builder health = Health.newBuilder().addAllUnreported(recovery.unreported());
     for (Host host : hosts.values()) {
       Link link = host.link();
@@ -377,8 +372,8 @@ final class Peers implements Links.Handler {
     return host == null ? 0 : host.subscription().target(conversation);
   }
 
-  /** What operators should be told. */
-  List<PeerStatus> statuses() {
+  @Override
+  public List<PeerStatus> statuses() {
     List<PeerStatus> peers = new ArrayList<>();
     hosts.values().forEach(host -> peers.add(status(host)));
     links.rejected().forEach((peer, reason) -> peers.add(PeerStatus.rejected(peer, reason)));
@@ -388,7 +383,8 @@ final class Peers implements Links.Handler {
   private PeerStatus status(Host host) {
     Link link = host.link();
     long outbox = host.submitter().waitingDeltas();
-    Publisher.Progress feed = publisher.progress(link.peer());
+    Publisher.Progress feed =
+        junction == null ? publisher.progress(link.peer()) : junction.progress(link.peer());
     return new PeerStatus(
         link.peer(),
         !link.isLost(),
@@ -404,7 +400,7 @@ final class Peers implements Links.Handler {
         link.lastError());
   }
 
-  private void exchangeSigners(Host host, Packet packet) {
+  private void takeSigners(Host host, Packet packet) {
     Link link = host.link();
     int offered = Math.max(packet.getSignerInfosCount(), packet.getVouchingsCount());
     if (offered > 0 && link.grants(Math.min(offered, SignerGate.MOST_PER_PACKET))) {
@@ -412,10 +408,6 @@ final class Peers implements Links.Handler {
       host.subscription().signersArrived();
       host.renewal().check();
       recovery.signersArrived(link);
-    }
-    int asked = packet.getSignerRequestsCount();
-    if (asked > 0 && link.grants(Math.min(asked, SignerGate.MOST_PER_PACKET))) {
-      signerGate.answer(packet.getSignerRequestsList(), link.out());
     }
   }
 

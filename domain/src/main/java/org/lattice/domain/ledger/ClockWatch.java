@@ -80,6 +80,17 @@ final class ClockWatch {
     }
   }
 
+  void adopt(ClockCorrection other) {
+    if (corrections.stream()
+        .noneMatch(
+            known ->
+                known.getFromKeyMs() <= other.getFromKeyMs()
+                    && known.getToKeyMs() >= other.getToKeyMs()
+                    && known.getMostLagMs() <= other.getMostLagMs())) {
+      add(other);
+    }
+  }
+
   /** The corrections under the key in use, or null. The same instance until either changes. */
   @Nullable Vouching statement() {
     if (!corrections.isEmpty()
@@ -111,7 +122,8 @@ final class ClockWatch {
       corrections.set(
           0,
           next.toBuilder()
-              .setFromKeyMs(oldest.getFromKeyMs())
+              .setFromKeyMs(Math.min(oldest.getFromKeyMs(), next.getFromKeyMs()))
+              .setToKeyMs(Math.max(oldest.getToKeyMs(), next.getToKeyMs()))
               .setMostLagMs(Math.min(oldest.getMostLagMs(), next.getMostLagMs()))
               .build());
     }

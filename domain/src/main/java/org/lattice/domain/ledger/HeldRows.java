@@ -28,6 +28,7 @@ final class HeldRows implements Store {
   private final String domain;
   private final int shard;
   private KeyRange keys = KeyRange.ALL;
+  private long epochBase;
   private boolean whole = true;
   private boolean shedding;
 
@@ -38,9 +39,9 @@ final class HeldRows implements Store {
   }
 
   /** What makes a store hold these keys alone. */
-  static Batch narrowing(int shard, KeyRange keys) {
+  static Batch narrowing(Holding holding) {
     return new Batch()
-        .put(Keys.HOLDING.of(), keys.heldBy(shard).toByteArray())
+        .put(Keys.HOLDING.of(), holding.toByteArray())
         .put(Keys.SHEDDING.of(), FIRST_KEY);
   }
 
@@ -58,6 +59,7 @@ final class HeldRows implements Store {
           shard,
           holding.getShard());
       keys = KeyRange.of(holding);
+      epochBase = holding.getEpochBase();
     }
     whole = keys.equals(KeyRange.ALL);
     shed(aside, all.get(Keys.SHEDDING.of()));
@@ -65,6 +67,14 @@ final class HeldRows implements Store {
 
   KeyRange keys() {
     return keys;
+  }
+
+  Holding holding() {
+    return keys.heldBy(shard).toBuilder().setEpochBase(epochBase).build();
+  }
+
+  boolean isWhole() {
+    return whole;
   }
 
   boolean isShedding() {
@@ -79,7 +89,7 @@ final class HeldRows implements Store {
     if (whole) {
       return true;
     }
-    long shardKey = Keys.ownerOf(key).shardKey(key, domain);
+    long shardKey = Keys.ownerOf(key[0]).shardKey(key, domain);
     return shardKey == Owner.EVERY_SHARD || keys.contains(shardKey);
   }
 

@@ -19,6 +19,12 @@ import org.lattice.document.WriterId;
 public enum Keys {
   /** No parts: Shards. */
   SHARDS('M', Owner.ROOT),
+  /** Log index, place in that entry: the Rows of accounts that the other shards are to copy. */
+  ACCOUNT_CHANGE('7', Owner.ROOT),
+  /** No parts: the root's log index of the last {@link #ACCOUNT_CHANGE} that this shard has. */
+  ACCOUNTS_THROUGH('6', Owner.EACH),
+  /** No parts: MarkList. */
+  MARKS('8', Owner.EACH),
   /** No parts: Holding. */
   HOLDING('9', Owner.EACH),
   /** No parts, after a split: the key from which this node has yet to delete the other side's. */
@@ -158,8 +164,8 @@ public enum Keys {
     return owners;
   }
 
-  static Owner ownerOf(byte[] key) {
-    return OWNERS[Byte.toUnsignedInt(key[0])];
+  static Owner ownerOf(byte letter) {
+    return OWNERS[Byte.toUnsignedInt(letter)];
   }
 
   /** A key, or the prefix of many. Parts are strings, longs, writers and bytes. */

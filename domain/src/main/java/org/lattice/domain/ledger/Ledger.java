@@ -17,10 +17,12 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.ShardProto.Holding;
 import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Counter;
@@ -161,7 +163,7 @@ public final class Ledger {
       Command command = commands.get(i);
       ConversationCopy copy = named[i];
       if (command.hasRows()) {
-        if (!write(command.getRows().getRowsList(), index)) {
+        if (!write(command.getRows().getRowsList(), index, i)) {
           continue;
         }
       } else if (command.hasSplit()) {
@@ -207,6 +209,10 @@ public final class Ledger {
     return store.keys();
   }
 
+  public Holding holding() {
+    return store.holding();
+  }
+
   /** Whether this shard may answer for a conversation. The id must be well formed. */
   public boolean holds(String conversation) {
     return store.holds(conversation);
@@ -218,8 +224,8 @@ public final class Ledger {
   }
 
   /** What makes a copy of this store, or this one, hold only those keys, as that shard. */
-  public static Store.Batch narrowing(int shard, KeyRange keys) {
-    return HeldRows.narrowing(shard, keys);
+  public static Store.Batch narrowing(Holding holding) {
+    return HeldRows.narrowing(holding);
   }
 
   public void listen(Listener listener) {
@@ -398,7 +404,7 @@ public final class Ledger {
   }
 
   /** Returns whether all of them are this shard's. Those that are, are written in any case. */
-  private boolean write(List<Row> rows, long index) {
+  private boolean write(List<Row> rows, long index, int place) {
     Store.Batch batch = new Store.Batch();
     for (Row row : rows) {
       byte[] key = row.getKey().toByteArray();
@@ -416,8 +422,12 @@ public final class Ledger {
       }
       cache.restores().written(row);
     }
+    boolean all = batch.size() == rows.size();
+    if (shard == ShardMap.ROOT && !store.isWhole()) {
+      AccountFeed.add(rows, index, place, batch);
+    }
     store.write(batch);
-    return batch.size() == rows.size();
+    return all;
   }
 
   private void countSignatureChecks() {

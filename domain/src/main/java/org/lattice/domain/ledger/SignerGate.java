@@ -211,6 +211,7 @@ public final class SignerGate {
         && submission.getDeltasList().stream()
             .map(SubmittedDelta::getConversation)
             .filter(Names::isConversation)
+            .filter(ledger::holds)
             .map(ledger.cache()::get)
             .filter(ConversationCopy::hosted)
             .allMatch(copy -> keyring.vouches(signer, ledger.documents().of(copy).keyTimeMillis()));

@@ -11,6 +11,7 @@ import org.lattice.document.Limits;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.RecencyRow;
 import org.lattice.platform.Loop;
+import org.lattice.trust.proto.TrustProto.ClockCorrection;
 import org.lattice.trust.proto.TrustProto.Vouching;
 
 /**
@@ -61,14 +62,24 @@ public final class Timekeeper {
     if (clockMillis <= 0 || clockMillis > Limits.MAX_INTEGER) {
       return;
     }
-    if (keyClock.witness(clockMillis)) {
-      watch.agreed();
-    }
+    witness(clockMillis);
     long offset = now() - clockMillis;
     Long known = offsets.get(peer);
     if (known == null || offset < known || offset > known + JITTER_MILLIS) {
       offsets.put(peer, offset);
     }
+  }
+
+  /** Takes a peer's clock as a check of our own. */
+  public void witness(long clockMillis) {
+    if (keyClock.witness(clockMillis)) {
+      watch.agreed();
+    }
+  }
+
+  /** Takes a hosted shard's corrections, since a peer keeps only one list for this domain. */
+  public void adopt(List<ClockCorrection> corrections) {
+    corrections.forEach(watch::adopt);
   }
 
   /** Gives a hosted delta its times, after its conversation's last key time. */

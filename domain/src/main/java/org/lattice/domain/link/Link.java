@@ -24,9 +24,7 @@ import org.lattice.trust.Signer;
  * leader or falls silent, and its users then start again from what the ledger holds. An absent link
  * drops what it is given, and only probes.
  */
-public final class Link {
-  private static final int FAVOURS_PER_SECOND = 200;
-  private static final int FAVOURS_AT_ONCE = 512;
+public final class Link implements PeerChannel {
   private static final int OFFERS_PER_SECOND = 20;
 
   private static final int TIMED_BYTES = 2 << 10;
@@ -85,7 +83,7 @@ public final class Link {
     this.urgentSources = new PacedSender.Queue(this, pace.own(), Traffic.URGENT);
     this.bulkSources = new PacedSender.Queue(this, pace.own(), Traffic.BULK);
     this.prober = new Prober(loop, this, links);
-    this.favours = new Allowance(FAVOURS_PER_SECOND, FAVOURS_AT_ONCE, now);
+    this.favours = Favours.forPeer(now);
     this.offers = new Allowance(OFFERS_PER_SECOND, OFFERS_PER_SECOND / 4.0, now);
     this.silentSinceNanos = now;
     this.calledNanos = now;
@@ -94,10 +92,12 @@ public final class Link {
     prober.start();
   }
 
+  @Override
   public String peer() {
     return peer;
   }
 
+  @Override
   public boolean isConnected() {
     return connection != null;
   }
@@ -119,7 +119,7 @@ public final class Link {
     return links.keyOf(peer);
   }
 
-  /** The key with which the peer sealed its last frame. */
+  @Override
   public @Nullable Signer keyInUse() {
     return keyInUse;
   }
@@ -129,7 +129,7 @@ public final class Link {
     return loop.nanos() - (connection == null ? silentSinceNanos : connection.heardNanos());
   }
 
-  /** When the peer was last heard before this connection began. */
+  @Override
   public long heardBeforeNanos() {
     return silentSinceNanos;
   }
@@ -144,11 +144,12 @@ public final class Link {
     return protocol;
   }
 
-  /** For how long the peer asks that changes be gathered. 0 while it is within its capacity. */
+  @Override
   public int gatherMillis() {
     return gatherMillis;
   }
 
+  @Override
   public long roundTripNanos() {
     return delays.roundTripNanos();
   }
@@ -176,7 +177,7 @@ public final class Link {
     return lastError;
   }
 
-  /** Tells the operator what the peer did wrong. */
+  @Override
   public void blame(String error) {
     if (!error.equals(lastError)) {
       links.log(peer, error);
@@ -184,10 +185,7 @@ public final class Link {
     lastError = error;
   }
 
-  /**
-   * Whether to do something for the peer that is costly, and rare between honest domains. Each
-   * favour stands for about a millisecond.
-   */
+  @Override
   public boolean grants(int count) {
     return favours.take(count, loop.nanos());
   }
@@ -195,6 +193,11 @@ public final class Link {
   /** Whether the peer has granted credit for such a packet. If not, the handler hears when. */
   public boolean hasRoom(Traffic traffic) {
     return hasRoom(traffic, 0);
+  }
+
+  @Override
+  public boolean hasLiveRoom(int pendingBytes) {
+    return hasRoom(Traffic.LIVE, pendingBytes);
   }
 
   /** As {@link #hasRoom(Traffic)}, after some bytes that are about to be sent. */
@@ -207,7 +210,7 @@ public final class Link {
     return room;
   }
 
-  /** The live packet that leaves at the end of this turn. */
+  @Override
   public Packet.Builder out() {
     if (!flushRequested) {
       flushRequested = true;
@@ -224,7 +227,7 @@ public final class Link {
     return next();
   }
 
-  /** Sends the live packet now. */
+  @Override
   public void flush() {
     Packet.Builder builder = next;
     next = null;
@@ -247,14 +250,14 @@ public final class Link {
     }
   }
 
-  /** Has a source make packets at the link's pace, until it has no more or the connection ends. */
+  @Override
   public void addSource(PacedSender.Source source, Traffic traffic) {
     if (connection != null) {
       links.paced().add(traffic == Traffic.BULK ? bulkSources : urgentSources, source);
     }
   }
 
-  /** For a source. Only the {@code last} packet that someone waits for is worth its copies. */
+  @Override
   public void sendPaced(Packet.Builder builder, Traffic traffic, boolean last) {
     if (connection == null) {
       return;
@@ -277,7 +280,7 @@ public final class Link {
     connection.send(packet, traffic, copies, report);
   }
 
-  /** The number of the packet that is being handled. */
+  @Override
   public long packetNumber() {
     return incoming.handling();
   }
@@ -292,7 +295,7 @@ public final class Link {
     }
   }
 
-  /** The task, made to do nothing once the present connection has ended. */
+  @Override
   public Runnable whileConnected(Runnable task) {
     PeerConnection present = connection;
     return () -> {
@@ -313,14 +316,14 @@ public final class Link {
     return done;
   }
 
-  /** Something is waiting for a connection. */
+  @Override
   public void wantConnection() {
     if (connection == null) {
       prober.hurry();
     }
   }
 
-  /** Ends the connection and asks for another. */
+  @Override
   public void restart() {
     if (connection != null) {
       disconnect(loop.nanos());

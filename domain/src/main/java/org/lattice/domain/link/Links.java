@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** All of a leader's links. Only packets that a trusted peer sealed for us get past it. */
-public final class Links {
+public final class Links implements PeerChannels {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
 
   /** A node that asks for this much gathering would rather have a repair than a second copy. */
@@ -124,6 +124,7 @@ public final class Links {
     this.logLines = new Allowance(1, 50, loop.nanos());
   }
 
+  @Override
   public Link to(String peer) {
     Link link = links.get(peer);
     if (link == null) {
@@ -157,6 +158,16 @@ public final class Links {
 
   public PacedSender paced() {
     return paced;
+  }
+
+  @Override
+  public boolean isThin() {
+    return paced.isThin();
+  }
+
+  @Override
+  public boolean hasPacedRoom() {
+    return paced.hasRoom();
   }
 
   public PacketQueue inbound() {

@@ -33,6 +33,9 @@ public final class PacedSender {
   private static final int MOST_PACKET_BYTES = 48 << 10;
   private static final int PACKETS_PER_SECOND = 400;
 
+  /** So much of the pace may be on its way from other shards, and not counted yet. */
+  private static final int EXPECTED_PER_SECOND = 100;
+
   private final Loop loop;
   private final BackgroundWork background;
   private final Pacer shared;
@@ -41,6 +44,7 @@ public final class PacedSender {
   private final LiveWork urgentWork;
   private final LinkedHashSet<Queue> urgent = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> bulk = new LinkedHashSet<>();
+  private final long[] expectedBytes = new long[Credit.KINDS];
   private boolean workAdded;
   private long bulkEarnedBytes;
 
@@ -88,6 +92,18 @@ public final class PacedSender {
 
   public double bytesPerSecond() {
     return shared.bytesPerSecond();
+  }
+
+  /**
+   * For a source that has asked another shard to cut its packet. It must run the result once that
+   * has been sent, or never will be.
+   */
+  public Runnable expect(Traffic traffic, int bytes) {
+    expectedBytes[traffic.getNumber()] += bytes;
+    return () -> {
+      expectedBytes[traffic.getNumber()] -= bytes;
+      schedule();
+    };
   }
 
   /** Starts at a pace that the domain's last leader had reached. */
@@ -162,11 +178,11 @@ public final class PacedSender {
     int bytes = Math.clamp((long) rate / PACKETS_PER_SECOND, LEAST_PACKET_BYTES, MOST_PACKET_BYTES);
     loop.meters().queue("pace_bytes_per_second").holds((long) shared.bytesPerSecond());
     Source source = queue.sources.removeFirst();
-    long before = shared.sentBytes();
+    long before = shared.sentBytes() + expectedBytes[queue.traffic.getNumber()];
     if (source.sendNext(bytes) && queue.link.isConnected()) {
       queue.sources.add(source);
     }
-    long sent = shared.sentBytes() - before;
+    long sent = shared.sentBytes() + expectedBytes[queue.traffic.getNumber()] - before;
     long earned = queue.traffic == Traffic.BULK ? -sent : sent / URGENT_BYTES_PER_BULK_BYTE;
     bulkEarnedBytes = Math.clamp(bulkEarnedBytes + earned, -MOST_PACKET_BYTES, MOST_PACKET_BYTES);
     if (!queue.sources.isEmpty()) {
@@ -181,6 +197,10 @@ public final class PacedSender {
     long wait = shared.waitNanos(leadNanos, now);
     if (wait > 0) {
       wake.within(wait);
+      return null;
+    }
+    long expected = expectedBytes[turns.getFirst().traffic.getNumber()];
+    if (expected > shared.bytesPerSecond() / EXPECTED_PER_SECOND) {
       return null;
     }
     while (!turns.isEmpty()) {

@@ -12,8 +12,8 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.link.Link;
-import org.lattice.domain.link.Links;
+import org.lattice.domain.link.PeerChannel;
+import org.lattice.domain.link.PeerChannels;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
@@ -24,7 +24,7 @@ public final class Exchange {
   private static final int MOST_CONVERSATIONS_PER_PACKET = 2048;
 
   private final Ledger ledger;
-  private final Links links;
+  private final PeerChannels links;
   private final BiPredicate<String, String> watches;
   private final String domain;
   private final CursorQueue outward;
@@ -37,7 +37,7 @@ public final class Exchange {
   public Exchange(
       Loop loop,
       Ledger ledger,
-      Links links,
+      PeerChannels links,
       BiPredicate<String, String> watches,
       Consumer<List<Cursors>> nodes) {
     this.watches = watches;
@@ -56,7 +56,7 @@ public final class Exchange {
     }
   }
 
-  public void fromPeer(Link link, List<Cursors> all) {
+  public void fromPeer(PeerChannel link, List<Cursors> all) {
     for (Cursors cursors : Iterables.limit(all, MOST_CONVERSATIONS_PER_PACKET)) {
       String conversation = cursors.getConversation();
       if (!Names.isConversation(conversation)) {
@@ -103,7 +103,7 @@ public final class Exchange {
   }
 
   private void send(String peer, String conversation, List<Cursor> cursors) {
-    Link link = links.to(peer);
+    PeerChannel link = links.to(peer);
     if (link.isConnected() && !cursors.isEmpty()) {
       link.out().addCursorsBuilder().setConversation(conversation).addAllCursors(cursors);
     }

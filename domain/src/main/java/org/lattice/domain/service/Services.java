@@ -25,6 +25,8 @@ import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.ShardCalls;
 import org.lattice.domain.split.ShardFork;
+import org.lattice.domain.split.ShardParts;
+import org.lattice.domain.split.SharedAccounts;
 import org.lattice.domain.split.Splitter;
 import org.lattice.domain.standing.Standings;
 import org.lattice.platform.Loop;
@@ -51,6 +53,7 @@ public final class Services {
   private final Environment environment;
   private final ShardCalls shardCalls;
   private final Splitter splitter;
+  private final SharedAccounts sharedAccounts;
 
   public Services(Settings settings, Environment environment) {
     this.environment = environment;
@@ -66,9 +69,12 @@ public final class Services {
     leadership = new Leadership(settings, environment.on(scope), ledger);
     upgrade = new Upgrade(settings.nodeUrls().size(), ledger, leadership);
     shardCalls = new ShardCalls(scope, environment.neighbours());
-    splitter = new Splitter(settings, environment.on(scope), ledger, leadership, shardCalls);
     background = new BackgroundWork(scope, BACKGROUND_SHARE);
     calls = new PendingCalls(scope, environment.log(), background);
+    ShardParts beside =
+        new ShardParts(scope, ledger, leadership, calls, shardCalls, this::outlastEarlierLeaders);
+    splitter = new Splitter(settings, environment.neighbours(), beside);
+    sharedAccounts = SharedAccounts.of(beside, splitter);
     copies = new Copies(scope, ledger, leadership, calls);
     SessionParts parts =
         new SessionParts(scope, ledger, environment.log(), leadership, copies, background);
@@ -149,6 +155,10 @@ public final class Services {
     return calls.follow(upgrade.finish());
   }
 
+  public SharedAccounts sharedAccounts() {
+    return sharedAccounts;
+  }
+
   public ShardCalls shardCalls() {
     return shardCalls;
   }
@@ -198,7 +208,9 @@ public final class Services {
     }
     if (split != null) {
       ledger.cache().flushAll();
-      environment.log().fork(new ShardFork(split, ledger.keys(), environment.neighbours()));
+      environment
+          .log()
+          .fork(new ShardFork(split, index, ledger.holding(), environment.neighbours()));
     }
   }
 
@@ -209,6 +221,7 @@ public final class Services {
       agreement.leading();
     }
     splitter.setLeading(status.leading());
+    sharedAccounts.setLeading(status.leading());
     standings.setLeading(status.leading());
     sessions.setServing(status.serving());
     balance.changed(status.serving(), status.leading());

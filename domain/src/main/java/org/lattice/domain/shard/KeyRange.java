@@ -33,6 +33,10 @@ public record KeyRange(long from, long to) {
     return !isEmpty() && from < ShardKey.FIRST_HOSTED;
   }
 
+  public boolean hasHosted() {
+    return !isEmpty() && to > ShardKey.FIRST_HOSTED;
+  }
+
   /** Whether both sides of a split at this key would hold some. */
   public boolean canSplitAt(long key) {
     return from < key && key < to;

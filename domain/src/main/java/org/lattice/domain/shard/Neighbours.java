@@ -14,6 +14,9 @@ public interface Neighbours {
   /** For {@link ShardCalls}, to any part of any node. */
   Siblings calls();
 
+  /** For the inner links, which carry hosted shards' dealings with other domains. */
+  Siblings inner();
+
   /** The latest that this node has heard of. */
   ShardMap map();
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.Placement;
 import org.lattice.domain.proto.ShardProto.Shards;
 import org.lattice.domain.proto.ShardProto.Split;
+import org.lattice.platform.Mesh;
 
 /**
  * Which shard has each key, and which nodes have its seats. It may lag, so it only says whom to
@@ -23,7 +24,12 @@ public final class ShardMap {
   private final List<Shard> shards;
 
   /** {@code nodes} are by seat. */
-  public record Shard(int number, KeyRange keys, List<Integer> nodes) {}
+  public record Shard(int number, KeyRange keys, List<Integer> nodes) {
+    /** Its seats' places in the mesh. */
+    public List<Integer> addresses() {
+      return nodes.stream().map(node -> Mesh.address(node, number)).toList();
+    }
+  }
 
   public ShardMap(Shards row) {
     this.row = row;

@@ -2,10 +2,13 @@ package org.lattice.domain.split;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.ShardProto.Holding;
 import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.Neighbours;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Store;
 import org.lattice.replication.Fork;
@@ -14,9 +17,10 @@ import org.lattice.replication.scope.Heritage;
 /**
  * One node's part in a split that its shard has logged.
  *
- * @param keys the parent's, before
+ * @param index of the parent's log
+ * @param holding the parent's, before
  */
-public record ShardFork(Split split, KeyRange keys, Neighbours node) implements Fork {
+public record ShardFork(Split split, long index, Holding holding, Neighbours node) implements Fork {
   @Override
   public long origin() {
     return split.getOrigin();
@@ -29,12 +33,21 @@ public record ShardFork(Split split, KeyRange keys, Neighbours node) implements 
 
   @Override
   public Store.Batch childRows() {
-    return Ledger.narrowing(split.getChild(), keys.startingAt(split.getKey()));
+    // The first hosted shard takes over the whole epoch, so no split changes the sum.
+    boolean first = KeyRange.of(holding).hasFollowed();
+    Store.Batch rows =
+        Ledger.narrowing(
+            holding.toBuilder()
+                .setShard(split.getChild())
+                .setFrom(split.getKey())
+                .setEpochBase(first ? 0 : split.getEpoch())
+                .build());
+    return split.getParent() == ShardMap.ROOT ? AccountFeed.beginAt(index, rows) : rows;
   }
 
   @Override
   public Store.Batch parentRows() {
-    return Ledger.narrowing(split.getParent(), keys.below(split.getKey()));
+    return Ledger.narrowing(holding.toBuilder().setTo(split.getKey()).build());
   }
 
   @Override

@@ -19,10 +19,11 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.ShardProto.Shards;
 import org.lattice.domain.proto.ShardProto.Split;
-import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardCalls;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.platform.Loop;
 
 /**
  * Takes a split through its three log entries. Each follows from committed state, so any later
@@ -41,7 +42,8 @@ public final class Splitter implements Ledger.Listener {
       new Method<>(Kind.SPLIT, Split.parser(), Nothing.parser());
 
   private final Settings settings;
-  private final Environment environment;
+  private final Neighbours node;
+  private final Loop loop;
   private final Ledger ledger;
   private final Leadership leadership;
   private final ShardCalls shards;
@@ -50,26 +52,22 @@ public final class Splitter implements Ledger.Listener {
   /** The split for which the parent's answer is awaited. */
   private @Nullable Split asked;
 
-  public Splitter(
-      Settings settings,
-      Environment environment,
-      Ledger ledger,
-      Leadership leadership,
-      ShardCalls shards) {
+  public Splitter(Settings settings, Neighbours node, ShardParts parts) {
     this.settings = settings;
-    this.environment = environment;
-    this.ledger = ledger;
-    this.leadership = leadership;
-    this.shards = shards;
+    this.node = node;
+    this.loop = parts.loop();
+    this.ledger = parts.ledger();
+    this.leadership = parts.leadership();
+    this.shards = parts.shards();
     shards.calls().serve(SPLIT, this::asParent);
   }
 
   /** The ledger has been opened. */
   public void open() {
     if (isRoot()) {
-      environment.neighbours().mapped(map());
+      node.mapped(map());
     }
-    environment.neighbours().holds(ledger.keys());
+    node.holds(ledger.keys());
   }
 
   /**
@@ -82,11 +80,9 @@ public final class Splitter implements Ledger.Listener {
     checkArgument(shard != null, "there is no shard %s", number);
     checkState(ledger.format() >= FIRST_FORMAT, "the upgrade is not finished");
     checkState(!ledger.isRecovering(), "the domain is recovering from a backup");
-    // A peer's one link reaches only the shard that follows it.
-    checkState(
-        environment.keyring().domains().stream().allMatch(settings.domain()::equals),
-        "a domain that trusts others cannot split");
-    return change(map.splitting(shard.keys().middle(), environment.loop().random().nextLong() | 1));
+    // The relay gives all of a domain's frames to one leader.
+    checkArgument(shard.keys().hasHosted(), "followed conversations stay in one shard");
+    return change(map.splitting(shard.keys().middle(), loop.random().nextLong() | 1));
   }
 
   public void setLeading(boolean now) {
@@ -97,8 +93,8 @@ public final class Splitter implements Ledger.Listener {
   @Override
   public void applied(Command command) {
     if (command.getRows().getRowsList().stream().map(Row::getKey).anyMatch(MAP_KEY::equals)) {
-      environment.neighbours().mapped(map());
-      environment.loop().execute(this::carryOn);
+      node.mapped(map());
+      loop.execute(this::carryOn);
     }
   }
 
@@ -137,7 +133,8 @@ public final class Splitter implements Ledger.Listener {
             .build());
   }
 
-  private ShardMap map() {
+  /** At the root: the map as it has been applied. */
+  public ShardMap map() {
     byte[] row = ledger.store().get(MAP_KEY.toByteArray());
     return row == null
         ? ShardMap.first(settings.nodeUrls().size())

@@ -2,18 +2,28 @@ package org.lattice.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
+import org.lattice.document.Names;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.platform.StorageException;
 import org.lattice.simulation.Federation;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
@@ -23,13 +33,15 @@ import org.lattice.simulation.check.Convergence;
 import org.lattice.simulation.check.Trace;
 
 /**
- * One domain splits again and again while its users type, under random faults and under faults that
- * are aimed at the moments of a fork. Run more with {@code -Dseeds=N -DfirstSeed=S}.
+ * One domain splits again and again while its own and its peers' users type, under random faults
+ * and under faults that are aimed at the moments of a fork. Run more with {@code -Dseeds=N
+ * -DfirstSeed=S}.
  */
 class SplitRunTest {
   private static final String NAME = "a.test";
   private static final String ALICE = "alice@a.test";
-  private static final String BOB = "bob@a.test";
+  private static final String BOB = "bob@b.test";
+  private static final List<String> PEOPLE = List.of(ALICE, "ann@a.test", BOB, "carol@c.test");
   private static final int CONVERSATIONS = 8;
   private static final int MOST_SHARDS = 5;
   private static final int STEPS = 150;
@@ -54,7 +66,12 @@ class SplitRunTest {
           Fault.CLOCK_JUMP,
           Fault.DAMAGED_LOG,
           Fault.UNREADABLE_LOG,
-          Fault.UNREADABLE_STORE);
+          Fault.UNREADABLE_STORE,
+          Fault.KEY_ROTATION,
+          Fault.LINK_DOWN,
+          Fault.ONE_WAY_LINK,
+          Fault.RELAY_DOWN,
+          Fault.BAD_RELAY);
 
   /** Never swap a failing seed for another: fix the system. */
   static LongStream seeds() {
@@ -80,7 +97,9 @@ class SplitRunTest {
 
     Run(long seed) {
       dice = new Dice(new SplittableRandom(seed).split());
-      federation = new Federation(seed, RandomRun.options(dice, same -> same), List.of(NAME));
+      federation =
+          new Federation(
+              seed, RandomRun.options(dice, same -> same), List.of(NAME, "b.test", "c.test"));
       Trace trace =
           Boolean.getBoolean("trace")
               ? line ->
@@ -93,9 +112,12 @@ class SplitRunTest {
       faults.addAll(OTHERS);
       for (int i = 0; i < CONVERSATIONS; i++) {
         String name = "pad" + dice.between(0, 1 << 20) + "-" + i;
-        ids.add(NAME + "/" + name);
-        opens.add(userOf(ALICE, ids.getLast()).create(name, ">", List.of(BOB)));
-        opens.add(userOf(BOB, ids.getLast()).open(ids.getLast()));
+        String creator = dice.oneIn(4) ? BOB : ALICE;
+        String id = Names.domainOf(creator) + "/" + name;
+        List<String> others = PEOPLE.stream().filter(one -> !one.equals(creator)).toList();
+        ids.add(id);
+        opens.add(userOf(creator, id).create(name, ">", others));
+        opens.add(userOf(dice.pick(others), id).open(id));
       }
       nemesis = new Nemesis(world, new Strangers(federation), faults);
     }
@@ -110,10 +132,13 @@ class SplitRunTest {
         if (dice.oneIn(15)) {
           split();
         }
+        if (dice.oneIn(5)) {
+          changeAnAccount();
+        }
         if (dice.oneIn(10)) {
           // A newcomer must be shown all that was saved, by whichever shard it reaches.
           String id = dice.pick(ids);
-          opens.add(userOf(BOB, id).client().open(id, new ConversationListener() {}));
+          opens.add(userOf(dice.pick(PEOPLE), id).client().open(id, new ConversationListener() {}));
         }
       }
       nemesis.heal();
@@ -127,6 +152,7 @@ class SplitRunTest {
       convergence.await(this::lag);
       convergence.compareDocuments();
       opens.forEach(checker::compare);
+      federation.await("every shard has the root's accounts", this::haveTheSameAccounts);
       int shown =
           opens.subList(0, 2 * CONVERSATIONS).stream()
               .mapToInt(open -> User.text(open).length() - 1)
@@ -147,7 +173,7 @@ class SplitRunTest {
       if (!asked.isServing() || map.pending() != null || map.shards().size() >= MOST_SHARDS) {
         return;
       }
-      // After the first split the root holds none of these conversations.
+      // After the first split the root holds only followed conversations.
       int shards = map.shards().size();
       var _ = asked.domain().operator().halve(shards == 1 ? 0 : dice.between(1, shards - 1));
       for (int millis = 0; millis < 100; millis++) {
@@ -159,6 +185,53 @@ class SplitRunTest {
           }
         }
       }
+    }
+
+    private void changeAnAccount() {
+      SimulatedNode asked = dice.pick(domain.nodes());
+      if (!asked.isServing()) {
+        return;
+      }
+      Accounts accounts = asked.domain().accounts();
+      String name = "guest" + dice.between(1, 8);
+      String token = name + ".a-secret-for-the-simulation-" + typed;
+      CompletableFuture<?> _ =
+          switch (dice.between(0, 3)) {
+            case 0 -> accounts.disable(name);
+            case 1 -> accounts.enable(name);
+            default -> accounts.put(List.of(new Accounts.NewAccount(name, null, token)));
+          };
+    }
+
+    /** A damaged row that this finds is repaired by its node. */
+    private boolean haveTheSameAccounts() {
+      try {
+        return Stream.of(Keys.ACCOUNT, Keys.TOKEN, Keys.ENDED_TOKEN).allMatch(this::isTheSame);
+      } catch (StorageException _) {
+        return false;
+      }
+    }
+
+    private boolean isTheSame(Keys table) {
+      return domain.nodes().stream()
+              .flatMap(
+                  node ->
+                      node.shards().copies().stream().map(copy -> rows(node, copy.shard(), table)))
+              .distinct()
+              .count()
+          == 1;
+    }
+
+    private static Map<ByteString, ByteString> rows(SimulatedNode node, int shard, Keys table) {
+      Map<ByteString, ByteString> rows = new HashMap<>();
+      node.storage()
+          .shard(shard)
+          .store()
+          .scan(
+              table.of(),
+              Keys.end(table.of()),
+              (key, value) -> rows.put(Stored.wrap(key), Stored.wrap(value)) == null);
+      return rows;
     }
 
     private static boolean isForking(SimulatedNode node) {

@@ -1,0 +1,269 @@
+package org.lattice.domain.inner;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.host.Publisher;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.PacedSender;
+import org.lattice.domain.proto.InnerProto.Carried;
+import org.lattice.domain.proto.InnerProto.Connected;
+import org.lattice.domain.proto.InnerProto.Event;
+import org.lattice.domain.proto.InnerProto.Progress;
+import org.lattice.protocol.proto.FederationProto.Confirmation;
+import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Position;
+import org.lattice.protocol.proto.FederationProto.SignedHead;
+import org.lattice.protocol.proto.FederationProto.Traffic;
+
+/**
+ * Makes the hosted shards one host, for one connection of one peer: one epoch, one listing and one
+ * position. Each shard's packets are numbered in the order that it cut them, because a position or
+ * an answer speaks for all that is numbered before it.
+ */
+final class Crossing {
+  private static final int LIVE_PACKET_BYTES = 15 << 10;
+
+  /** A change is below the mark after next, since the next may be on its way into the log. */
+  private static final int MARKS_PAST_A_CHANGE = 2;
+
+  final long number;
+  final Link link;
+  private final List<Leg> legs;
+  private final Pulls urgent;
+  private final Pulls bulk;
+
+  /** Null if some hosted keys have no leg. Nothing can then be said of all changes. */
+  private final @Nullable Long epoch;
+
+  private @Nullable RenewedHeads renewing;
+  private long listLimit;
+  private long told;
+
+  /** Until the peer has been told this position, a later one is worth a packet of its own. */
+  private long owed = 1;
+
+  private Confirmation confirmed = Confirmation.getDefaultInstance();
+  private long confirmedInPacket;
+  private int toldGatherMillis;
+
+  Crossing(
+      long number, Link link, PacedSender paced, List<HostedShard> shards, @Nullable Long epoch) {
+    this.number = number;
+    this.link = link;
+    this.legs = shards.stream().map(shard -> new Leg(shard, number)).toList();
+    this.urgent = new Pulls(link, paced, Traffic.URGENT);
+    this.bulk = new Pulls(link, paced, Traffic.BULK);
+    this.epoch = epoch;
+  }
+
+  List<Leg> legs() {
+    return legs;
+  }
+
+  void open(long nowNanos) {
+    tellAll(
+        Event.newBuilder()
+            .setConnected(
+                Connected.newBuilder()
+                    .setPeer(link.peer())
+                    .setSilentNanos(nowNanos - link.heardBeforeNanos())
+                    .setRoundTripNanos(link.roundTripNanos())));
+  }
+
+  void close() {
+    tellAll(Event.newBuilder().setDisconnected(true));
+    legs.forEach(this::stopPulling);
+  }
+
+  /** Their positions stay, and so hold the peer's back. */
+  void forgetEnded() {
+    legs.stream().filter(leg -> leg.shard.session.isOver()).forEach(this::stopPulling);
+  }
+
+  void granted() {
+    legs.forEach(this::makeRoom);
+  }
+
+  void tellGathering() {
+    if (toldGatherMillis != link.gatherMillis()) {
+      toldGatherMillis = link.gatherMillis();
+      tellAll(Event.newBuilder().setPeerGatherMs(toldGatherMillis));
+    }
+  }
+
+  Publisher.Progress progress() {
+    boolean caughtUp =
+        epoch != null
+            && legs.stream().allMatch(leg -> leg.idle && !leg.shard.session.isOver())
+            && told >= owed
+            && confirmed.getStored().getIndex() >= told;
+    int unsent = legs.stream().mapToInt(leg -> leg.unsent).sum();
+    return new Publisher.Progress(caughtUp, unsent, confirmed.getStopped());
+  }
+
+  /** The parts of a peer's packet that concern all shards together. */
+  void receive(Packet packet, Routing routing) {
+    if (epoch == null) {
+      return;
+    }
+    if (packet.hasConfirmation()
+        && packet.getConfirmation().getStored().getEpoch() == epoch
+        && link.packetNumber() > confirmedInPacket) {
+      confirmedInPacket = link.packetNumber();
+      confirmed = packet.getConfirmation();
+    }
+    if (packet.hasSubscribe()) {
+      subscribe(packet.getSubscribe(), epoch, routing);
+    }
+    listLimit = Math.max(listLimit, packet.getListLimit());
+    if (packet.hasSubscribe() || packet.getListLimit() > 0) {
+      legs.forEach(this::allowPage);
+    }
+    if (packet.getHeadRequestsCount() > 0) {
+      renewing = new RenewedHeads(link.packetNumber(), packet.getHeadRequestsCount(), legs.size());
+      legs.forEach(leg -> routing.to(leg).addAllHeadRequests(packet.getHeadRequestsList()));
+    }
+  }
+
+  void receive(HostedShard shard, Event event) {
+    Leg leg = legs.stream().filter(one -> one.shard.equals(shard)).findFirst().orElseThrow();
+    switch (event.getKindCase()) {
+      case CARRIED -> pass(leg, event.getCarried());
+      case WAITING -> pulls(event.getWaiting()).add(leg);
+      case PULLED -> pulls(event.getPulled().getTraffic()).done(leg, event.getPulled().getMore());
+      case PROGRESS -> progress(leg, event.getProgress());
+      case BLAME -> link.blame(event.getBlame());
+      case RESTART -> link.restart();
+      default -> throw new IllegalStateException("a hosted shard sent " + event.getKindCase());
+    }
+  }
+
+  private void subscribe(Position since, long ownEpoch, Routing routing) {
+    for (Leg leg : legs) {
+      leg.subscribing = true;
+      leg.listed = false;
+      routing
+          .to(leg)
+          .setSubscribe(since.getEpoch() == ownEpoch ? since : Position.getDefaultInstance());
+    }
+  }
+
+  private void subscribed(Leg leg) {
+    leg.subscribing = false;
+    if (epoch != null && legs.stream().noneMatch(one -> one.subscribing)) {
+      link.out().setEpoch(epoch);
+      link.flush(); // Its number must be below that of any position.
+    }
+  }
+
+  /** The peer's limit is for all of them, so each may list one page at a time. */
+  private void allowPage(Leg leg) {
+    long listed = legs.stream().mapToLong(one -> one.listedHeads).sum();
+    if (listed < listLimit && leg.listLimit <= leg.listedHeads) {
+      leg.listLimit = leg.listedHeads + 1;
+      Packet.Builder limit = Packet.newBuilder().setListLimit(leg.listLimit);
+      leg.tell(Event.newBuilder().setCarried(Carried.newBuilder().setPacket(limit)));
+    }
+  }
+
+  private void pass(Leg leg, Carried carried) {
+    Packet cut = carried.getPacket();
+    Packet.Builder packet = cut.toBuilder().clearEpoch().clearThrough().clearRenewedHeads();
+    if (cut.getEpoch() != 0) {
+      subscribed(leg);
+    }
+    leg.asksForSigners |= cut.getSignerRequestsCount() > 0;
+    leg.through = Math.max(leg.through, cut.getThrough());
+    if (cut.hasListing()) {
+      leg.listed = !leg.subscribing && !cut.getListing().getMore();
+      leg.listedHeads += cut.getListing().getHeadsCount();
+      packet.getListingBuilder().setMore(!legs.stream().allMatch(one -> one.listed));
+      allowPage(leg);
+    }
+    boolean history = cut.hasListing() || cut.getSegmentsCount() + cut.getHeadsCount() > 0;
+    if (history) {
+      leg.idle = false;
+      owed = Math.max(owed, leg.shard.mark + MARKS_PAST_A_CHANGE);
+      addPosition(packet);
+    }
+    if (carried.getTraffic() == Traffic.LIVE) {
+      sendLive(packet.build());
+      leg.liveBytes += cut.getSerializedSize();
+      makeRoom(leg);
+    } else {
+      link.flush();
+      link.sendPaced(packet, carried.getTraffic(), carried.getLast());
+    }
+    if (cut.getRenewedHeadsCount() > 0 && renewing != null) {
+      renew(renewing, carried);
+    }
+  }
+
+  /** What several shards send in one turn shares a frame. */
+  private void sendLive(Packet packet) {
+    if (packet.getSerializedSize() > 0) {
+      int waiting = link.out().getSegmentsList().stream().mapToInt(ByteString::size).sum();
+      if (waiting > 0 && waiting + packet.getSerializedSize() > LIVE_PACKET_BYTES) {
+        link.flush();
+      }
+      link.out().mergeFrom(packet);
+    }
+  }
+
+  private void renew(RenewedHeads request, Carried answer) {
+    List<SignedHead> all =
+        answer.getNumber() == request.packetNumber
+            ? request.add(answer.getPacket().getRenewedHeadsList())
+            : List.of();
+    if (!all.isEmpty()) {
+      link.flush();
+      link.out().addAllRenewedHeads(all);
+    }
+  }
+
+  private void makeRoom(Leg leg) {
+    if (leg.liveBytes >= InnerChannel.WINDOW_BYTES / 4 && link.hasLiveRoom(0)) {
+      leg.tell(Event.newBuilder().setHandledBytes(leg.liveBytes));
+      leg.liveBytes = 0;
+    }
+  }
+
+  private void progress(Leg leg, Progress progress) {
+    leg.through = Math.max(leg.through, progress.getThrough());
+    leg.unsent = progress.getUnsent();
+    leg.idle = progress.getIdle();
+    if (told < owed && through() > told) {
+      addPosition(link.later());
+    }
+  }
+
+  private void addPosition(Packet.Builder packet) {
+    long through = through();
+    if (through > told) {
+      told = through;
+      packet.setThrough(through);
+    }
+  }
+
+  private long through() {
+    long least = epoch == null ? 0 : Long.MAX_VALUE;
+    for (Leg leg : legs) {
+      least = Math.min(least, leg.through);
+    }
+    return least;
+  }
+
+  private void stopPulling(Leg leg) {
+    urgent.done(leg, false);
+    bulk.done(leg, false);
+  }
+
+  private Pulls pulls(Traffic traffic) {
+    return traffic == Traffic.BULK ? bulk : urgent;
+  }
+
+  private void tellAll(Event.Builder event) {
+    legs.forEach(leg -> leg.tell(event));
+  }
+}

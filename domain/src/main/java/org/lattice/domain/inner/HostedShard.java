@@ -1,0 +1,45 @@
+package org.lattice.domain.inner;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import org.lattice.domain.proto.InnerProto.Hello;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.platform.LruMap;
+
+/** The home's session with the leader of one hosted shard. */
+final class HostedShard {
+  private static final int MOST_SIGNERS = 4096;
+
+  final Hello hello;
+  final KeyRange keys;
+  final InnerSession session;
+  private final Map<ByteString, Boolean> signersSent = new LruMap<>(MOST_SIGNERS);
+  int gatherMillis;
+  long mark;
+
+  /** A peer's clock that it has yet to be told, or 0. */
+  long clockMillis;
+
+  HostedShard(Hello hello, InnerSession session) {
+    this.hello = hello;
+    this.keys = KeyRange.of(hello.getHolding());
+    this.session = session;
+  }
+
+  boolean overlaps(KeyRange other) {
+    return keys.from() < other.to() && other.from() < keys.to();
+  }
+
+  /** Whether the other's sender has been deposed, or has split since. Keys only ever shrink. */
+  boolean outranks(Hello other) {
+    KeyRange theirs = KeyRange.of(other.getHolding());
+    return keys.equals(theirs)
+        ? hello.getTerm() > other.getTerm()
+        : overlaps(theirs) && keys.to() - keys.from() < theirs.to() - theirs.from();
+  }
+
+  /** Whether it must be sent this signer's info, which is then taken as done. */
+  boolean needs(ByteString signer) {
+    return signersSent.put(signer, true) == null;
+  }
+}

@@ -1,0 +1,114 @@
+package org.lattice.domain.inner;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.InnerProto.Batch;
+import org.lattice.domain.proto.InnerProto.Event;
+import org.lattice.domain.proto.InnerProto.Inner;
+import org.lattice.domain.schedule.Batcher;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Siblings;
+
+/**
+ * One end of a stream of events between two leaders. A turn's events leave as one batch. Nothing is
+ * sent again: after a loss the session is over, and the peers' connections start afresh.
+ */
+final class InnerSession {
+  /** Each end sends a batch at least this often, so that a lost last one is noticed too. */
+  static final long TICK_NANOS = 100 * MILLI;
+
+  /** In ticks of this end, so that its own pause is not blamed on the other. */
+  private static final int MOST_SILENT_TICKS = 20;
+
+  private static final int BATCH_BYTES = 1 << 20;
+
+  final int address;
+  final long id;
+  private final Siblings mesh;
+  private final Consumer<Batch.Builder> stamp;
+  private final Batcher sender;
+  private Batch.Builder next = Batch.newBuilder();
+  private int nextBytes;
+  private long sent;
+  private long received;
+  private int silentTicks;
+  private boolean over;
+
+  /** {@code stamp} adds this end's state to each batch. */
+  InnerSession(Loop loop, Siblings mesh, int address, long id, Consumer<Batch.Builder> stamp) {
+    this.mesh = mesh;
+    this.address = address;
+    this.id = id;
+    this.stamp = stamp;
+    this.sender = new Batcher(loop, 0, this::sendAny);
+  }
+
+  /** The segments in it share the message's bytes. */
+  static Inner parse(byte[] message) {
+    CodedInputStream input = Stored.wrap(message).newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return Inner.parseFrom(input);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  void end() {
+    over = true;
+  }
+
+  void add(Event.Builder builder) {
+    if (over) {
+      return;
+    }
+    Event event = builder.build();
+    next.addEvents(event);
+    nextBytes += event.getSerializedSize();
+    if (nextBytes >= BATCH_BYTES) {
+      send();
+    } else {
+      sender.request();
+    }
+  }
+
+  void tick() {
+    over |= ++silentTicks > MOST_SILENT_TICKS;
+    send();
+  }
+
+  /** Whether this is the next batch. One that shows a gap ends the session. */
+  boolean takes(Batch batch) {
+    over |= batch.getNumber() > received + 1;
+    if (over || batch.getNumber() <= received) {
+      return false;
+    }
+    received++;
+    silentTicks = 0;
+    return true;
+  }
+
+  void send() {
+    if (!over) {
+      stamp.accept(next.setSession(id).setNumber(++sent));
+      mesh.send(address, Inner.newBuilder().setBatch(next).build().toByteArray());
+    }
+    next = Batch.newBuilder();
+    nextBytes = 0;
+  }
+
+  private void sendAny() {
+    if (nextBytes > 0) {
+      send();
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package org.lattice.domain.inner;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.host.Publisher;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Timekeeper;
+import org.lattice.domain.link.Link;
+import org.lattice.domain.link.Links;
+import org.lattice.domain.proto.InnerProto.Batch;
+import org.lattice.domain.proto.InnerProto.Event;
+import org.lattice.domain.proto.InnerProto.Hello;
+import org.lattice.domain.proto.InnerProto.Inner;
+import org.lattice.domain.shard.Neighbours;
+import org.lattice.domain.shard.ShardKey;
+import org.lattice.platform.Alarm;
+import org.lattice.protocol.proto.FederationProto.Packet;
+
+/**
+ * The home's end of the inner links. A peer's connection works with the sessions that there were
+ * when it began. When those change, every connection starts again, and so repeats all that a new
+ * leader has to know.
+ */
+public final class Junction {
+  /** Longer than a failover. Peers then learn that some conversations' host is not answering. */
+  private static final long ABSENCE_NANOS = 2 * SECOND;
+
+  private final LeaderTerm term;
+  private final SignerGate signerGate;
+  private final Timekeeper time;
+  private final Links links;
+  private final Neighbours neighbours;
+  private final IntSupplier ownGatherMillis;
+  private final Consumer<String> meet;
+  private final Alarm restart;
+
+  /** By their first keys. They do not overlap. */
+  private final TreeMap<Long, HostedShard> shards = new TreeMap<>();
+
+  private final Map<Long, Crossing> byNumber = new LinkedHashMap<>();
+  private final Map<String, Crossing> byPeer = new HashMap<>();
+  private final Set<String> loggedMembers = new HashSet<>();
+  private long termNumber;
+  private long connections;
+
+  /** {@code meet} opens the link to a member, unless there is one. */
+  public Junction(
+      LeaderTerm term,
+      SignerGate signerGate,
+      Timekeeper time,
+      Links links,
+      Neighbours neighbours,
+      IntSupplier ownGatherMillis,
+      Consumer<String> meet) {
+    this.term = term;
+    this.signerGate = signerGate;
+    this.time = time;
+    this.links = links;
+    this.neighbours = neighbours;
+    this.ownGatherMillis = ownGatherMillis;
+    this.meet = meet;
+    this.restart = new Alarm(term.loop(), this::restartAll);
+  }
+
+  public void start(long leadersTerm) {
+    termNumber = leadersTerm;
+    neighbours
+        .inner()
+        .listen((address, message) -> term.loop().execute(() -> receive(address, message)));
+    byte[] call = Inner.newBuilder().setCall(true).build().toByteArray();
+    neighbours.map().shards().stream()
+        .filter(shard -> shard.keys().hasHosted())
+        .flatMap(shard -> shard.addresses().stream())
+        .forEach(address -> neighbours.inner().send(address, call));
+    tick();
+  }
+
+  public void connected(Link link) {
+    Crossing crossing =
+        new Crossing(++connections, link, links.paced(), List.copyOf(shards.values()), epoch());
+    byNumber.put(crossing.number, crossing);
+    byPeer.put(link.peer(), crossing);
+    crossing.open(term.loop().nanos());
+  }
+
+  public void disconnected(Link link) {
+    Crossing crossing = byPeer.remove(link.peer());
+    if (crossing != null) {
+      byNumber.remove(crossing.number);
+      crossing.close();
+    }
+  }
+
+  public void granted(Link link) {
+    Crossing crossing = byPeer.get(link.peer());
+    if (crossing != null) {
+      crossing.granted();
+    }
+  }
+
+  public void clock(long wallMillis) {
+    shards.values().forEach(shard -> shard.clockMillis = wallMillis);
+  }
+
+  /** Passes on what a packet asks about hosted conversations, and returns the rest. */
+  public Packet route(Link link, Packet packet) {
+    Crossing crossing = byPeer.get(link.peer());
+    if (crossing == null) {
+      return Packet.getDefaultInstance();
+    }
+    Routing routing = new Routing(term.ledger(), signerGate, link, crossing.legs());
+    Packet rest = routing.divide(packet);
+    crossing.receive(packet, routing);
+    routing.send();
+    return rest;
+  }
+
+  /** The most that any hosted shard asks for. */
+  public int gatherMillis() {
+    int millis = 0;
+    for (HostedShard shard : shards.values()) {
+      millis = Math.max(millis, shard.gatherMillis);
+    }
+    return millis;
+  }
+
+  public Publisher.Progress progress(String peer) {
+    Crossing crossing = byPeer.get(peer);
+    return crossing == null ? new Publisher.Progress(false, 0, 0) : crossing.progress();
+  }
+
+  /** Null unless there is a session for every hosted key. */
+  private @Nullable Long epoch() {
+    long next = ShardKey.FIRST_HOSTED;
+    long epoch = 0;
+    for (HostedShard shard : shards.values()) {
+      next = shard.keys.from() == next ? shard.keys.to() : next;
+      epoch += shard.hello.getEpochPart();
+    }
+    return next == ShardKey.END ? epoch : null;
+  }
+
+  private void tick() {
+    byNumber.values().forEach(Crossing::tellGathering);
+    shards.values().forEach(shard -> shard.session.tick());
+    dropEnded();
+    term.loop().schedule(InnerSession.TICK_NANOS, this::tick);
+  }
+
+  private void receive(int address, byte[] message) {
+    Inner inner = InnerSession.parse(message);
+    if (inner.hasHello()) {
+      greet(address, inner.getHello());
+    } else if (inner.hasBatch()) {
+      HostedShard shard = find(address, inner.getBatch().getSession());
+      if (shard != null && shard.session.takes(inner.getBatch())) {
+        receive(shard, inner.getBatch());
+      }
+      dropEnded();
+    }
+  }
+
+  private @Nullable HostedShard find(int address, long session) {
+    for (HostedShard shard : shards.values()) {
+      if (shard.session.address == address && shard.session.id == session) {
+        return shard;
+      }
+    }
+    return null;
+  }
+
+  private void greet(int address, Hello hello) {
+    if (find(address, hello.getSession()) != null
+        || find(address, hello.getOffer()) != null
+        || shards.values().stream().anyMatch(shard -> shard.outranks(hello))) {
+      return;
+    }
+    long first = hello.getHolding().getFrom();
+    InnerSession session =
+        new InnerSession(
+            term.loop(),
+            neighbours.inner(),
+            address,
+            hello.getOffer(),
+            batch -> stamp(first, batch));
+    HostedShard added = new HostedShard(hello, session);
+    shards.values().stream()
+        .filter(shard -> shard.overlaps(added.keys))
+        .forEach(shard -> shard.session.end());
+    dropEnded();
+    shards.put(first, added);
+    session.send();
+    restart.within(epoch() == null ? ABSENCE_NANOS : 0);
+  }
+
+  private void stamp(long firstKey, Batch.Builder batch) {
+    batch
+        .setTerm(termNumber)
+        .setGatherMs(ownGatherMillis.getAsInt())
+        .setThin(links.isThin())
+        .setPaceFull(!links.hasPacedRoom())
+        .setProvenTimeMs(term.ledger().keyClock().provenMillis());
+    for (HostedShard shard : shards.values()) {
+      batch.setMark(Math.max(batch.getMark(), shard.mark));
+      if (shard.keys.from() == firstKey) {
+        batch.setClockMs(shard.clockMillis);
+        shard.clockMillis = 0;
+      }
+    }
+  }
+
+  private void receive(HostedShard shard, Batch batch) {
+    shard.gatherMillis = batch.getGatherMs();
+    shard.mark = batch.getMark();
+    for (Event event : batch.getEventsList()) {
+      Crossing crossing = byNumber.get(event.getConnection());
+      if (crossing != null) {
+        crossing.receive(shard, event);
+      } else if (event.hasMember()) {
+        call(event.getMember());
+      } else if (event.hasCorrections()) {
+        time.adopt(event.getCorrections().getCorrectionsList());
+      }
+    }
+  }
+
+  private void call(String member) {
+    if (!term.ledger().isPeer(member) && loggedMembers.add(member)) {
+      term.rounds().add(Stored.write(Stored.put(Keys.PEER.of(member), ByteString.EMPTY)));
+    }
+    meet.accept(member);
+    links.to(member).wantConnection();
+  }
+
+  private void dropEnded() {
+    if (shards.values().removeIf(shard -> shard.session.isOver())) {
+      byNumber.values().forEach(Crossing::forgetEnded);
+      restart.within(ABSENCE_NANOS);
+    }
+  }
+
+  private void restartAll() {
+    List.copyOf(byNumber.values()).forEach(crossing -> crossing.link.restart());
+  }
+}

@@ -1,0 +1,32 @@
+package org.lattice.domain.inner;
+
+import org.lattice.domain.proto.InnerProto.Event;
+
+/** What the home knows of one hosted shard's part in one peer's connection. */
+final class Leg {
+  final HostedShard shard;
+  private final long connection;
+
+  /** Its packets so far name every change up to this position. */
+  long through;
+
+  /** It has yet to answer the latest subscription. Until then its pages are of an earlier one. */
+  boolean subscribing;
+
+  boolean listed;
+  long listedHeads;
+  long listLimit;
+  long liveBytes;
+  int unsent;
+  boolean idle;
+  boolean asksForSigners;
+
+  Leg(HostedShard shard, long connection) {
+    this.shard = shard;
+    this.connection = connection;
+  }
+
+  void tell(Event.Builder event) {
+    shard.session.add(event.setConnection(connection));
+  }
+}

@@ -1,0 +1,88 @@
+package org.lattice.domain.lead;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.host.Memberships;
+import org.lattice.domain.host.Publisher;
+import org.lattice.domain.host.ReceivedSubmission;
+import org.lattice.domain.host.Reception;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.link.PeerChannel;
+import org.lattice.domain.link.PeerChannels;
+import org.lattice.domain.presence.Exchange;
+import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.protocol.proto.FederationProto.Packet;
+
+/** A leader's work as a host, whichever way its peers are reached. */
+final class Hosting {
+  private final LeaderParts parts;
+  private final Ledger ledger;
+  private final Publisher publisher;
+  private final EndedRoles endedRoles;
+  private final Reception reception;
+  private final Exchange exchange;
+
+  /** {@code recovered} says whether a recovery lets it take edits. */
+  Hosting(LeaderParts parts, PeerChannels links, BooleanSupplier recovered) {
+    this.parts = parts;
+    this.ledger = parts.term().ledger();
+    this.publisher =
+        new Publisher(parts.term().loop(), ledger, links, parts.signing(), parts.publishing());
+    this.endedRoles = new EndedRoles(parts.term(), parts.time());
+    this.reception =
+        new Reception(
+            parts.term(),
+            parts.signerGate(),
+            parts.time(),
+            links,
+            publisher,
+            () -> recovered.getAsBoolean() && endedRoles.isDone());
+    this.exchange =
+        new Exchange(
+            parts.term().loop(),
+            ledger,
+            links,
+            publisher::isWatched,
+            shown -> parts.nodes().accept(Note.newBuilder().addAllShown(shown)));
+  }
+
+  List<Ledger.Listener> listeners() {
+    return List.of(publisher, reception, endedRoles);
+  }
+
+  Publisher publisher() {
+    return publisher;
+  }
+
+  Reception reception() {
+    return reception;
+  }
+
+  Exchange exchange() {
+    return exchange;
+  }
+
+  /** The parts of a packet that ask something of a host, and its cursors. */
+  void receive(PeerChannel link, Packet packet, @Nullable ReceivedSubmission submission) {
+    int asked = packet.getSignerRequestsCount();
+    if (asked > 0 && link.grants(Math.min(asked, SignerGate.MOST_PER_PACKET))) {
+      parts.signerGate().answer(packet.getSignerRequestsList(), link.out());
+    }
+    publisher.receive(link, packet);
+    for (var question : packet.getMembershipQuestionsList()) {
+      parts
+          .publishing()
+          .stillLeading()
+          .execute(link.whileConnected(() -> Memberships.answer(ledger, link, question)));
+    }
+    if (submission != null) {
+      reception.submit(link, submission);
+    }
+    if (packet.getCursorsCount() > 0) {
+      exchange.fromPeer(link, packet.getCursorsList());
+    }
+  }
+}

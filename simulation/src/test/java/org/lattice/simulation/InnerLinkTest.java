@@ -1,0 +1,115 @@
+package org.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.shard.ShardMap;
+import org.lattice.protocol.proto.FederationProto.Position;
+
+/** To a peer, a domain of several shards is one host. */
+class InnerLinkTest extends ShardStory {
+  @Test
+  void keystrokesCrossBothWaysWithinTwoRoundTripsOfTheRelay() {
+    for (int shard : List.of(LEFT, RIGHT)) {
+      String id = idIn(shard, 0);
+      OpenConversation alices = start(id, BOB, CAROL);
+      OpenConversation bobs = federation.user(BOB).open(id);
+      OpenConversation carols = federation.user(CAROL).open(id);
+      converge();
+
+      User.type(bobs, "b");
+      awaitText(carols, ">b", Duration.ofMillis(150));
+      User.type(alices, "a");
+      awaitText(bobs, ">ba", Duration.ofMillis(150));
+    }
+  }
+
+  @Test
+  void aPeerThatWasAwayIsListedTheChangesOfEveryShard() {
+    List<OpenConversation> all = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      all.add(start(idIn(i % 2 == 0 ? LEFT : RIGHT, i), BOB));
+    }
+    converge();
+    federation.linkDown(B);
+    federation.runFor(Duration.ofSeconds(30));
+    all.forEach(open -> User.type(open, "x"));
+    all.forEach(this::awaitSaved);
+    federation.heal(B);
+    converge();
+
+    assertThat(positionOfBob().getIndex()).isGreaterThan(1L << 62);
+  }
+
+  @Test
+  void aShardThatTheHomeCannotHearHoldsBackThePositionAndNothingElse() {
+    OpenConversation cutOff = start(idIn(RIGHT, 0), BOB);
+    OpenConversation heard = start(idIn(LEFT, 0), BOB);
+    OpenConversation bobs = federation.user(BOB).open(heard.id());
+    converge();
+    Runnable reconnect = deafen(RIGHT, INNER_CHANNEL);
+    federation.runFor(Duration.ofSeconds(10));
+    Position before = positionOfBob();
+    User.type(cutOff, "x");
+    User.type(heard, "y");
+    awaitText(bobs, ">y");
+    federation.runFor(Duration.ofSeconds(10));
+
+    assertThat(positionOfBob()).isEqualTo(before);
+    reconnect.run();
+  }
+
+  @Test
+  void aSplitKeepsTheEpochAndAnOverrideOfOneShardChangesIt() {
+    start(idIn(LEFT, 0), BOB);
+    converge();
+    long first = positionOfBob().getEpoch();
+    boolean begun = sharded.call(root -> root.operator().halve(LEFT));
+    assertThat(begun).isTrue();
+    converge();
+    assertThat(positionOfBob().getEpoch()).isEqualTo(first);
+
+    SimulatedNode lost = sharded.nodes().getLast();
+    SimulatedNode kept = sharded.nodes().getFirst();
+    lost.kill();
+    kept.restart();
+    federation.runFor(Duration.ofSeconds(5));
+    kept.shards().copies().stream()
+        .filter(copy -> copy.shard() == RIGHT)
+        .forEach(copy -> copy.log().proceedWithout(lost.number()));
+    federation.await("it serves", () -> copy(kept, RIGHT).logStatus().serving());
+    lost.restart();
+    converge();
+
+    assertThat(copy(kept, ShardMap.ROOT).logStatus().era()).isZero();
+    assertThat(positionOfBob().getEpoch()).isNotEqualTo(first);
+  }
+
+  @Test
+  void headsOfSeveralShardsAreSignedAgainUnderANewKey() {
+    List<String> ids = List.of(idIn(LEFT, 0), idIn(RIGHT, 0));
+    ids.forEach(id -> start(id, BOB));
+    converge();
+    federation.trust().rotate(A);
+    sharded.leader().replica().stepDown();
+
+    federation.await(
+        "both are renewed",
+        () -> ids.stream().allMatch(id -> rowOfBob(Keys.RENEWED_HEAD.of(id)).length > 0));
+  }
+
+  private Position positionOfBob() {
+    return Stored.parse(Position.parser(), rowOfBob(Keys.CURSOR.of(A)));
+  }
+
+  private byte[] rowOfBob(byte[] key) {
+    byte[] row = services(federation.domain(B).nodes().getFirst(), 0).ledger().store().get(key);
+    return row == null ? Keys.NOTHING : row;
+  }
+}

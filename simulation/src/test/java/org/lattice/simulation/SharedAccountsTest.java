@@ -1,0 +1,111 @@
+package org.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.document.Standing;
+import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Tokens;
+import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.shard.ShardMap;
+
+/** Every shard judges by its own copy of the root's accounts. */
+class SharedAccountsTest extends ShardStory {
+  private static final String ANN = "ann@a.test";
+
+  @Test
+  void anAccountThatIsMadeAfterTheSplitTakesPartInEveryShard() {
+    for (int shard : List.of(LEFT, RIGHT)) {
+      String id = idIn(shard, 0);
+      OpenConversation alices = start(id, ANN);
+      User.type(userOf(ANN, id).open(id), "!");
+      awaitText(alices, ">!");
+    }
+  }
+
+  @Test
+  void aDisablingIsAnsweredOnlyOnceEveryShardHasIt() {
+    String id = idIn(RIGHT, 0);
+    User alice = userOf(ALICE, id);
+    alice.create(id.substring(A.length() + 1), ">", List.of(ANN));
+    alice.process().kill();
+    Runnable reconnect = deafen(RIGHT, CALL_CHANNEL);
+    // The first has its effect at the root, so the repeat finds nothing to write.
+    for (int tries = 0; tries < 2; tries++) {
+      CompletableFuture<Void> disabling = sharded.leader().domain().accounts().disable("alice");
+      federation.await("it is answered", disabling::isDone);
+      assertThat(disabling.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+    reconnect.run();
+    sharded.call(root -> root.accounts().disable("alice"));
+
+    assertThat(sharded.nodes()).anyMatch(node -> accounts(node, RIGHT).get("alice").getDisabled());
+    federation.runFor(Duration.ofSeconds(5));
+    var absent =
+        copy(sharded.leader(), RIGHT).inspector().read(id, read -> Map.copyOf(read.absent()));
+    federation.await("it is read", absent::isDone);
+    assertThat(absent.join()).containsEntry(ALICE, Standing.DISABLED);
+  }
+
+  @Test
+  void aSignInWaitsForNoShardAndOneThatIsBehindCatchesUp() {
+    Runnable reconnect = deafen(RIGHT, CALL_CHANNEL);
+    Accounts.Account alice = sharded.call(root -> root.accounts().find("alice")).orElseThrow();
+    String token = sharded.call(root -> root.accounts().issueToken(alice, "a phone"));
+    SimulatedNode node = sharded.nodes().getFirst();
+    CompletableFuture<Void> caughtUp = services(node, RIGHT).sharedAccounts().catchUp();
+    federation.runFor(Duration.ofSeconds(1));
+    assertThat(caughtUp).isNotDone();
+
+    reconnect.run();
+    federation.await("it has caught up", caughtUp::isDone);
+    assertThat(accounts(node, RIGHT).owner(Tokens.key(token))).isEqualTo("alice");
+  }
+
+  @Test
+  void aCreationIsCopiedOnceHoweverOftenItIsSent() {
+    String id = idIn(LEFT, 0);
+    sharded.network().setStrays(0.5, Duration.ofMillis(300));
+    OpenConversation alices = start(id, ANN);
+    federation.runFor(Duration.ofSeconds(5));
+    sharded.network().setStrays(0, Duration.ZERO);
+
+    User.type(userOf(ANN, id).open(id), "!");
+    awaitText(alices, ">!");
+  }
+
+  @Test
+  void theRootForgetsChangesOnlyOnceAllHaveThem() {
+    Runnable reconnect = deafen(RIGHT, CALL_CHANNEL);
+    Accounts.Account alice = sharded.call(root -> root.accounts().find("alice")).orElseThrow();
+    sharded.call(root -> root.accounts().issueToken(alice, "a phone"));
+    federation.runFor(Duration.ofMinutes(3));
+    assertThat(hasChanges()).isTrue();
+
+    reconnect.run();
+    federation.runFor(Duration.ofMinutes(3));
+    assertThat(hasChanges()).isFalse();
+    assertThat(accounts(sharded.leader(), RIGHT).tokens("alice")).hasSize(2);
+  }
+
+  private boolean hasChanges() {
+    boolean[] any = {false};
+    services(sharded.leader(), ShardMap.ROOT)
+        .ledger()
+        .store()
+        .scan(
+            Keys.ACCOUNT_CHANGE.of(), Keys.end(Keys.ACCOUNT_CHANGE.of()), (_, _) -> any[0] = true);
+    return any[0];
+  }
+
+  private static AccountRows accounts(SimulatedNode node, int shard) {
+    return new AccountRows(services(node, shard).ledger().store());
+  }
+}
