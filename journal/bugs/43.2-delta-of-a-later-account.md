@@ -20,3 +20,6 @@ The look-up in a hash set that was made for each run of deltas is now made each 
 Padding the one to match the other would need a model of the host's delay. So the stranger's path was deleted instead: once the copy holds all that the host had, the author's own server refuses both, in the same lines of `SubmittedRun`.
 The document is loaded only if the account may have been lost (`Access.mayBeLost`): the domain was restored, or the history is older than its store. There a large document can still delay the refusal.
 Tests: `itsRefusalTakesAsLongAsAStrangers`, which now bounds the time from both sides, and `norDoesItWaitForTheDocument`.
+
+**That went too far at the host.** Seed 31 of the simulation sent a creation and then, under another writer, a delta to the same name. The second was judged a stranger's before the creation was ordered, and its refusal was logged after it, so the owner was told `not_participant`.
+A refusal that is decided outside the log can land behind the invitation that makes it wrong. At the host a stranger's delta therefore goes through the log again, after the same barrier as a barred account's.

@@ -315,6 +315,11 @@ final class SubmittedRun {
         .send(Command.newBuilder().setConversation(copy.id()).setDenial(denial).build());
   }
 
+  /** Only a host's log can refuse a stranger, since an invitation may be on its way into it. */
+  private boolean isLeftToTheLog() {
+    return copy.hosted() && !parts.ledger().access().isBarred(copy, writer.author());
+  }
+
   private boolean wasInvited() {
     return parts.ledger().access().wasInvited(copy, writer.author());
   }
@@ -391,7 +396,7 @@ final class SubmittedRun {
       defer(from + 1, full);
       return;
     }
-    if (outsider) {
+    if (outsider && !(synced && isLeftToTheLog())) {
       // The host would take a barred account's delta, and it must not be told apart from a
       // stranger.
       if (!synced) {

@@ -32,6 +32,10 @@ final class Upgrades {
       return;
     }
     SimulatedNode node = dice.pick(dice.pick(world.domains()).nodes());
+    node.process().execute(() -> finish(world, node));
+  }
+
+  private static void finish(World world, SimulatedNode node) {
     if (node.isServing() && node.domain().inspector().status().upgrading()) {
       world.trace().add(() -> "the operator tries to finish the upgrade at " + node);
       var _ =

@@ -13,7 +13,7 @@ class RandomRunTest {
   /** Never swap a failing seed for another: fix the system. */
   static LongStream seeds() {
     long signerOverAThinLink = 41_007_585;
-    return LongStream.concat(LongStream.rangeClosed(1, 30), LongStream.of(signerOverAThinLink));
+    return LongStream.concat(LongStream.rangeClosed(1, 32), LongStream.of(signerOverAThinLink));
   }
 
   @ParameterizedTest
