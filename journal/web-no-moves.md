@@ -37,6 +37,10 @@ Undoing a deletion inserts a copy too. It is surplus if someone else's deletion 
 | Withdraw a deletion that was never sent | It does nothing for one that is sent or held. |
 | Have the host refuse the second copy, by adding a message whose id both derive | A refusal takes all that writer's later typing with it. |
 | Let the first deleter's page remove the copy too | One more repair, which deletes someone else's words, and that page may have closed as well. |
+| Show the copy at once, but send it only when the deletion is saved | Later typing counts the copy's items, and must wait behind it. During an outage no server would hold that typing, so a lost device would lose it. |
+
+A second model went through these again, built none, and agrees. Only the first deleter's page can close part of the gap, and it can do worse than the fault.
+If it has slept while someone deleted one of the two copies by hand, it wakes and deletes the other.
 
 ## The choice
 

@@ -309,6 +309,10 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 60.9 | [Pasting turned "5 µg" into "5 mg", and letters into numbers](60.9-symbol-font-and-list-types.md) |
 | 60.10 | [An export showed a deleted message as empty and edited](60.10-markers-in-a-deleted-message.md) |
 | 61 | [Smaller faults in serving](61-serving.md) |
+| 62.1 | [62.2, 62.3: Read marks that stuck, and old messages called new](62.1-read-marks-that-stuck.md) |
+| 62.4 | [A key replaced another's title, and nobody was told](62.4-title-replaced-unseen.md) |
+| 62.5 | [An offline page deleted a message that someone had taken up](62.5-offline-page-deleted-a-message.md) |
+| 62.6 | [Inviting hundreds was slow](62.6-inviting-hundreds.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](token-revoked-unseen.md) |

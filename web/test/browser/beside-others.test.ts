@@ -91,6 +91,31 @@ test("a title that arrives long after one's own is told of, unless it only adds 
   await becomes("Three Outages");
 });
 
+test("someone whose key replaces a title that their field never showed is told", async () => {
+  const { bob, field, retitle, becomes } = await sharedTitle("Outage");
+  await bob.page.clock.setFixedTime(Date.now());
+  await bob.type(" db");
+  await becomes("Outage db");
+  expect(await bob.page.locator(".title-notice").count()).toBe(0);
+  await retitle("SEV1 Outage db");
+  await bob.type("12");
+  await becomes("Outage db12");
+  await bob.reads("Theirs: SEV1 Outage db");
+  await inspectWideAndNarrow(bob, "title-overwritten");
+  await bob.button("Use theirs").click();
+  await becomes("SEV1 Outage db");
+  await bob.page.locator(".title-notice").waitFor({ state: "detached" });
+
+  await field.press("End");
+  await bob.type("1");
+  await becomes("SEV1 Outage db1");
+  await retitle("SEV1 Outage db1?");
+  await bob.type("2");
+  await bob.button("Keep mine").click();
+  await bob.page.locator(".title-notice").waitFor({ state: "detached" });
+  await becomes("SEV1 Outage db12");
+});
+
 test("a composition in the title goes on through someone else's change", async () => {
   const { bob, field, retitle, becomes } = await sharedTitle("Trip:");
   const { compose, commit } = await inputMethodOf(bob);

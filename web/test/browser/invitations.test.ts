@@ -332,3 +332,24 @@ test("a private reply whose parent the inbox lacks takes nobody without the serv
   await bob.reads(`Not added: ${CAROL}`);
   await bob.page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("inviting many people does not read the device's store once for each", async () => {
+  const conversation = await startConversation([], (edits) => edits.post("Hi"));
+  const alice = await Person.arrive(ALICE, conversation.id);
+  const guests = Array.from({ length: 100 }, (_, i) => `guest${i}@gamma.test`);
+  await alice.button("People: 1").click();
+  await alice.page.getByLabel("Addresses to add").fill(guests.join(", "));
+  const reads = await alice.page.evaluateHandle(() => {
+    const reads = { count: 0 };
+    IDBObjectStore.prototype.getAll = new Proxy(Reflect.get(IDBObjectStore.prototype, "getAll"), {
+      apply(getAll, store: IDBObjectStore, values: []) {
+        if (store.name === "unsaved") reads.count++;
+        return getAll.apply(store, values);
+      },
+    });
+    return reads;
+  });
+  await alice.press("Enter");
+  await expect.poll(() => conversation.document?.participants.size).toBe(101);
+  expect(await reads.evaluate(({ count }) => count)).toBeLessThan(10);
+});

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { HttpApi } from "../../src/client";
+import { attributesOf, HttpApi } from "../../src/client";
 import { typeAt } from "../support/documents";
 import { BOB, credentialsOf, homeOf, saved, startConversation } from "../support/federation";
 import { neighbours } from "../support/neighbours";
@@ -68,7 +68,7 @@ test("what is new is marked in a conversation whose entry in the list is out of 
 });
 
 /** Alice has written 37 messages, one after another, since Bob's last visit if he has made one. */
-async function longNews(hasVisited: boolean) {
+async function longNews(hasVisited: boolean, prepare?: (bob: Person) => Promise<unknown>) {
   const alice = await startConversation([BOB], (edits) => edits.post("Old"));
   const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
   const entry = async () =>
@@ -80,7 +80,10 @@ async function longNews(hasVisited: boolean) {
     await saved(alice);
   }
   await expect.poll(async () => (await entry())?.version).toBe(39);
-  return { alice, entry, bob: await Person.arrive(BOB, alice.id) };
+  const bob = await Person.arrive(BOB);
+  await prepare?.(bob);
+  await bob.page.goto(`/#/${alice.id}`);
+  return { alice, entry, bob };
 }
 
 test("messages that were never on the screen stay unread", async () => {
@@ -114,4 +117,55 @@ test("so they do on a first visit, until all are marked as read", async () => {
   await bob.choose("Conversation actions", "Mark all as read");
   await expect.poll(entry).toMatchObject({ unread: 0 });
   expect(await bob.page.locator(".signposts .news").count()).toBe(0);
+});
+
+test("old messages are not called new because the changes could not be read", async () => {
+  let failures = 0;
+  const { bob } = await longNews(true, ({ page }) =>
+    // Each call tries the three nodes.
+    page.route("**/changes?*", (route) => (++failures <= 6 ? route.abort() : route.continue())),
+  );
+  await bob.message(1).locator(".tag", { hasText: "New" }).waitFor();
+  expect(await bob.message(0).locator(".tag").count()).toBe(0);
+});
+
+test("the mark follows the reader past the changes that were read at first", async () => {
+  const { bob, entry } = await longNews(true, ({ page }) =>
+    // Only 16 pages are read at a time.
+    page.route("**/changes?*", (route) =>
+      route.continue({
+        url: route
+          .request()
+          .url()
+          .replace(/limit=\d+/, "limit=1"),
+      }),
+    ),
+  );
+  const signpost = bob.page.locator(".signposts.below .news");
+  await signpost.waitFor();
+  for (let i = 1; i <= 25; i++) {
+    await bob.message(i).scrollIntoViewIfNeeded();
+    await bob.page.evaluate(() => new Promise(requestAnimationFrame));
+  }
+  const surplus = async () =>
+    ((await entry())?.unread ?? NaN) - parseInt(await signpost.innerText());
+  await expect.poll(surplus).toBe(0);
+  expect((await entry())?.readVersion).toBeGreaterThanOrEqual(27);
+});
+
+test("a style that crossed a message's deletion does not hold the mark back", async () => {
+  const alice = await startConversation([BOB], (edits) => {
+    const deleted = edits.post("Wrong");
+    edits.post("Right");
+    edits.deleteMessage(deleted);
+    const attributes = attributesOf({ first: "1", line: "h1" });
+    edits.insert(deleted, undefined, [{ text: "\n", attributes }]);
+  });
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  await Person.arrive(BOB, alice.id);
+  await expect
+    .poll(async () =>
+      (await api.inbox({ limit: 20 })).conversations.find(({ id }) => id === alice.id),
+    )
+    .toMatchObject({ unread: 0, readVersion: alice.version });
 });

@@ -121,6 +121,23 @@ test.each(["has the caret", "has written"])(
   },
 );
 
+test("a page that is offline deletes only the empty messages that nobody else has had", async () => {
+  const { alice, bob, draft } = await newMessage();
+  await bob.press("Control+a", "Backspace");
+  await expect.poll(() => draft.text).toBe("");
+  await bob.hasStatus("Saved");
+  bob.linked = false;
+  alice.edit((edits) => typeAt(0, "Mine")(edits, draft));
+  await bob.composer.click();
+  await bob.press("x", "Backspace");
+  await bob.page.locator(".account .avatar.here").waitFor({ state: "detached" });
+  await bob.page.goto("/#/");
+  await bob.composer.waitFor({ state: "detached" });
+  bob.linked = true;
+  await expect.poll(() => alice.document?.messages[2]?.gone).toBe(true);
+  expect(draft).toMatchObject({ text: "Mine", deleted: false });
+});
+
 test("a message that is left empty goes when its page closes", async () => {
   const { alice, bob, draft } = await newMessage();
   await bob.press("Control+a", "Backspace");

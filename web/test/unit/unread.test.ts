@@ -28,7 +28,7 @@ const messages = Array.from({ length: 40 }, (_, i) => ({
 
 async function unread(api: ReturnType<typeof server>, count: number) {
   const reading = { conversation: "a.example/talk", reader: "bob@a.example" };
-  const news = await editedByOthers(api, { ...reading, messages: messages.slice(0, count) }, 1);
+  const { news } = await editedByOthers(api, { ...reading, messages: messages.slice(0, count) }, 1);
   return Object.fromEntries(news);
 }
 
@@ -42,4 +42,8 @@ test("when a later page fails, what has changed since is new too", async () => {
 
 test("reads only so many pages", async () => {
   expect(await unread(server(1000), 40)).toMatchObject({ 33: 32, 34: 33, 40: 33 });
+});
+
+test("guesses nothing if it gets no change at all", async () => {
+  await expect(unread(server(7, 1), 7)).rejects.toThrow();
 });

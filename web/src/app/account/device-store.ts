@@ -54,6 +54,8 @@ export class DeviceStore implements SubmissionStore {
   private send: ((submissions: Submission[]) => void) | undefined;
   private inUse = true;
   private writing = false;
+  /** A read that has yet to begin. Each person who is invited asks for one, so they share it. */
+  private nextRead: Promise<Submission[]> | undefined;
   private unsavedTimer: ReturnType<typeof setTimeout> | undefined;
 
   private constructor(
@@ -214,11 +216,14 @@ export class DeviceStore implements SubmissionStore {
 
   /** Of all tabs, living or gone. It gives up on a disk that hangs. */
   private async unanswered(conversation: string): Promise<Submission[]> {
-    const stored = await Promise.race([
-      // A change is sent only after this, and so never while the disk has an invitation that it replaces.
-      this.written().then(() => this.db.getAll("unsaved")),
-      new Promise<[]>((resolve) => setTimeout(resolve, HUNG_READ_MS, [])),
-    ]);
+    const stored = await (this.nextRead ??= Promise.resolve().then(() => {
+      this.nextRead = undefined;
+      return Promise.race([
+        // A change is sent only after this, and so never while the disk has an invitation that it replaces.
+        this.written().then(() => this.db.getAll("unsaved")),
+        new Promise<[]>((resolve) => setTimeout(resolve, HUNG_READ_MS, [])),
+      ]);
+    }));
     return stored.filter(
       (it) => it.conversation === conversation && it.number > (this.answered.get(it.writer) ?? 0),
     );

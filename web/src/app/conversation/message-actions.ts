@@ -95,15 +95,19 @@ export class MessageActions {
   }
 
   /**
-   * Deletes the messages that were begun here and left empty, unless someone else has taken one up.
+   * Deletes the messages that were begun here and left empty, unless someone else may have taken one up.
    * A deletion is for good, so this waits for the visit's end, which is also the end of undo.
    */
   sweep(): void {
-    const peers = this.stage.conversation?.presence.peers ?? [];
+    const { conversation, document, session } = this.stage;
+    const peers = conversation?.presence.peers ?? [];
+    const isCurrent = session.client.state === "connected" && conversation?.host.state === "live";
     for (const message of this.begun) {
-      const isTaken =
-        message.editors.length > 0 || peers.some((it) => it.place?.message === message);
-      if (!isTaken && !message.deleted && plainText(message) === "") this.delete(message);
+      const mayBeTaken =
+        message.editors.length > 0 ||
+        peers.some((it) => it.place?.message === message) ||
+        (!isCurrent && !document.awaitsMessage(message));
+      if (!mayBeTaken && !message.deleted && plainText(message) === "") this.delete(message);
     }
   }
 

@@ -7,7 +7,7 @@ import { isPassing } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 import { bestMatches } from "./signposts";
 import type { Stage } from "./stage";
-import { editedByOthers, type News } from "./unread";
+import { editedByOthers, type Found } from "./unread";
 
 const MARK_READ_GAP_MS = 1500;
 const PRIVATE_REPLIES_GAP_MS = 1000;
@@ -55,32 +55,36 @@ export function useStartingPoint(
       revealFirstNew();
       return;
     }
-    const search = findUnread(stage, conversation).then((news) => {
+    const search = findUnread(stage, conversation).then((found) => {
       revealFirstNew();
-      stage.signposts.addNews(news ?? new Map<number, number>());
-      return news !== undefined;
+      stage.signposts.addNews(found ?? { news: new Map() });
+      return found !== undefined;
     });
     searches.set(stage, search);
   }, [stage, message, query]);
 }
 
 /** Undefined if the server has not said. */
-async function findUnread(stage: Stage, { id, version }: Conversation): Promise<News | undefined> {
-  const { api, address: reader, inbox } = stage.session;
+async function findUnread(stage: Stage, { id, version }: Conversation): Promise<Found | undefined> {
+  const { inbox } = stage.session;
   for (;;) {
     try {
       const readVersion = version === 0 ? undefined : await inbox.unreadAfter(id, version);
-      if (readVersion === undefined) return new Map();
-      const { messages } = stage.document;
-      const news = await editedByOthers(api, { conversation: id, reader, messages }, readVersion);
+      if (readVersion === undefined) return { news: new Map() };
+      const found = await newsAfter(stage, id, readVersion);
       // On a first visit everything is new, which is not worth a tag on each message.
-      if (readVersion > 0) stage.unread.value = new Set(news.keys());
-      return news;
+      if (readVersion > 0) stage.unread.value = new Set(found.news.keys());
+      return found;
     } catch (error) {
       if (!isPassing(error) || !stage.list) return undefined;
       await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS));
     }
   }
+}
+
+function newsAfter({ session, document }: Stage, conversation: string, version: number) {
+  const reading = { conversation, reader: session.address, messages: document.messages };
+  return editedByOthers(session.api, reading, version);
 }
 
 /** Tells the signposts of others' edits, and of what is in the search box. */
@@ -112,9 +116,14 @@ export function useMarkRead(stage: Stage, conversation: Conversation): void {
     const throttle = new Throttle(MARK_READ_GAP_MS, async () => {
       // Once the mark has moved, nobody can tell what was new.
       if (!(await searches.get(stage)) || conversation.document !== stage.document) return;
-      const version = signposts.seenUpTo(shown);
-      if (version <= marked) return;
       try {
+        let version = signposts.seenUpTo(shown);
+        // The reader has got as far as the changes that were read.
+        while (version === signposts.guessedFrom && version < shown) {
+          signposts.refine(await newsAfter(stage, conversation.id, version));
+          version = signposts.seenUpTo(shown);
+        }
+        if (version <= marked) return;
         await session.api.markRead(conversation.id, version);
         marked = version;
       } catch (error) {

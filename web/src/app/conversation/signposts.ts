@@ -1,9 +1,9 @@
 import { signal } from "@preact/signals";
 import { Listeners } from "../../client";
 import { fold, highlight, wordsOf } from "../ui/highlight";
-import type { Row } from "./outline";
+import { isGone, type Row } from "./outline";
 import type { Stage } from "./stage";
-import type { News } from "./unread";
+import type { Found, News } from "./unread";
 
 /** How many messages of some kind lie off the screen in one direction, and the nearest of them. */
 export class Signpost {
@@ -26,7 +26,7 @@ class Trail {
     const below: number[] = [];
     if (ids.size > 0) {
       rows.forEach(({ message }, index) => {
-        if (!ids.has(message.id) || message.gone) return;
+        if (!ids.has(message.id) || isGone(message)) return;
         if (index < firstInView) above.push(message.id);
         if (index > lastInView) below.push(message.id);
       });
@@ -44,6 +44,8 @@ export class Signposts {
   readonly sightings = new Listeners();
   readonly news = new Trail();
   readonly matches = new Trail();
+  /** As in `Found`. */
+  guessedFrom: number | undefined;
   private matched = new Set<number>();
   /** The messages that were on the screen last, kept until it is known which are new. */
   private early: number[] | undefined = [];
@@ -60,12 +62,20 @@ export class Signposts {
   }
 
   /** What was new when the conversation opened. */
-  addNews(news: News): void {
+  addNews({ news, guessedFrom }: Found): void {
+    this.guessedFrom = guessedFrom;
     for (const [id, version] of news) this.unseen.set(id, version);
     // The conversation may have been left meanwhile.
     if (!this.stage.list) for (const id of this.early ?? []) this.unseen.delete(id);
     this.early = undefined;
     this.update();
+  }
+
+  /** Takes what was found after `guessedFrom` in place of the guesses. */
+  refine({ news, guessedFrom }: Found): void {
+    for (const [id, before] of this.unseen)
+      if (before === this.guessedFrom) this.unseen.set(id, news.get(id) ?? before);
+    this.guessedFrom = guessedFrom;
   }
 
   markAllRead(): void {
@@ -77,8 +87,10 @@ export class Signposts {
   /** The highest read mark that leaves every unseen message unread. */
   seenUpTo(version: number): number {
     let seen = version;
-    for (const [id, before] of this.unseen)
-      if (this.stage.document.message(id)?.gone === false) seen = Math.min(seen, before);
+    for (const [id, before] of this.unseen) {
+      const message = this.stage.document.message(id);
+      if (message && !isGone(message)) seen = Math.min(seen, before);
+    }
     return seen;
   }
 

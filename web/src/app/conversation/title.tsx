@@ -1,3 +1,4 @@
+import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Conversation, LocalDocument } from "../../client";
 import { titleOf } from "../ui/names";
@@ -14,13 +15,16 @@ interface Own {
   readonly title: string;
   readonly before: string;
   readonly timeMs: number;
+  /** Someone else's, which this or an earlier key has replaced before the field showed it. */
+  readonly overwritten: string | undefined;
   /** A refusal makes another, and has its own notice. */
   readonly document: LocalDocument | undefined;
 }
 
 /**
  * Each keystroke saves the whole title, and the later of two stands. Typing on in someone else's would
- * mix the two. So the field of whoever is typing stays their own, and they are told if it does not stand.
+ * mix the two. So the field of whoever is typing stays their own, and they are told if it does not stand,
+ * or stands in the place of another: its writer may be a program, or have left.
  */
 export function Title({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
@@ -33,8 +37,11 @@ export function Title({ conversation }: { conversation: Conversation }) {
   /** Words dragged to another field are copied, and only those dropped here are moved. */
   const isDroppedHere = useRef(false);
   const latest = useRef({ title: "", timeMs: 0 });
+  /** The title that the field's text goes on from. */
+  const base = useRef<{ title: string; document: Own["document"] }>(undefined);
   const pause = useRef<ReturnType<typeof setTimeout>>(undefined);
   const [replaced, setReplaced] = useState<string>();
+  const [overwritten, setOverwritten] = useState<string>();
   // A program may put line breaks in a title, and the field would drop them.
   const current = () =>
     (conversation.document?.attributes.get("title") ?? "").replace(/[\r\n]+/g, " ");
@@ -56,20 +63,41 @@ export function Title({ conversation }: { conversation: Conversation }) {
     else if (waitMs > 0) pause.current = setTimeout(show, waitMs);
     else if (!isContested.current && !isComposing.current)
       write(input, withTitle(read(input), title));
+    if (stored(input.value) === stored(title))
+      base.current = { title, document: conversation.document };
     if (!isLost && typingMs <= 0 && title !== mine?.title) own.current = undefined;
+    setOverwritten(isLost ? undefined : own.current?.overwritten);
   };
   useLayoutEffect(show);
-  const save = (title: string) => {
+  /** Someone else's title that a key would replace unseen. A refusal has its own notice. */
+  const unseen = () =>
+    base.current?.document === conversation.document && base.current?.title !== current()
+      ? current()
+      : own.current?.overwritten;
+  const save = (title: string, theirs?: string) => {
     const before = current();
     if (!conversation.canEdit && field.current) field.current.value = before;
     if (conversation.canEdit && title !== before)
       conversation.edit((edits) => edits.setAttribute("title", title));
-    own.current = { title, before, timeMs: Date.now(), document: conversation.document };
+    const overwritten = theirs === title ? undefined : theirs;
+    own.current = {
+      title,
+      before,
+      timeMs: Date.now(),
+      overwritten,
+      document: conversation.document,
+    };
     show();
   };
   const keepTheirs = () => {
     own.current = undefined;
     show();
+  };
+  const restore = (title: string) => {
+    // Safari leaves the caret in the field when a button is clicked.
+    if (field.current) field.current.value = title;
+    save(title);
+    keepTheirs();
   };
   return (
     <>
@@ -93,7 +121,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
           }}
           onDragStart={() => (isDroppedHere.current = false)}
           onDrop={() => (isDroppedHere.current = true)}
-          onInput={({ currentTarget }) => save(stored(currentTarget.value))}
+          onInput={({ currentTarget }) => save(stored(currentTarget.value), unseen())}
           onBlur={show}
           onCompositionStart={() => (isComposing.current = true)}
           onCompositionEnd={() => (isComposing.current = false)}
@@ -104,28 +132,57 @@ export function Title({ conversation }: { conversation: Conversation }) {
       </h1>
       <div role="status">
         {replaced !== undefined && (
-          <div class="notice warning title-notice late">
-            <p>
-              <b>Someone else’s title has replaced yours.</b>
-            </p>
-            <p>
-              Theirs: <bdi>{titleOf(current())}</bdi>
-            </p>
-            <p>
-              Yours: <bdi>{titleOf(replaced)}</bdi>
-            </p>
-            <div class="buttons">
-              <button class="button" onClick={keepTheirs}>
-                Keep theirs
-              </button>
-              <button class="button" onClick={() => save(replaced)}>
-                Use mine
-              </button>
-            </div>
-          </div>
+          <Choice
+            what="Someone else’s title has replaced yours."
+            theirs={current()}
+            yours={replaced}
+          >
+            <button class="button" onClick={keepTheirs}>
+              Keep theirs
+            </button>
+            <button class="button" onClick={() => save(replaced)}>
+              Use mine
+            </button>
+          </Choice>
+        )}
+        {overwritten !== undefined && (
+          <Choice
+            what="Your title has replaced someone else’s."
+            theirs={overwritten}
+            yours={current()}
+          >
+            <button class="button" onClick={() => restore(overwritten)}>
+              Use theirs
+            </button>
+            <button class="button" onClick={() => save(current())}>
+              Keep mine
+            </button>
+          </Choice>
         )}
       </div>
     </>
+  );
+}
+
+function Choice(props: {
+  what: string;
+  theirs: string;
+  yours: string;
+  children: ComponentChildren;
+}) {
+  return (
+    <div class="notice warning title-notice late">
+      <p>
+        <b>{props.what}</b>
+      </p>
+      <p>
+        Theirs: <bdi>{titleOf(props.theirs)}</bdi>
+      </p>
+      <p>
+        Yours: <bdi>{titleOf(props.yours)}</bdi>
+      </p>
+      <div class="buttons">{props.children}</div>
+    </div>
   );
 }
 

@@ -95,6 +95,11 @@ export class LocalDocument {
     return end;
   }
 
+  /** Whether the op that adds a message has yet to come back from the host. */
+  awaitsMessage(message: Message): boolean {
+    return this.unsavedMessages.has(message);
+  }
+
   /** Clears the marks of the writer's oldest unsaved ops, when their entry comes in its turn. */
   confirm(ops: readonly LocalOp[], timeMs: number): void {
     for (const { op, marked = [] } of ops) {
